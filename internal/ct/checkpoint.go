@@ -1,0 +1,95 @@
+package ct
+
+import (
+	"crypto/ecdsa"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// TreeHead is what a checkpoint's signature covers.
+type TreeHead struct {
+	Size      TreeSize
+	Root      Hash
+	Timestamp Timestamp
+}
+
+// Checkpoint is a signed tree head. Timestamps order a shard's checkpoints.
+type Checkpoint struct {
+	TreeHead
+	// Note is the signed note, as served. It is nil in the zero Checkpoint.
+	Note []byte
+}
+
+// computeDigest hashes the RFC 6962 TreeHeadSignature input.
+func (h TreeHead) computeDigest() Hash {
+	const version, signatureTypeTreeHash = 0, 1
+	input := []byte{version, signatureTypeTreeHash}
+	input = binary.BigEndian.AppendUint64(input, uint64(h.Timestamp))
+	input = binary.BigEndian.AppendUint64(input, uint64(h.Size))
+	return sha256.Sum256(append(input, h.Root[:]...))
+}
+
+func (l *Log) formatNoteText(head TreeHead) string {
+	return fmt.Sprintf("%s\n%d\n%s\n", l.Origin, head.Size, head.Root)
+}
+
+func (l *Log) computeNoteKeyHash() uint32 {
+	const signatureTypeRFC6962 = 0x05
+	hash := sha256.Sum256(slices.Concat([]byte(l.Origin), []byte{'\n', signatureTypeRFC6962}, l.ID[:]))
+	return binary.BigEndian.Uint32(hash[:])
+}
+
+func (l *Log) formatCheckpoint(head TreeHead, digitallySigned []byte) Checkpoint {
+	signature := binary.BigEndian.AppendUint32(nil, l.computeNoteKeyHash())
+	signature = binary.BigEndian.AppendUint64(signature, uint64(head.Timestamp))
+	encoded := base64.StdEncoding.EncodeToString(append(signature, digitallySigned...))
+	return Checkpoint{TreeHead: head, Note: fmt.Appendf(nil, "%s\n— %s %s\n", l.formatNoteText(head), l.Origin, encoded)}
+}
+
+// VerifyCheckpoint parses a signed note and verifies the log's signature.
+// Signatures by other keys are ignored.
+func (l *Log) VerifyCheckpoint(signedNote []byte) (Checkpoint, error) {
+	verifier := &noteVerifier{log: l}
+	if _, err := note.Open(signedNote, note.VerifierList(verifier)); err != nil {
+		return Checkpoint{}, fmt.Errorf("checkpoint of %s: %w", l.Origin, err)
+	}
+	return Checkpoint{TreeHead: verifier.head, Note: signedNote}, nil
+}
+
+// noteVerifier is a note.Verifier that retains the tree head it verified.
+type noteVerifier struct {
+	log  *Log
+	head TreeHead
+}
+
+func (v *noteVerifier) Name() string    { return v.log.Origin }
+func (v *noteVerifier) KeyHash() uint32 { return v.log.computeNoteKeyHash() }
+
+func (v *noteVerifier) Verify(text, signature []byte) bool {
+	lines := strings.SplitN(string(text), "\n", 4)
+	if len(lines) != 4 {
+		return false
+	}
+	size, sizeErr := strconv.ParseUint(lines[1], 10, 63)
+	root, rootErr := tlog.ParseHash(lines[2])
+	input := cryptobyte.String(signature)
+	var timestamp uint64
+	var algorithm uint16
+	var der cryptobyte.String
+	if sizeErr != nil || rootErr != nil || !input.ReadUint64(&timestamp) || !input.ReadUint16(&algorithm) ||
+		algorithm != algorithmECDSAWithSHA256 || !input.ReadUint16LengthPrefixed(&der) || !input.Empty() {
+		return false
+	}
+	v.head = TreeHead{Size: TreeSize(size), Root: root, Timestamp: Timestamp(timestamp)}
+	digest := v.head.computeDigest()
+	return string(text) == v.log.formatNoteText(v.head) && ecdsa.VerifyASN1(v.log.PublicKey, digest[:], der)
+}

@@ -1,0 +1,49 @@
+// Package topology describes the nodes of a cluster: names, roles, failure
+// domains and states. It performs no I/O.
+package topology
+
+import "slices"
+
+// NodeName identifies a node across restarts and address changes.
+type NodeName string
+
+// Role is a job that a node is configured and certified to do.
+type Role string
+
+// The roles. Only RoleSubmit and RoleSequencer hold log keys.
+const (
+	RoleSubmit    Role = "submit"
+	RoleSequencer Role = "sequencer"
+	RoleStorage   Role = "storage"
+	RoleRead      Role = "read"
+	RoleLock      Role = "lock"
+)
+
+// State is a node's liveness as the cluster sees it. It never affects safety.
+type State string
+
+// The node states.
+const (
+	StateReady      State = "ready"
+	StateRecovering State = "recovering"
+	StateDown       State = "down"
+)
+
+// Node is one row of the membership table.
+type Node struct {
+	Name NodeName `json:"name"`
+	// Host and Zone are failure domains. Nodes with one Host count as one.
+	Host  string `json:"host"`
+	Zone  string `json:"zone,omitempty"`
+	Roles []Role `json:"roles"`
+	// Address is the advertised host:port of the peer listener.
+	Address string `json:"address"`
+	State   State  `json:"state"`
+	// Draining nodes hand over their data and duties and receive no new ones.
+	Draining bool `json:"draining,omitempty"`
+	// FreeBytes is the approximate free space of the data directory.
+	FreeBytes uint64 `json:"free_bytes,omitempty"`
+}
+
+// HasRole reports whether the node runs role.
+func (n Node) HasRole(role Role) bool { return slices.Contains(n.Roles, role) }
