@@ -1,0 +1,91 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// Rule names a promise and one of its checks.
+type Rule string
+
+// The rules that Verify checks.
+const (
+	RuleReceiptFormat      Rule = "P1/receipt-format"
+	RuleReceiptSignature   Rule = "P1/receipt-signature"
+	RuleReceiptInTree      Rule = "P1/receipt-in-tree"
+	RuleChain              Rule = "P1/chain"
+	RuleIssuer             Rule = "P1/issuer"
+	RuleInvalidAccepted    Rule = "P1/invalid-accepted"
+	RuleTimestamp          Rule = "P1/timestamp"
+	RuleCheckpointFormat   Rule = "P2/checkpoint-signature"
+	RuleConsistency        Rule = "P2/consistency"
+	RuleCheckpointOrder    Rule = "P2/checkpoint-order"
+	RuleTileContent        Rule = "P3/tile-content"
+	RuleTileAvailable      Rule = "P3/published-data-missing"
+	RuleCheckpointCoverage Rule = "P3/checkpoint-coverage"
+	RuleFinalError         Rule = "P4/final-error"
+	RuleRetryAfter         Rule = "P4/retry-after"
+	RuleWriteGap           Rule = "P4/write-gap"
+	RuleIdenticalReceipt   Rule = "P5/identical-receipt"
+	RuleUniqueKey          Rule = "P5/unique-key"
+)
+
+const maxExamplesPerRule = 5
+
+// Violation summarizes the failures of one rule.
+type Violation struct {
+	Count    int64    `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// Result holds what Verify checked and what it found.
+type Result struct {
+	Receipts          int64 `json:"receipts"`
+	DuplicateReceipts int64 `json:"duplicate_receipts"`
+	Refusals          int64 `json:"refusals"`
+	Checkpoints       int64 `json:"checkpoints"`
+	TileReads         int64 `json:"tile_reads"`
+	Entries           int64 `json:"entries"`
+	Issuers           int64 `json:"issuers"`
+	// Unanswered counts valid submissions that the client stopped retrying.
+	Unanswered      int64               `json:"unanswered"`
+	LongestWriteGap Gap                 `json:"longest_write_gap"`
+	Violations      map[Rule]*Violation `json:"violations"`
+
+	mutex sync.Mutex // guards the fields above while Verify runs
+}
+
+func (result *Result) addViolation(rule Rule, format string, arguments ...any) {
+	result.mutex.Lock()
+	defer result.mutex.Unlock()
+	violation := result.Violations[rule]
+	if violation == nil {
+		violation = new(Violation)
+		result.Violations[rule] = violation
+	}
+	if violation.Count++; violation.Count <= maxExamplesPerRule {
+		violation.Examples = append(violation.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Err returns nil if no promise was violated, and otherwise lists the violations.
+func (result *Result) Err() error {
+	var failures []error
+	for _, rule := range slices.Sorted(maps.Keys(result.Violations)) {
+		violation := result.Violations[rule]
+		failures = append(failures, fmt.Errorf("%s: %d violations\n  %s", rule, violation.Count, strings.Join(violation.Examples, "\n  ")))
+	}
+	return errors.Join(failures...)
+}
+
+// String summarizes what was checked.
+func (result *Result) String() string {
+	return fmt.Sprintf("checked %d receipts (%d for duplicates), %d refusals, %d checkpoints and %d tile reads "+
+		"against %d entries and %d issuers\nlongest write gap %.3f s; %d valid submissions unanswered",
+		result.Receipts, result.DuplicateReceipts, result.Refusals, result.Checkpoints, result.TileReads,
+		result.Entries, result.Issuers, result.LongestWriteGap.Seconds, result.Unanswered)
+}

@@ -1,0 +1,83 @@
+package testca
+
+import (
+	"crypto"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// Issuer is an intermediate CA. It is safe for concurrent use.
+type Issuer struct {
+	KeyType KeyType
+	// Chain holds the DER of the intermediate, then of its root.
+	Chain [][]byte
+	// KeyHash is the issuer_key_hash of this issuer's precertificate entries.
+	KeyHash [sha256.Size]byte
+
+	signer   crypto.Signer
+	hash     crypto.Hash
+	template template
+}
+
+// LeafOptions determines a leaf: equal options give identical bytes.
+type LeafOptions struct {
+	// Seed selects the serial number, names and public key.
+	Seed                [32]byte
+	NotBefore, NotAfter time.Time
+	Precertificate      bool
+}
+
+// Leaf is an issued certificate or precertificate.
+type Leaf struct {
+	DER []byte
+	// LoggedTBS is a precertificate's TBSCertificate without the poison
+	// extension. It is nil for a certificate.
+	LoggedTBS []byte
+}
+
+func readIssuer(path string, keyType KeyType) (*Issuer, error) {
+	pair, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := x509.ParseCertificate(pair.Certificate[0])
+	if err != nil {
+		return nil, err
+	}
+	signer, ok := pair.PrivateKey.(crypto.Signer)
+	if !ok {
+		return nil, fmt.Errorf("%s: key of type %T cannot sign", path, pair.PrivateKey)
+	}
+	issuer := &Issuer{
+		KeyType:  keyType,
+		Chain:    pair.Certificate,
+		KeyHash:  sha256.Sum256(certificate.RawSubjectPublicKeyInfo),
+		signer:   signer,
+		hash:     crypto.SHA256,
+		template: newTemplate(certificate, keyType),
+	}
+	if keyType == P384 {
+		issuer.hash = crypto.SHA384
+	}
+	return issuer, nil
+}
+
+// IssueLeaf builds and signs one leaf.
+func (issuer *Issuer) IssueLeaf(options LeafOptions) (Leaf, error) {
+	tbs, loggedTBS := issuer.template.buildTBS(rand.New(rand.NewChaCha8(options.Seed)), options)
+	digest := issuer.hash.New()
+	digest.Write(tbs)
+	// A nil random source selects deterministic ECDSA.
+	signature, err := issuer.signer.Sign(nil, digest.Sum(nil), issuer.hash)
+	if err != nil {
+		return Leaf{}, fmt.Errorf("sign leaf with %s issuer: %w", issuer.KeyType, err)
+	}
+	der := encodeDER(asn1.SEQUENCE, tbs, issuer.template.algorithm, encodeBitString(signature))
+	return Leaf{DER: der, LoggedTBS: loggedTBS}, nil
+}
