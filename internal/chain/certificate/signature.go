@@ -1,0 +1,110 @@
+package certificate
+
+import (
+	"bytes"
+	"crypto"
+	_ "crypto/sha1" // Browsers' monitoring chains have used SHA-1.
+	_ "crypto/sha512"
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
+)
+
+// ErrUnsupported marks an algorithm or key size that a log must not accept.
+var ErrUnsupported = errors.New("unsupported")
+
+type scheme uint8
+
+const (
+	schemePKCS1 scheme = iota
+	schemePSS
+	schemeECDSA
+)
+
+type algorithm struct {
+	scheme scheme
+	hash   crypto.Hash
+}
+
+const (
+	arcPKCS1 OID = "\x2a\x86\x48\x86\xf7\x0d\x01\x01" // 1.2.840.113549.1.1
+	arcX962  OID = "\x2a\x86\x48\xce\x3d"             // 1.2.840.10045
+	arcSHA2  OID = "\x60\x86\x48\x01\x65\x03\x04\x02" // 2.16.840.1.101.3.4.2
+	arcOIW   OID = "\x2b\x0e\x03\x02"                 // 1.3.14.3.2
+
+	oidPSS = arcPKCS1 + "\x0a"
+)
+
+var signatureAlgorithms = map[OID]algorithm{
+	arcOIW + "\x1d":          {schemePKCS1, crypto.SHA1},
+	arcPKCS1 + "\x05":        {schemePKCS1, crypto.SHA1},
+	arcPKCS1 + "\x0e":        {schemePKCS1, crypto.SHA224},
+	arcPKCS1 + "\x0b":        {schemePKCS1, crypto.SHA256},
+	arcPKCS1 + "\x0c":        {schemePKCS1, crypto.SHA384},
+	arcPKCS1 + "\x0d":        {schemePKCS1, crypto.SHA512},
+	oidPSS:                   {scheme: schemePSS},
+	arcX962 + "\x04\x01":     {schemeECDSA, crypto.SHA1},
+	arcX962 + "\x04\x03\x01": {schemeECDSA, crypto.SHA224},
+	arcX962 + "\x04\x03\x02": {schemeECDSA, crypto.SHA256},
+	arcX962 + "\x04\x03\x03": {schemeECDSA, crypto.SHA384},
+	arcX962 + "\x04\x03\x04": {schemeECDSA, crypto.SHA512},
+}
+
+var hashAlgorithms = map[OID]crypto.Hash{
+	arcOIW + "\x1a":  crypto.SHA1,
+	arcSHA2 + "\x04": crypto.SHA224,
+	arcSHA2 + "\x01": crypto.SHA256,
+	arcSHA2 + "\x02": crypto.SHA384,
+	arcSHA2 + "\x03": crypto.SHA512,
+}
+
+// Signature is an unverified RSA or ECDSA signature with the bytes it covers.
+type Signature struct {
+	algorithm
+	message, value []byte
+}
+
+// ParseSignature checks the signature's algorithm and encoding.
+func (c *Certificate) ParseSignature() (Signature, error) {
+	if !bytes.Equal(c.innerAlgorithm, c.outerAlgorithm) {
+		return Signature{}, errors.New("inner and outer signature algorithms differ")
+	}
+	if len(c.signatureBits) == 0 || c.signatureBits[0] != 0 {
+		return Signature{}, errors.New("signatureValue is empty or has padding bits")
+	}
+	var id cryptobyte.String
+	parameters := c.innerAlgorithm
+	if !parameters.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) {
+		return Signature{}, errors.New("malformed signature algorithm")
+	}
+	parsed, found := signatureAlgorithms[OID(id)]
+	if !found {
+		return Signature{}, fmt.Errorf("%w signature algorithm %s, expected RSA or ECDSA with SHA-1 or SHA-2", ErrUnsupported, formatOID(id))
+	}
+	if parsed.scheme == schemePSS {
+		if parsed.hash = parsePSSHash(parameters); parsed.hash == 0 {
+			return Signature{}, fmt.Errorf("%w RSA-PSS parameters, expected SHA-1 or SHA-2", ErrUnsupported)
+		}
+	}
+	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:]}, nil
+}
+
+// parsePSSHash returns the hash in RSASSA-PSS-params, or zero. Verification uses
+// MGF1 with the same hash and recovers the salt length from the signature.
+func parsePSSHash(input cryptobyte.String) crypto.Hash {
+	tagHash := asn1.Tag(0).ContextSpecific().Constructed()
+	var parameters, tagged, identifier, id cryptobyte.String
+	if !input.ReadASN1(&parameters, asn1.SEQUENCE) {
+		return 0
+	}
+	if !parameters.PeekASN1Tag(tagHash) {
+		return crypto.SHA1
+	}
+	if !parameters.ReadASN1(&tagged, tagHash) || !tagged.ReadASN1(&identifier, asn1.SEQUENCE) ||
+		!identifier.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) {
+		return 0
+	}
+	return hashAlgorithms[OID(id)]
+}
