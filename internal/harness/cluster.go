@@ -1,0 +1,115 @@
+// Package harness runs clusters of real tilelog processes on loopback, injects
+// faults, and observes them as a client and an operator do. It requires Linux
+// and no privileges.
+package harness
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"navarretrust.example/tilelog/internal/harness/network"
+	"navarretrust.example/tilelog/internal/harness/ports"
+	"navarretrust.example/tilelog/internal/harness/process"
+	"navarretrust.example/tilelog/internal/load"
+	"navarretrust.example/tilelog/internal/testca"
+)
+
+// RecoveryTimeout is the promised limit for writes to resume after a fault. It
+// also bounds every other wait.
+const RecoveryTimeout = 30 * time.Second
+
+// requestTimeout exceeds the time for which a node may hold a request.
+const requestTimeout = 3 * time.Second
+
+// Cluster is a running log. Methods that change it must not be called
+// concurrently. Methods that concern one shard use the first.
+type Cluster struct {
+	// Directory holds the configuration, data, logs and records.
+	Directory string
+	// Nodes excludes clones.
+	Nodes []*Node
+	// EtcdMembers is the external lock, if any.
+	EtcdMembers []*Node
+	// Target describes the shards and their endpoints.
+	Target load.Target
+
+	binaries  Binaries
+	hosts     []*Node // Nodes, EtcdMembers and clones
+	group     *process.Group
+	ports     ports.Allocator
+	network   *network.Network
+	client    *http.Client
+	authority *testca.CA
+	loads     []*Load
+}
+
+func newCluster(directory string, binaries Binaries) (*Cluster, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	group, err := process.NewGroup()
+	if err != nil {
+		return nil, err
+	}
+	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	return &Cluster{Directory: directory, binaries: binaries, group: group, network: network.New(), client: client}, nil
+}
+
+// Close stops all load, kills every process and releases the ports. It leaves the directory.
+func (cluster *Cluster) Close() {
+	for _, traffic := range cluster.loads {
+		_, _ = traffic.Stop()
+	}
+	cluster.group.Close()
+	for _, host := range cluster.hosts {
+		host.closeProxies()
+	}
+	cluster.ports.Close()
+}
+
+// Exclude returns the cluster's nodes other than the given ones.
+func (cluster *Cluster) Exclude(nodes ...*Node) []*Node {
+	return excludeNodes(cluster.Nodes, nodes)
+}
+
+func excludeNodes(nodes, excluded []*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool { return slices.Contains(excluded, node) })
+}
+
+// RunCommand runs the tilelog binary and returns its combined output.
+func (cluster *Cluster) RunCommand(ctx context.Context, arguments ...string) (string, error) {
+	command := exec.CommandContext(ctx, cluster.binaries[Tilelog], arguments...)
+	cluster.group.Attach(command)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("tilelog %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return string(output), err
+}
+
+// FormatLogs returns the last lineCount lines of each process's output.
+func (cluster *Cluster) FormatLogs(lineCount int) string {
+	var text strings.Builder
+	paths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*.log"))
+	for _, host := range cluster.hosts {
+		paths = append(paths, host.LogFile)
+	}
+	slices.Sort(paths)
+	for _, path := range slices.Compact(paths) {
+		content, _ := os.ReadFile(path)
+		lines := slices.Collect(strings.Lines(string(content)))
+		fmt.Fprintf(&text, "==> %s\n%s", path, strings.Join(lines[max(0, len(lines)-lineCount):], ""))
+	}
+	return text.String()
+}
