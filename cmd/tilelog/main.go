@@ -1,0 +1,35 @@
+// Command tilelog runs and operates a replicated certificate transparency log.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "tilelog",
+		Short:         "A replicated certificate transparency log",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+	// One line per command.
+	)
+	return root
+}
+
+func main() {
+	// The first signal cancels the command's context. A second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "tilelog:", err)
+		os.Exit(1)
+	}
+}
