@@ -1,0 +1,129 @@
+// Package config defines, reads and validates a node's configuration file.
+package config
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Version is the newest configuration format that this build reads.
+const Version = 1
+
+// Node is the configuration of one node. docs/configuration.md describes each field.
+type Node struct {
+	Version       int               `json:"version"`
+	Name          topology.NodeName `json:"name"`
+	Host          string            `json:"host"`
+	Zone          string            `json:"zone,omitempty"`
+	Roles         []topology.Role   `json:"roles"`
+	DataDirectory string            `json:"data_directory"`
+	Listen        Listen            `json:"listen"`
+	Advertise     Advertise         `json:"advertise,omitzero"`
+	ClusterTLS    pki.Files         `json:"cluster_tls"`
+	// Seeds lists at least every node with the lock role.
+	Seeds        []Seed       `json:"seeds"`
+	ExternalLock ExternalLock `json:"external_lock,omitzero"`
+	// WriteSetSize is 2f+1, where f is the number of host failures to tolerate.
+	WriteSetSize int `json:"write_set_size"`
+
+	RootsFiles       []string       `json:"roots_files,omitempty"`
+	BlockedKeysFiles []string       `json:"blocked_keys_files,omitempty"`
+	TrustedProxies   []netip.Prefix `json:"trusted_proxies,omitempty"`
+	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
+	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
+
+	Shards []Shard `json:"shards"`
+}
+
+// Listen holds the host:port of each listener.
+type Listen struct {
+	Public string `json:"public,omitempty"`
+	Admin  string `json:"admin"`
+	Peer   string `json:"peer"`
+	// Lock carries Raft traffic between embedded etcd members.
+	Lock string `json:"lock,omitempty"`
+}
+
+// Advertise holds the addresses at which other nodes reach this node's
+// listeners. Each defaults to the listener's own.
+type Advertise struct {
+	Peer string `json:"peer,omitempty"`
+	Lock string `json:"lock,omitempty"`
+}
+
+// Seed is a node that is known before the membership table has been read.
+type Seed struct {
+	Name topology.NodeName `json:"name"`
+	// Address is the node's advertised peer address.
+	Address string          `json:"address"`
+	Host    string          `json:"host"`
+	Zone    string          `json:"zone,omitempty"`
+	Roles   []topology.Role `json:"roles"`
+}
+
+// ExternalLock locates an etcd cluster that replaces the embedded one.
+type ExternalLock struct {
+	Endpoints []string `json:"endpoints"`
+	// TLS defaults to the node's ClusterTLS.
+	TLS pki.Files `json:"tls,omitzero"`
+}
+
+// Shard is one log. It accepts leaves with NotAfter in [NotAfterStart, NotAfterLimit).
+type Shard struct {
+	Name          ct.ShardName `json:"name"`
+	Origin        string       `json:"origin"`
+	PublicKeyFile string       `json:"public_key_file"`
+	// PrivateKeyFile is set exactly on the nodes for which HoldsLogKeys is true.
+	PrivateKeyFile    string    `json:"private_key_file,omitempty"`
+	NotAfterStart     time.Time `json:"not_after_start"`
+	NotAfterLimit     time.Time `json:"not_after_limit"`
+	RejectExpired     bool      `json:"reject_expired,omitempty"`
+	RequireServerAuth bool      `json:"require_server_auth,omitempty"`
+}
+
+// AllRoles returns every role that a node can have.
+func AllRoles() []topology.Role {
+	return append(DataRoles(), topology.RoleLock)
+}
+
+// DataRoles returns every role but the lock role.
+func DataRoles() []topology.Role {
+	return []topology.Role{topology.RoleSubmit, topology.RoleSequencer, topology.RoleStorage, topology.RoleRead}
+}
+
+// HasRole reports whether the node runs role.
+func (n *Node) HasRole(role topology.Role) bool { return slices.Contains(n.Roles, role) }
+
+// HoldsLogKeys reports whether one of the node's roles signs.
+func (n *Node) HoldsLogKeys() bool {
+	return n.HasRole(topology.RoleSubmit) || n.HasRole(topology.RoleSequencer)
+}
+
+// ServesPublic reports whether one of the node's roles needs the public listener.
+func (n *Node) ServesPublic() bool {
+	return n.HasRole(topology.RoleSubmit) || n.HasRole(topology.RoleRead)
+}
+
+// AsSeed returns the entry by which other nodes find this one.
+func (n *Node) AsSeed() Seed {
+	return Seed{Name: n.Name, Address: n.Advertise.Peer, Host: n.Host, Zone: n.Zone, Roles: n.Roles}
+}
+
+// AsNode returns the seed's row in a membership table that has not been read yet.
+func (s Seed) AsNode() topology.Node {
+	return topology.Node{Name: s.Name, Address: s.Address, Host: s.Host, Zone: s.Zone, Roles: s.Roles, State: topology.StateRecovering}
+}
+
+// SeedNodes returns the seeds as rows of a membership table.
+func (n *Node) SeedNodes() []topology.Node {
+	var nodes []topology.Node
+	for _, seed := range n.Seeds {
+		nodes = append(nodes, seed.AsNode())
+	}
+	return nodes
+}

@@ -1,0 +1,120 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/goccy/go-yaml"
+	"github.com/google/renameio/v2"
+
+	"navarretrust.example/tilelog/internal/pki"
+)
+
+// Load reads the file at path, applies defaults, resolves relative paths
+// against the file's directory, and reports every invalid field with its line.
+func Load(path string) (*Node, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	// The version is checked first, because a newer format may have unknown fields.
+	var header struct {
+		Version int `json:"version"`
+	}
+	if yaml.Unmarshal(content, &header) == nil && header.Version > Version {
+		return nil, fmt.Errorf("%s: configuration format version %d is newer than the supported version %d", path, header.Version, Version)
+	}
+	node := new(Node)
+	if err := yaml.UnmarshalWithOptions(content, node, yaml.Strict()); err != nil {
+		// The source excerpt is left out: path may be a key file given by mistake.
+		return nil, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
+	}
+	node.ApplyDefaults()
+	node.resolvePaths(filepath.Dir(path))
+	var errs []error
+	for _, problem := range node.validate() {
+		errs = append(errs, fmt.Errorf("%s:%d: %s: %s", path, findLine(content, problem.field), problem.field, problem.message))
+	}
+	if errs != nil {
+		return nil, errors.Join(errs...)
+	}
+	return node, nil
+}
+
+// Save atomically writes the configuration to path.
+func (n *Node) Save(path string) error {
+	content, err := yaml.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, content, 0o644)
+}
+
+// ApplyDefaults sets the optional fields that are empty.
+func (n *Node) ApplyDefaults() {
+	defaultRoles := AllRoles
+	if len(n.ExternalLock.Endpoints) > 0 {
+		defaultRoles = DataRoles
+		n.ExternalLock.TLS = cmp.Or(n.ExternalLock.TLS, n.ClusterTLS)
+	}
+	if n.Roles == nil {
+		n.Roles = defaultRoles()
+	}
+	for i := range n.Seeds {
+		if n.Seeds[i].Roles == nil {
+			n.Seeds[i].Roles = defaultRoles()
+		}
+	}
+	n.Listen.Admin = cmp.Or(n.Listen.Admin, "127.0.0.1:8401")
+	n.Advertise.Peer = cmp.Or(n.Advertise.Peer, n.Listen.Peer)
+	n.Advertise.Lock = cmp.Or(n.Advertise.Lock, n.Listen.Lock)
+	n.WriteSetSize = cmp.Or(n.WriteSetSize, 3)
+}
+
+func (n *Node) resolvePaths(directory string) {
+	paths := []*string{&n.DataDirectory}
+	for _, files := range []*pki.Files{&n.ClusterTLS, &n.ExternalLock.TLS} {
+		paths = append(paths, &files.CAFile, &files.CertificateFile, &files.KeyFile)
+	}
+	for _, list := range [][]string{n.RootsFiles, n.BlockedKeysFiles} {
+		for i := range list {
+			paths = append(paths, &list[i])
+		}
+	}
+	for i := range n.Shards {
+		paths = append(paths, &n.Shards[i].PublicKeyFile, &n.Shards[i].PrivateKeyFile)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+// findLine returns the line of field, or of its nearest ancestor that is present.
+func findLine(content []byte, field string) int {
+	for query := "$." + field; query != "$"; query = query[:len(query)-len(filepath.Ext(query))] {
+		path, err := yaml.PathString(query)
+		if err != nil {
+			break
+		}
+		if node, err := path.ReadNode(bytes.NewReader(content)); err == nil && node != nil {
+			return node.GetToken().Position.Line
+		}
+	}
+	return 1
+}
+
+// readTextFile reads a file without its byte order mark and carriage returns.
+func readTextFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\r\n"), []byte("\n")), err
+}

@@ -1,0 +1,92 @@
+package config
+
+import (
+	"crypto/ecdsa"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// Keys holds the shards' identities, in the order of Node.Shards.
+type Keys struct {
+	Logs []*ct.Log
+	// Signers is empty on a node that holds no log keys.
+	Signers []*ct.Signer
+}
+
+// LoadKeys reads the shards' key files. It refuses a key that two shards share,
+// because signatures do not cover the origin.
+func (n *Node) LoadKeys() (Keys, error) {
+	var keys Keys
+	for _, shard := range n.Shards {
+		if err := keys.addShard(shard); err != nil {
+			return Keys{}, fmt.Errorf("shard %s: %w", shard.Name, err)
+		}
+	}
+	return keys, nil
+}
+
+func (k *Keys) addShard(shard Shard) error {
+	publicKey, err := readKey[*ecdsa.PublicKey](shard.PublicKeyFile)
+	if err != nil {
+		return err
+	}
+	log, err := ct.NewLog(shard.Name, shard.Origin, publicKey)
+	if err != nil {
+		return err
+	}
+	for _, other := range k.Logs {
+		if other.ID == log.ID {
+			return fmt.Errorf("%s holds the key of shard %s; each shard needs its own", shard.PublicKeyFile, other.Name)
+		}
+	}
+	k.Logs = append(k.Logs, log)
+	if shard.PrivateKeyFile == "" {
+		return nil
+	}
+	privateKey, err := ReadPrivateKey(shard.PrivateKeyFile)
+	if err != nil {
+		return err
+	}
+	if !publicKey.Equal(privateKey.Public()) {
+		return fmt.Errorf("%s does not match %s", shard.PrivateKeyFile, shard.PublicKeyFile)
+	}
+	signer, err := ct.NewSigner(shard.Name, shard.Origin, privateKey)
+	k.Signers = append(k.Signers, signer)
+	return err
+}
+
+// ReadPrivateKey reads a log key from a PEM file.
+func ReadPrivateKey(path string) (*ecdsa.PrivateKey, error) { return readKey[*ecdsa.PrivateKey](path) }
+
+// readKey returns the first key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
+func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		var parsed any
+		switch block.Type {
+		case "PUBLIC KEY":
+			parsed, err = x509.ParsePKIXPublicKey(block.Bytes)
+		case "PRIVATE KEY":
+			parsed, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+		case "EC PRIVATE KEY":
+			parsed, err = x509.ParseECPrivateKey(block.Bytes)
+		default:
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		key, ok := parsed.(Key)
+		if !ok {
+			return nil, fmt.Errorf("%s holds a %T, expected a %T", path, parsed, key)
+		}
+		return key, nil
+	}
+	return nil, fmt.Errorf("%s holds no unencrypted PEM key", path)
+}
