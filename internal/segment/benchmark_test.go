@@ -1,0 +1,50 @@
+package segment_test
+
+import (
+	"bytes"
+	standardgzip "compress/gzip"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/klauspost/compress/gzip"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment/segmenttest"
+)
+
+type compressor interface {
+	io.WriteCloser
+	Reset(io.Writer)
+}
+
+func reportTimePerEntry(b *testing.B, entryCount int) {
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*entryCount), "µs/entry")
+}
+
+func BenchmarkCompressionLevel(b *testing.B) {
+	tiles := segmenttest.ReadRealTiles(b)
+	measure := func(name string, writer compressor) {
+		b.Run(name, func(b *testing.B) {
+			var output bytes.Buffer
+			for b.Loop() {
+				output.Reset()
+				for _, tile := range tiles {
+					writer.Reset(&output)
+					_, _ = writer.Write(tile)
+					_ = writer.Close()
+				}
+			}
+			reportTimePerEntry(b, len(tiles)*ct.TileWidth)
+			b.ReportMetric(float64(output.Len())/float64(len(tiles)*ct.TileWidth), "bytes/entry")
+		})
+	}
+	for level := range gzip.BestCompression + 1 {
+		writer, _ := gzip.NewWriterLevel(nil, level)
+		measure(fmt.Sprint("klauspost-", level), writer)
+	}
+	for _, level := range []int{1, 6} {
+		writer, _ := standardgzip.NewWriterLevel(nil, level)
+		measure(fmt.Sprint("standard-", level), writer)
+	}
+}

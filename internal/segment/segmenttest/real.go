@@ -1,0 +1,40 @@
+package segmenttest
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// ReadRealTiles returns uncompressed data tiles of a production log, or skips
+// the test if they are absent. The test's package must be directly in internal/.
+func ReadRealTiles(t testing.TB) [][]byte {
+	t.Helper()
+	const pattern = "../../../shared/testdata/*/tile/data/*"
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		t.Skipf("no real data tiles match %s", pattern)
+	}
+	tiles := make([][]byte, len(paths))
+	for i, path := range paths {
+		var err error
+		if tiles[i], err = os.ReadFile(path); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return tiles
+}
+
+// NewRealisticLog returns a log that repeats the entries of ReadRealTiles. No
+// entry repeats within a tile, so its tiles compress like the real ones.
+func NewRealisticLog(t testing.TB) *Log {
+	t.Helper()
+	templates, err := ct.ParseLeaves(slices.Concat(ReadRealTiles(t)...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Log{templates: templates}
+}

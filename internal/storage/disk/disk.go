@@ -1,0 +1,218 @@
+// Package disk stores one node's segment files and tracks its inventory.
+//
+// A copy is DIRECTORY/<log ID>/<index>.seg. A damaged copy is renamed to
+// <index>.damaged and serves its intact blocks until the segment is recovered.
+// The only memory per segment is its bit in the inventory.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+)
+
+const (
+	intactSuffix       = ".seg"
+	damagedSuffix      = ".damaged"
+	// foreignSuffix marks a file from another tree, which is never read again.
+	foreignSuffix = ".foreign"
+	temporaryDirectory = "tmp"
+)
+
+var (
+	// ErrNotHeld reports that the node has no copy of a segment.
+	ErrNotHeld = errors.New("segment is not on this node")
+	// ErrFull reports that free space is below the reserve.
+	ErrFull = errors.New("disk is nearly full")
+)
+
+// Options configures a Disk.
+type Options struct {
+	Directory string
+	LogIDs    []ct.LogID
+	// ReserveBytes is the free space below which no segment is accepted. Zero
+	// selects 2 GiB, but at least 1% and at most 10% of the file system.
+	ReserveBytes uint64
+	// Fail is called after an unrecoverable disk error.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Disk is a directory of segment files. It is safe for concurrent use.
+type Disk struct {
+	options Options
+	changed chan struct{}
+
+	// nameMutex makes a change of file names and the matching inventory update
+	// atomic. It is held across I/O, and taken before mutex.
+	nameMutex sync.Mutex
+
+	mutex sync.Mutex
+	// inventories has one entry per configured log, replaced at each change.
+	inventories map[ct.LogID]catalog.Inventory
+	damageCount uint64
+}
+
+// Open lists the segment files without opening any of them.
+func Open(options Options) (*Disk, error) {
+	d := &Disk{options: options, changed: make(chan struct{}, 1), inventories: make(map[ct.LogID]catalog.Inventory)}
+	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
+	if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {
+		return nil, err
+	}
+	for _, logID := range options.LogIDs {
+		held, err := listSegments(d.getLogPath(logID))
+		if err != nil {
+			return nil, err
+		}
+		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
+	}
+	return d, errors.Join(syncDirectory(options.Directory), syncDirectory(filepath.Dir(options.Directory)))
+}
+
+func listSegments(path string) (*roaring.Bitmap, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(path)
+	held := roaring.New()
+	if err != nil || len(entries) == 0 {
+		return held, err
+	}
+	for _, entry := range entries {
+		digits, isSegment := strings.CutSuffix(entry.Name(), intactSuffix)
+		if index, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && len(digits) == 8 && index < segment.MaxCount {
+			held.Add(uint32(index))
+		}
+	}
+	// The previous process may have stopped between a rename and its fsync.
+	return held, syncDirectory(path)
+}
+
+// Changed receives a value after an inventory changes. It is for one receiver.
+func (d *Disk) Changed() <-chan struct{} { return d.changed }
+
+// GetInventory returns a snapshot, which is empty for a log that is not configured.
+func (d *Disk) GetInventory(logID ct.LogID) catalog.Inventory {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if inventory, found := d.inventories[logID]; found {
+		return inventory
+	}
+	return catalog.NewInventory()
+}
+
+// Holds reports whether the inventory lists segment id as held.
+func (d *Disk) Holds(id segment.ID) bool { return d.GetInventory(id.Log).Held.Contains(uint32(id.Index)) }
+
+// Counts are totals over all logs.
+type Counts struct {
+	Held, Lost uint64
+	// Damaged counts the copies found damaged or missing since Open.
+	Damaged uint64
+}
+
+// GetCounts returns the current totals.
+func (d *Disk) GetCounts() Counts {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	counts := Counts{Damaged: d.damageCount}
+	for _, inventory := range d.inventories {
+		counts.Held += inventory.Held.GetCardinality()
+		counts.Lost += inventory.Lost.GetCardinality()
+	}
+	return counts
+}
+
+// Expect marks the segments of previous that are not held as lost.
+func (d *Disk) Expect(logID ct.LogID, previous catalog.Inventory) {
+	d.updateInventory(logID, func(inventory catalog.Inventory) {
+		inventory.Lost.Or(roaring.AndNot(roaring.Or(previous.Held, previous.Lost), inventory.Held))
+	})
+}
+
+// DismissLoss ends the node's responsibility for a lost segment, and deletes
+// its damaged copy. The caller has verified f+1 copies.
+func (d *Disk) DismissLoss(id segment.ID) error {
+	d.nameMutex.Lock()
+	defer d.nameMutex.Unlock()
+	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Lost.Remove(uint32(id.Index)) })
+	return d.removeFile(d.getPath(id, damagedSuffix))
+}
+
+// Remove deletes a copy. The caller has verified enough copies elsewhere.
+func (d *Disk) Remove(id segment.ID) error {
+	d.nameMutex.Lock()
+	defer d.nameMutex.Unlock()
+	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Remove(uint32(id.Index)) })
+	return d.removeFile(d.getPath(id, intactSuffix))
+}
+
+// DeleteLog deletes every file of a log, which must not be configured.
+func (d *Disk) DeleteLog(logID ct.LogID) error {
+	if d.isConfigured(logID) {
+		return fmt.Errorf("log %x is still in the node's configuration; remove its shard and restart the node first", logID[:])
+	}
+	return os.RemoveAll(d.getLogPath(logID))
+}
+
+func (d *Disk) isConfigured(logID ct.LogID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, found := d.inventories[logID]
+	return found
+}
+
+func (d *Disk) updateInventory(logID ct.LogID, modify func(catalog.Inventory)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous, found := d.inventories[logID]
+	if !found {
+		return
+	}
+	inventory := previous.Clone()
+	modify(inventory)
+	if inventory.Equal(previous) {
+		return
+	}
+	d.inventories[logID] = inventory
+	select {
+	case d.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Disk) removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return d.checkFault(err)
+	}
+	return nil
+}
+
+func (d *Disk) getLogPath(logID ct.LogID) string {
+	return fmt.Sprintf("%s/%x", d.options.Directory, logID[:])
+}
+
+func (d *Disk) getPath(id segment.ID, suffix string) string {
+	return fmt.Sprintf("%s/%08d%s", d.getLogPath(id.Log), id.Index, suffix)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

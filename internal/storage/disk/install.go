@@ -1,0 +1,108 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+)
+
+// syncIntervalBytes bounds the dirty pages of a file that is being written, so
+// that its fsync cannot queue a whole segment ahead of the WAL's writes.
+const syncIntervalBytes = 4 << 20
+
+// Install stores a copy of segment id, replacing any previous one. write fills
+// a temporary file, and verify accepts or rejects it. The copy is held only once
+// it is durable; after an error or a crash, no part of it is visible.
+func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func(*segment.Reader) error) error {
+	if !d.isConfigured(id.Log) {
+		return fmt.Errorf("log %x is not in the node's configuration", id.Log[:])
+	}
+	if err := d.CheckSpace(); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Join(d.options.Directory, temporaryDirectory), "")
+	if err != nil {
+		return d.checkFault(err)
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := write(&syncingWriter{disk: d, file: file}); err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err := errors.Join(err, file.Sync()); err != nil {
+		return d.checkFault(err)
+	}
+	reader, err := openComplete(file, info, id)
+	if err != nil {
+		return err
+	}
+	if err := verify(reader); err != nil {
+		return err
+	}
+
+	d.nameMutex.Lock()
+	defer d.nameMutex.Unlock()
+	if err := os.Rename(file.Name(), d.getPath(id, intactSuffix)); err != nil {
+		return d.checkFault(err)
+	}
+	if err := syncDirectory(d.getLogPath(id.Log)); err != nil {
+		return d.checkFault(err)
+	}
+	// A lost segment stays lost until DismissLoss, because one copy is not f+1.
+	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Add(uint32(id.Index)) })
+	return nil
+}
+
+// CheckSpace returns ErrFull if free space is below the reserve, which is left
+// to the WAL, the deduplication index and the lock.
+func (d *Disk) CheckSpace() error {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.options.Directory, &stat); err != nil {
+		return d.checkFault(&fs.PathError{Op: "statfs", Path: d.options.Directory, Err: err})
+	}
+	freeBytes, totalBytes := stat.Bavail*uint64(stat.Bsize), stat.Blocks*uint64(stat.Bsize)
+	reserveBytes := d.options.ReserveBytes
+	if reserveBytes == 0 {
+		reserveBytes = min(max(2<<30, totalBytes/100), totalBytes/10)
+	}
+	if freeBytes < reserveBytes {
+		return fmt.Errorf("%w: %s has %d bytes free, reserve is %d", ErrFull, d.options.Directory, freeBytes, reserveBytes)
+	}
+	return nil
+}
+
+// checkFault reports the error of a file system change to Options.Fail, unless
+// it is nil or a shortage of file descriptors, and returns it.
+func (d *Disk) checkFault(err error) error {
+	if err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		d.options.Fail(fmt.Errorf("segment storage: %w", err))
+	}
+	return err
+}
+
+// syncingWriter fsyncs its file after every syncIntervalBytes.
+type syncingWriter struct {
+	disk       *Disk
+	file       *os.File
+	dirtyBytes int
+}
+
+func (w *syncingWriter) WriteAt(content []byte, offset int64) (int, error) {
+	length, err := w.file.WriteAt(content, offset)
+	if w.dirtyBytes += length; err != nil || w.dirtyBytes < syncIntervalBytes {
+		return length, w.disk.checkFault(err)
+	}
+	w.dirtyBytes = 0
+	if err := w.file.Sync(); err != nil {
+		return length, w.disk.checkFault(err)
+	}
+	return length, w.disk.CheckSpace()
+}

@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+)
+
+// Inspect calls use with the held copy of segment id, whose length it has
+// checked. If the copy is missing or unreadable, or use returns
+// segment.ErrCorrupt, the copy is set aside and the segment becomes lost.
+func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
+	if !d.Holds(id) {
+		return fmt.Errorf("%w: %s", ErrNotHeld, id)
+	}
+	file, err := os.Open(d.getPath(id, intactSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		d.setAside(id, nil, err)
+		return fmt.Errorf("%w: %s", ErrNotHeld, id)
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	reader, err := openComplete(file, info, id)
+	if err == nil {
+		err = use(reader)
+	}
+	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+		d.setAside(id, info, err)
+	}
+	return err
+}
+
+// Read is like Inspect, but falls back to a copy that was set aside. The
+// reader still returns only blocks that match their checksums, so a segment
+// stays readable while each block is intact in some copy.
+func (d *Disk) Read(id segment.ID, use func(*segment.Reader) error) error {
+	inspectErr := d.Inspect(id, use)
+	if inspectErr == nil {
+		return nil
+	}
+	file, err := os.Open(d.getPath(id, damagedSuffix))
+	if err != nil {
+		return inspectErr
+	}
+	defer file.Close()
+	reader, err := segment.NewReader(file, id)
+	if err != nil {
+		return err
+	}
+	return use(reader)
+}
+
+// openComplete returns a reader of file if it has the length that its header states.
+func openComplete(file *os.File, info fs.FileInfo, id segment.ID) (*segment.Reader, error) {
+	reader, err := segment.NewReader(file, id)
+	if err == nil && reader.Size() != info.Size() {
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", segment.ErrCorrupt, id, info.Size(), reader.Size())
+	}
+	return reader, err
+}
+
+// setAside marks segment id as lost, unless the damaged file (nil if missing)
+// has been removed or replaced since it was opened.
+func (d *Disk) setAside(id segment.ID, damaged fs.FileInfo, cause error) {
+	d.nameMutex.Lock()
+	defer d.nameMutex.Unlock()
+	path := d.getPath(id, intactSuffix)
+	current, err := os.Stat(path)
+	if !d.Holds(id) || err == nil && !os.SameFile(current, damaged) {
+		return
+	}
+	d.options.Logger.Warn("segment copy is damaged or missing and will be replaced", "path", path, "error", cause)
+	d.updateInventory(id.Log, func(inventory catalog.Inventory) {
+		inventory.Held.Remove(uint32(id.Index))
+		inventory.Lost.Add(uint32(id.Index))
+		d.damageCount++
+	})
+	suffix := damagedSuffix
+	if errors.Is(cause, segment.ErrWrongRoot) {
+		suffix = foreignSuffix
+	}
+	if err == nil {
+		_ = d.checkFault(os.Rename(path, d.getPath(id, suffix)))
+	}
+}
