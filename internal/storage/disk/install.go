@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 )
@@ -17,12 +18,16 @@ import (
 // that its fsync cannot queue a whole segment ahead of the WAL's writes.
 const syncIntervalBytes = 4 << 20
 
-// Install stores a copy of segment id, replacing any previous one. write fills
-// a temporary file, and verify accepts or rejects it. The copy is held only once
-// it is durable; after an error or a crash, no part of it is visible.
+// Install stores a copy of segment id, replacing any previous one unless its
+// version is newer. write fills a temporary file, and verify accepts or
+// rejects it. The copy is held only once it is durable; after an error or a
+// crash, no part of it is visible.
 func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func(*segment.Reader) error) error {
 	if !d.isConfigured(id.Log) {
 		return fmt.Errorf("log %x is not in the node's configuration", id.Log[:])
+	}
+	if err := d.Inspect(id, func(*segment.Reader) error { return nil }); errors.Is(err, segment.ErrVersion) {
+		return err
 	}
 	if err := d.CheckSpace(); err != nil {
 		return err
@@ -59,6 +64,15 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	// A lost segment stays lost until DismissLoss, because one copy is not f+1.
 	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Add(uint32(id.Index)) })
 	return nil
+}
+
+// Build installs segment id from its uncompressed data tiles, if they give root.
+func (d *Disk) Build(id segment.ID, root ct.Hash, readTile func(ct.Tile) ([]byte, error)) error {
+	write := func(file io.WriterAt) error {
+		_, err := segment.Build(file, id, readTile)
+		return err
+	}
+	return d.Install(id, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
 }
 
 // CheckSpace returns ErrFull if free space is below the reserve, which is left

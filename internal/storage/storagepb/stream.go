@@ -2,8 +2,8 @@ package storagepb
 
 import "slices"
 
-// maxChunkBytes exceeds an ordinary data tile, which thus takes one message.
-const maxChunkBytes = 1 << 20
+// MaxChunkBytes exceeds an ordinary data tile, which thus takes one message.
+const MaxChunkBytes = 1 << 20
 
 // ChunkWriter is an io.Writer that passes its input to a stream's send function,
 // in chunks that fit a message.
@@ -11,7 +11,7 @@ type ChunkWriter func(chunk []byte) error
 
 func (send ChunkWriter) Write(content []byte) (int, error) {
 	sent := 0
-	for chunk := range slices.Chunk(content, maxChunkBytes) {
+	for chunk := range slices.Chunk(content, MaxChunkBytes) {
 		if err := send(chunk); err != nil {
 			return sent, err
 		}

@@ -1,0 +1,89 @@
+package holder
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+)
+
+const (
+	// slotsPerPriority bounds the memory of incoming transfers, about 10 MB each.
+	slotsPerPriority = 3
+	// A background transfer waits for urgent ones for at most maxDeferral, so
+	// that an unrecoverable segment cannot stop all other repair.
+	maxDeferral          = 5 * time.Second
+	deferralPollInterval = 50 * time.Millisecond
+)
+
+// NewLimiter returns a limiter of bytes whose burst is one chunk.
+func NewLimiter(bytesPerSecond int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), storagepb.MaxChunkBytes)
+}
+
+func limitRate(ctx context.Context, output io.Writer, limiter *rate.Limiter) io.Writer {
+	return storagepb.ChunkWriter(func(chunk []byte) error {
+		if err := limiter.WaitN(ctx, len(chunk)); err != nil {
+			return err
+		}
+		_, err := output.Write(chunk)
+		return err
+	})
+}
+
+// limitTransfer applies limiter to all transfers except those of sealing.
+func limitTransfer(ctx context.Context, output io.Writer, limiter *rate.Limiter, priority storagepb.Priority) io.Writer {
+	if priority == storagepb.Priority_PRIORITY_SEALING {
+		return output
+	}
+	return limitRate(ctx, output, limiter)
+}
+
+// transferQueue admits incoming transfers by priority.
+type transferQueue struct {
+	slots map[storagepb.Priority]*semaphore.Weighted
+	// urgentCount is the number of running urgent transfers.
+	urgentCount atomic.Int64
+}
+
+func newTransferQueue() *transferQueue {
+	queue := &transferQueue{slots: make(map[storagepb.Priority]*semaphore.Weighted)}
+	for priority := range storagepb.Priority_name {
+		queue.slots[storagepb.Priority(priority)] = semaphore.NewWeighted(slotsPerPriority)
+	}
+	return queue
+}
+
+func (q *transferQueue) acquire(ctx context.Context, priority storagepb.Priority) (release func(), err error) {
+	slots, found := q.slots[priority]
+	if !found {
+		return nil, status.Errorf(codes.InvalidArgument, "unknown priority %d", priority)
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	var urgentDelta int64
+	if priority == storagepb.Priority_PRIORITY_URGENT {
+		urgentDelta = 1
+	}
+	q.urgentCount.Add(urgentDelta)
+	if priority == storagepb.Priority_PRIORITY_BACKGROUND {
+		ctx, cancel := context.WithTimeout(ctx, maxDeferral)
+		defer cancel()
+		for q.urgentCount.Load() > 0 && ctx.Err() == nil {
+			remote.Sleep(ctx, deferralPollInterval)
+		}
+	}
+	return func() {
+		q.urgentCount.Add(-urgentDelta)
+		slots.Release(1)
+	}, nil
+}

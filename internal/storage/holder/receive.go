@@ -1,0 +1,126 @@
+package holder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Fetch implements the Segments service.
+func (s *Server) Fetch(ctx context.Context, request *storagepb.TransferRequest) (*storagepb.CopyStatus, error) {
+	id, err := authorizeMaintenance(ctx, request.GetSegment())
+	if err != nil {
+		return nil, err
+	}
+	release, err := s.transfers.acquire(ctx, request.GetPriority())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	_, err, _ = s.fetches.Do(fmt.Sprintf("%x/%d", id.Log, id.Index), func() (any, error) {
+		return nil, s.fetchCopy(ctx, id, storagepb.ParseNames(request.GetSources()), request.GetPriority())
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return s.announceCopy(ctx, id)
+}
+
+// fetchCopy tries the sources in random order, unless the local copy is intact.
+func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topology.NodeName, priority storagepb.Priority) error {
+	_, err := s.VerifyCopy(ctx, id, s.verifyLimiter)
+	if err == nil {
+		return nil
+	}
+	for _, i := range rand.Perm(len(sources)) {
+		download := func(output io.Writer) error {
+			return s.options.Client.Download(ctx, limitTransfer(ctx, output, s.receiveLimiter, priority), sources[i], id, priority)
+		}
+		if err = s.installCopy(ctx, id, download); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("copy from node %s: %w", sources[i], err)
+	}
+	return err
+}
+
+// Upload implements the Segments service.
+func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadRequest, storagepb.CopyStatus]) error {
+	ctx := stream.Context()
+	if err := peer.RequireRole(ctx, topology.RoleOperator); err != nil {
+		return err
+	}
+	message, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	id, err := message.GetSegment().Parse()
+	if err != nil {
+		return err
+	}
+	err = s.installCopy(ctx, id, func(output io.Writer) (err error) {
+		for ; err == nil; message, err = stream.Recv() {
+			if _, err := output.Write(message.GetContent()); err != nil {
+				return err
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return convertError(err)
+	}
+	report, err := s.announceCopy(ctx, id)
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(report)
+}
+
+// installCopy stores the file that receive writes, after recomputing its hashes
+// and keys from its entries. It never replaces a copy that has another root.
+func (s *Server) installCopy(ctx context.Context, id segment.ID, receive func(io.Writer) error) error {
+	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
+	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
+		if err := s.verifyRoot(ctx, id, reader); err != nil {
+			return err
+		}
+		if err := reader.VerifyEntries(func(ct.Tile, []byte) error { return ctx.Err() }); err != nil {
+			return err
+		}
+		root := reader.Root()
+		if existing, _ := s.Stat(ctx, storagepb.EncodeID(id)); len(existing.GetRoot()) > 0 && !bytes.Equal(existing.GetRoot(), root[:]) {
+			return status.Errorf(codes.AlreadyExists, "%s is stored with root %x, the new copy has root %x", id, existing.GetRoot(), root[:])
+		}
+		return nil
+	})
+}
+
+// announceCopy adds a new copy to the catalog and confirms it. If the lock is
+// down the report says so, and the periodic publication adds the copy later.
+func (s *Server) announceCopy(ctx context.Context, id segment.ID) (*storagepb.CopyStatus, error) {
+	s.publishInventory(ctx)
+	report, err := s.confirmCopy(id, func(*segment.Reader) error { return nil })
+	return report, convertError(err)
+}
+
+func (s *Server) publishInventory(ctx context.Context) {
+	if s.options.Publisher.HasPublished() {
+		_ = s.options.Publisher.Publish(ctx)
+	}
+}

@@ -1,0 +1,68 @@
+package holder
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Remove implements the Segments service.
+//
+// The node stops confirming its copy before it asks the keepers to verify
+// theirs. Among concurrent removals, the one that started last therefore counts
+// only copies that none of the others deletes.
+func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (*storagepb.Empty, error) {
+	id, err := authorizeMaintenance(ctx, request.GetSegment())
+	if err != nil {
+		return nil, err
+	}
+	if _, isRemoving := s.removing.LoadOrStore(id, struct{}{}); isRemoving {
+		return nil, status.Errorf(codes.Aborted, "%s is already being removed", id)
+	}
+	defer s.removing.Delete(id)
+
+	var root ct.Hash
+	err = s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
+		root = reader.Root()
+		return nil
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	table := s.options.Client.GetTable()
+	copies := s.options.Client.VerifyCopies(ctx, id, table.Select(storagepb.ParseNames(request.GetKeepers())).Names(), false)
+	verifyErr := remote.JoinErrors(copies)
+	copies = slices.DeleteFunc(copies, func(reply remote.Copy) bool { return !bytes.Equal(reply.Value.GetRoot(), root[:]) })
+	if hostCount := table.Select(remote.ListHolders(copies)).CountHosts(); hostCount < placement.CopyCount {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is verified on %d other hosts, removal needs %d (errors: %v)",
+			id, hostCount, placement.CopyCount, verifyErr)
+	}
+	if err := s.options.Disk.Remove(id); err != nil {
+		return nil, err
+	}
+	s.publishInventory(ctx)
+	return &storagepb.Empty{}, nil
+}
+
+// DeleteLog implements the Segments service.
+func (s *Server) DeleteLog(ctx context.Context, request *storagepb.LogRequest) (*storagepb.Empty, error) {
+	if err := peer.RequireRole(ctx, topology.RoleOperator); err != nil {
+		return nil, err
+	}
+	logID, err := storagepb.ParseLogID(request.GetLogId())
+	if err != nil {
+		return nil, err
+	}
+	return &storagepb.Empty{}, s.options.Disk.DeleteLog(logID)
+}

@@ -1,0 +1,163 @@
+// Package holder serves one storage node's segment copies to its peers, and
+// receives, verifies and removes copies at their request.
+package holder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/disk"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	rootTimeout = 500 * time.Millisecond
+	// verifyRateFactor relates the rate of verification, which only reads the
+	// local disk, to the rate of transfers.
+	verifyRateFactor = 4
+)
+
+// Options configures a Server.
+type Options struct {
+	Disk      *disk.Disk
+	Publisher *catalog.Publisher
+	Client    *remote.Client
+	// ReadRoot returns the published root of a segment.
+	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
+	// IsSealing reports whether this node is building or distributing a segment.
+	IsSealing func(segment.ID) bool
+	// RepairBytesPerSecond limits repair traffic in each direction.
+	RepairBytesPerSecond int
+}
+
+// Server implements the Segments service.
+type Server struct {
+	storagepb.UnimplementedSegmentsServer
+	options Options
+
+	sendLimiter, receiveLimiter, verifyLimiter *rate.Limiter
+	verifySlots                                *semaphore.Weighted
+	transfers                                  *transferQueue
+	fetches                                    singleflight.Group
+	// removing has a key for each segment.ID with a Remove call in progress.
+	removing sync.Map
+}
+
+// NewServer returns a server, which the caller registers.
+func NewServer(options Options) *Server {
+	return &Server{
+		options:        options,
+		sendLimiter:    NewLimiter(options.RepairBytesPerSecond),
+		receiveLimiter: NewLimiter(options.RepairBytesPerSecond),
+		verifyLimiter:  NewLimiter(verifyRateFactor * options.RepairBytesPerSecond),
+		verifySlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		transfers:      newTransferQueue(),
+	}
+}
+
+type chunkStream = grpc.ServerStreamingServer[storagepb.Chunk]
+
+func newChunkWriter(stream chunkStream) io.Writer {
+	return storagepb.ChunkWriter(func(chunk []byte) error { return stream.Send(&storagepb.Chunk{Content: chunk}) })
+}
+
+// ReadTile implements the Segments service.
+func (s *Server) ReadTile(request *storagepb.ReadTileRequest, stream chunkStream) error {
+	id, err := request.GetSegment().Parse()
+	if err != nil {
+		return err
+	}
+	tile := ct.Tile{Level: int(request.GetLevel()), Index: request.GetIndex(), Width: ct.TileWidth}
+	if request.GetIsData() {
+		tile.Kind, tile.Level = ct.DataTile, 0
+	}
+	var content []byte
+	err = s.options.Disk.Read(id, func(reader *segment.Reader) error {
+		content, err = reader.ReadTile(tile)
+		return err
+	})
+	if err == nil {
+		_, err = newChunkWriter(stream).Write(content)
+	}
+	return convertError(err)
+}
+
+// ReadKeys implements the Segments service.
+func (s *Server) ReadKeys(_ context.Context, request *storagepb.ReadKeysRequest) (*storagepb.Chunk, error) {
+	id, err := request.GetSegment().Parse()
+	if err != nil {
+		return nil, err
+	}
+	first, last := request.GetFirstPrefix(), request.GetLastPrefix()
+	if max(first, last) > math.MaxUint16 {
+		return nil, status.Errorf(codes.InvalidArgument, "key prefix range %d to %d exceeds 16 bits", first, last)
+	}
+	var keys []segment.IndexedKey
+	err = s.options.Disk.Read(id, func(reader *segment.Reader) error {
+		keys, err = reader.ReadKeys(segment.KeyRange{First: uint16(first), Last: uint16(last)})
+		return err
+	})
+	return storagepb.EncodeKeys(keys), convertError(err)
+}
+
+// ReadFile implements the Segments service.
+func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream) error {
+	id, err := request.GetSegment().Parse()
+	if err != nil {
+		return err
+	}
+	output := limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request.GetPriority())
+	return convertError(s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
+		_, err := reader.WriteTo(output)
+		return err
+	}))
+}
+
+// ReadInventory implements the Segments service.
+func (s *Server) ReadInventory(_ context.Context, request *storagepb.LogRequest) (*storagepb.Inventory, error) {
+	logID, err := storagepb.ParseLogID(request.GetLogId())
+	if err != nil {
+		return nil, err
+	}
+	return s.options.Disk.GetInventory(logID).Encode(), nil
+}
+
+// authorizeMaintenance admits storage nodes and operators, and parses encodedID.
+func authorizeMaintenance(ctx context.Context, encodedID *storagepb.SegmentID) (segment.ID, error) {
+	if err := peer.RequireRole(ctx, topology.RoleStorage, topology.RoleOperator); err != nil {
+		return segment.ID{}, err
+	}
+	return encodedID.Parse()
+}
+
+// convertError gives the errors of the disk their gRPC status codes.
+func convertError(err error) error {
+	switch {
+	case errors.Is(err, disk.ErrNotHeld):
+		return status.Error(codes.NotFound, err.Error())
+	case errors.Is(err, disk.ErrFull):
+		return status.Error(codes.ResourceExhausted, err.Error())
+	case errors.Is(err, segment.ErrCorrupt):
+		return status.Error(codes.DataLoss, err.Error())
+	default:
+		return err
+	}
+}

@@ -1,0 +1,175 @@
+// Package recovery finds the segments that a storage node has lost, by comparing
+// its disk with the catalog and by scrubbing, and brings each back to f+1
+// verified copies. Until then the node is not ready, so that restoring nodes one
+// after another cannot destroy the last copy.
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/disk"
+	"navarretrust.example/tilelog/internal/storage/holder"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// An unchanged node rechecks its records every minPublishInterval plus
+	// publishIntervalPerNode for each storage node, so that the whole cluster
+	// sends the lock fewer than 50 reads a second.
+	minPublishInterval     = 2 * time.Second
+	publishIntervalPerNode = 20 * time.Millisecond
+	// maxCrossCheckNodes is the size of the largest cluster in which a starting
+	// node reads the inventories of all others.
+	maxCrossCheckNodes = 16
+)
+
+// Options configures a Recovery.
+type Options struct {
+	Name topology.NodeName
+	Logs []*ct.Log
+	// IsRegistered reports whether this process has joined the cluster as Name.
+	IsRegistered func() bool
+	// GetRequiredCopies returns f+1.
+	GetRequiredCopies func() int
+	// ReadRoot returns the published root of a segment.
+	ReadRoot            func(context.Context, segment.ID) (ct.Hash, error)
+	ScrubBytesPerSecond int
+	Etcd                clientv3.KV
+	Disk                *disk.Disk
+	Publisher           *catalog.Publisher
+	Holder              *holder.Server
+	Client              *remote.Client
+	Logger              *slog.Logger
+}
+
+// Recovery keeps one node's disk, catalog records and readiness consistent.
+type Recovery struct {
+	options Options
+	// isAssessed is set once the inventory lists everything lost before this boot.
+	isAssessed atomic.Bool
+	// lastFailure is the latest error of the current phase, for Waiting.
+	lastFailure atomic.Pointer[error]
+}
+
+// New returns a Recovery that is waiting until it has run.
+func New(options Options) *Recovery { return &Recovery{options: options} }
+
+// Waiting is empty once everything that the node lost has f+1 verified copies.
+func (r *Recovery) Waiting() []string {
+	var reason string
+	if !r.isAssessed.Load() {
+		reason = "the segment catalog, to find out which segments this node has lost"
+	} else if lostCount := r.options.Disk.GetCounts().Lost; lostCount > 0 {
+		reason = fmt.Sprintf("%d verified copies of each of %d segments that this node has lost", r.options.GetRequiredCopies(), lostCount)
+	} else {
+		return nil
+	}
+	if failure := r.lastFailure.Load(); failure != nil {
+		reason += fmt.Sprintf(" (%v)", *failure)
+	}
+	return []string{reason}
+}
+
+// Run assesses the disk, and then publishes, restores and scrubs until ctx ends.
+func (r *Recovery) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { r.scrubNewest(ctx) })
+	for delay := time.Duration(0); remote.Sleep(ctx, delay); delay = retryInterval {
+		if !r.options.IsRegistered() {
+			continue
+		}
+		err := r.assessLosses(ctx)
+		if err == nil {
+			break
+		}
+		r.lastFailure.Store(&err)
+	}
+	if group.Wait(); ctx.Err() != nil {
+		return
+	}
+	r.lastFailure.Store(nil)
+	r.isAssessed.Store(true)
+
+	group.Go(func() { r.runPublisher(ctx) })
+	group.Go(func() { r.runScrubber(ctx) })
+	group.Go(func() { r.runRestorer(ctx) })
+	group.Wait()
+}
+
+func (r *Recovery) assessLosses(ctx context.Context) error {
+	if err := r.options.Publisher.Publish(ctx); err != nil {
+		return err
+	}
+	table := r.options.Client.GetTable()
+	if len(table) > maxCrossCheckNodes {
+		return nil
+	}
+	var group errgroup.Group
+	for _, log := range r.options.Logs {
+		group.Go(func() error { return r.crossCheck(ctx, log.ID, table) })
+	}
+	return group.Wait()
+}
+
+// crossCheck covers a catalog that was rolled back together with this disk. A
+// segment that fewer than f+1 hosts account for has lost a copy unnoticed, and
+// this node must assume that the copy was its own.
+func (r *Recovery) crossCheck(ctx context.Context, logID ct.LogID, table placement.Table) error {
+	view, err := catalog.ReadView(ctx, r.options.Etcd, logID)
+	if err != nil {
+		return err
+	}
+	peers := table.Filter(func(node topology.Node) bool { return placement.IsLive(node) && node.Name != r.options.Name })
+	maps.Copy(view, r.options.Client.ReadInventories(ctx, logID, peers.Names()))
+	held := r.options.Disk.GetInventory(logID).Held
+	for name, inventory := range view {
+		view[name] = catalog.Inventory{Held: roaring.AndNot(inventory.Held, held), Lost: inventory.Lost}
+	}
+	suspects := catalog.NewInventory()
+	requiredCopies := r.options.GetRequiredCopies()
+	for index, holders := range view.ListHolders() {
+		if table.Select(holders).CountHosts() < requiredCopies {
+			suspects.Lost.Add(uint32(index))
+		}
+	}
+	for name, inventory := range view {
+		if _, isMember := table.Find(name); isMember {
+			suspects.Lost.AndNot(inventory.Lost) // That node knows, and is not ready.
+		}
+	}
+	r.options.Disk.Expect(logID, suspects)
+	return nil
+}
+
+// runPublisher publishes each change of the inventory, and periodically repairs
+// records that the lock has lost.
+func (r *Recovery) runPublisher(ctx context.Context) {
+	for remote.Sleep(ctx, retryInterval) {
+		interval := minPublishInterval + publishIntervalPerNode*time.Duration(len(r.options.Client.GetTable()))
+		if r.options.Publisher.Publish(ctx) != nil {
+			interval /= 16
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.options.Disk.Changed():
+		case <-time.After(interval + rand.N(interval/4)):
+		}
+	}
+}

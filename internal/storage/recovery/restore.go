@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+)
+
+const (
+	restoreConcurrency = 4
+	lossPollInterval   = 250 * time.Millisecond
+	// restoreTransferTimeout replaces an unresponsive target. A segment too
+	// large for it is copied by the log's repair coordinator instead.
+	restoreTransferTimeout = time.Minute
+)
+
+func (r *Recovery) runRestorer(ctx context.Context) {
+	for delay := time.Duration(0); remote.Sleep(ctx, delay); {
+		var hasFailed atomic.Bool
+		var group errgroup.Group
+		group.SetLimit(restoreConcurrency)
+		for _, log := range r.options.Logs {
+			for index := range roaring.Values(r.options.Disk.GetInventory(log.ID).Lost) {
+				if ctx.Err() != nil {
+					break
+				}
+				group.Go(func() error {
+					if err := r.restoreSegment(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}); err != nil {
+						err = fmt.Errorf("shard %s: %w", log.Name, err)
+						r.lastFailure.Store(&err)
+						hasFailed.Store(true)
+						remote.Sleep(ctx, retryInterval)
+					}
+					return nil
+				})
+			}
+		}
+		_ = group.Wait() // The tasks report through lastFailure.
+		if delay = lossPollInterval; !hasFailed.Load() {
+			r.lastFailure.Store(nil)
+		}
+	}
+}
+
+// restoreSegment has the holders of a lost segment verify it, replaces the
+// missing copies, and dismisses the loss if at least f+1 hosts then have one.
+func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
+	client := r.options.Client
+	holders := remote.ListHolders(client.FindCopies(ctx, id, r.options.Name))
+	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, false))
+	if len(holders) == 0 {
+		if err := r.salvageSegment(ctx, id); err != nil {
+			return err
+		}
+		holders = append(holders, r.options.Name)
+	}
+	keepers, failures := client.Replicate(ctx, remote.Replication{
+		ID: id, Holders: holders, Candidates: client.GetTable().Filter(placement.IsWritable),
+		Priority: storagepb.Priority_PRIORITY_URGENT, Timeout: restoreTransferTimeout,
+	})
+	hostCount := client.GetTable().Select(append(keepers, holders...)).CountHosts()
+	if requiredCopies := r.options.GetRequiredCopies(); hostCount < requiredCopies {
+		return remote.NewShortageError(id, hostCount, requiredCopies, failures)
+	}
+	return r.options.Disk.DismissLoss(id)
+}
+
+// salvageSegment rebuilds a segment of which every copy is damaged, from the
+// data tiles that are intact in one copy or another.
+func (r *Recovery) salvageSegment(ctx context.Context, id segment.ID) error {
+	rootContext, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	root, err := r.options.ReadRoot(rootContext, id)
+	if err != nil {
+		return fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
+	}
+	return r.options.Disk.Build(id, root, func(tile ct.Tile) ([]byte, error) {
+		compressed, err := r.options.Client.ReadTile(ctx, id.Log, tile)
+		if err != nil {
+			return nil, err
+		}
+		decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
+		if err != nil {
+			return nil, err
+		}
+		return io.ReadAll(io.LimitReader(decompressor, segment.MaxTileBytes))
+	})
+}

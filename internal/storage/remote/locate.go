@@ -1,0 +1,110 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// maxCachedGroups bounds the location cache. A group has at most 768
+	// holders and takes under 250 kB, whatever the size of the cluster.
+	maxCachedGroups = 128
+	locateTimeout   = 300 * time.Millisecond
+	// locateInterval separates two Locate calls for one group.
+	locateInterval = 2 * time.Second
+	// searchWidth is the number of highest-ranked nodes that are asked for a
+	// segment in addition to its cataloged holders.
+	searchWidth = 9
+	statTimeout = time.Second
+)
+
+// location is the outcome of one Locate call.
+type location struct {
+	// view is nil if the coordinator did not answer.
+	view       catalog.View
+	receivedAt time.Time
+	// isStale is set once a segment was not on the nodes that view lists.
+	isStale bool
+}
+
+func getGroup(id segment.ID) segment.ID {
+	id.Index -= id.Index % storagepb.LocationGroupSize
+	return id
+}
+
+// locate returns the cataloged holders of segment id, which are only a hint,
+// and whether the coordinator has answered.
+func (c *Client) locate(ctx context.Context, id segment.ID) (holders []topology.NodeName, hasCatalog bool) {
+	table := c.GetTable()
+	if len(table) <= placement.CopyCount {
+		return table.Names(), false
+	}
+	cached, _ := c.locations.Get(getGroup(id))
+	holders = cached.view.FindHolders(id.Index)
+	if (len(holders) == 0 || cached.isStale) && time.Since(cached.receivedAt) >= locateInterval {
+		cached = location{view: c.fetchLocations(ctx, table.ChooseCoordinator(id.Log), id), receivedAt: time.Now()}
+		c.locations.Add(getGroup(id), cached)
+		holders = cached.view.FindHolders(id.Index)
+	}
+	return holders, cached.view != nil
+}
+
+func (c *Client) invalidateLocation(id segment.ID) {
+	if cached, found := c.locations.Peek(getGroup(id)); found {
+		cached.isStale = true
+		c.locations.Add(getGroup(id), cached)
+	}
+}
+
+// fetchLocations returns nil if the coordinator gives no valid answer.
+func (c *Client) fetchLocations(ctx context.Context, coordinator topology.NodeName, id segment.ID) catalog.View {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	response, err := storagepb.NewCoordinatorClient(c.options.Pool.Conn(coordinator, peer.Read)).Locate(ctx, storagepb.EncodeID(id))
+	if err != nil {
+		return nil
+	}
+	view := make(catalog.View, len(response.GetInventories()))
+	for name, encoded := range response.GetInventories() {
+		if view[topology.NodeName(name)], err = catalog.ParseInventory(encoded); err != nil {
+			return nil
+		}
+	}
+	return view
+}
+
+// Copy is one node's report on its copy of a segment.
+type Copy = Reply[*storagepb.CopyStatus]
+
+// ListHolders returns the nodes that reported an intact, durable copy.
+func ListHolders(copies []Copy) []topology.NodeName {
+	var holders []topology.NodeName
+	for _, reply := range copies {
+		if reply.Err == nil && len(reply.Value.GetRoot()) > 0 {
+			holders = append(holders, reply.Node)
+		}
+	}
+	return holders
+}
+
+// FindCopies asks the live nodes that are likely to hold segment id, and
+// extraNodes, about their copies.
+func (c *Client) FindCopies(ctx context.Context, id segment.ID, extraNodes ...topology.NodeName) []Copy {
+	c.invalidateLocation(id)
+	cataloged, _ := c.locate(ctx, id)
+	live := c.GetTable().Filter(placement.IsLive)
+	ranked := live.Rank(id)
+	names := slices.Concat(extraNodes, cataloged, ranked[:min(len(ranked), searchWidth)], live.Choose(id, nil))
+	return callAll(ctx, c, live.Select(names).Names(), statTimeout,
+		func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
+			return node.Stat(ctx, storagepb.EncodeID(id))
+		})
+}

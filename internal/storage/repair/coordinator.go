@@ -1,0 +1,232 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// The catalog is read pollsPerDelay times per Options.Delay, and less often
+	// by pollIntervalPerNode for each node, which bounds the records read a second.
+	pollsPerDelay       = 8
+	pollIntervalPerNode = 2 * time.Millisecond
+	// replanInterval is the longest time between plans while nothing but free
+	// space changes.
+	replanInterval = time.Minute
+	// A plan is executed for at most planLifetime, so that a new failure takes
+	// precedence over the rest of an old plan.
+	planLifetime = 5 * time.Second
+	// failureDelay keeps tasks that fail at once from running in a tight loop.
+	failureDelay = 250 * time.Millisecond
+	tasksPerNode = 2
+	maxTasks     = 256
+)
+
+// snapshot is an immutable result of reading the catalog.
+type snapshot struct {
+	view           catalog.View
+	holders        holderMap
+	live, eligible []topology.NodeName
+	redundancy     Redundancy
+	createdAt      time.Time
+}
+
+// outcome is the result of a task.
+type outcome struct {
+	index    ct.SegmentIndex
+	failures []remote.Copy
+	err      error
+}
+
+// coordinator directs the repair of one log. Only run's goroutine uses the
+// fields after latest.
+type coordinator struct {
+	options Options
+	log     *ct.Log
+	tasks   sync.WaitGroup
+	// outcomes has room for every running task.
+	outcomes chan outcome
+	// latest is nil while another node coordinates the log.
+	latest atomic.Pointer[snapshot]
+
+	running   map[ct.SegmentIndex]bool
+	downSince map[topology.NodeName]time.Time
+	// refusedAt records when a target was last full or too slow.
+	refusedAt map[topology.NodeName]time.Time
+	// isSettled means that the plan for latest was empty.
+	isSettled bool
+	warnings  rate.Sometimes
+}
+
+func newCoordinator(options Options, log *ct.Log) *coordinator {
+	return &coordinator{
+		options: options, log: log, outcomes: make(chan outcome, maxTasks),
+		running:   make(map[ct.SegmentIndex]bool),
+		refusedAt: make(map[topology.NodeName]time.Time),
+		warnings:  rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+func (c *coordinator) run(ctx context.Context) {
+	defer c.tasks.Wait()
+	for ctx.Err() == nil {
+		startedAt, table := time.Now(), c.options.Client.GetTable()
+		interval := c.options.Delay/pollsPerDelay + pollIntervalPerNode*time.Duration(len(table))
+		switch {
+		case !c.options.IsRegistered():
+			interval /= pollsPerDelay
+		case table.ChooseCoordinator(c.log.ID) == c.options.Name:
+			c.executePlan(ctx, c.createPlan(ctx, table), min(maxTasks, tasksPerNode*len(table)))
+		default:
+			c.latest.Store(nil)
+			c.downSince = nil
+		}
+		remote.Sleep(ctx, interval-time.Since(startedAt))
+	}
+}
+
+// createPlan reads the catalog and returns the tasks to start, in order.
+func (c *coordinator) createPlan(ctx context.Context, table placement.Table) []task {
+	// Nodes update the catalog before they answer, so the view that follows
+	// reflects every task that has left c.running.
+	for len(c.outcomes) > 0 {
+		c.recordOutcome(<-c.outcomes)
+	}
+	view, err := catalog.ReadView(ctx, c.options.Etcd, c.log.ID)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.logFailure(err)
+		}
+		return nil
+	}
+	live, eligible := table.Filter(placement.IsLive), c.selectEligible(table)
+	current := &snapshot{view: view, live: live.Names(), eligible: eligible.Names(), createdAt: time.Now()}
+	previous := c.latest.Load()
+	if previous != nil && c.isSettled && time.Since(previous.createdAt) < replanInterval && previous.hasSameInput(current) {
+		return nil
+	}
+	current.holders = view.ListHolders()
+	current.redundancy = MeasureRedundancy(current.holders, live)
+	c.latest.Store(current)
+
+	tasks := planRepairs(current.holders, live, eligible)
+	if len(c.running) == 0 && len(eligible.Filter(placement.IsLive)) == len(eligible) {
+		// Moves need exact counts, so they wait for running tasks and for nodes
+		// that may be about to return.
+		tasks = append(tasks, planMoves(current.holders, eligible)...)
+	}
+	c.isSettled = len(tasks) == 0 && len(c.running) == 0
+	return slices.DeleteFunc(tasks, func(planned task) bool {
+		// A segment whose holders are changing is being sealed or recovered, or
+		// the catalog is being rebuilt. It is reconsidered at the next poll.
+		return c.running[planned.index] || previous == nil || len(previous.holders[planned.index]) != len(planned.holders)
+	})
+}
+
+func (s *snapshot) hasSameInput(other *snapshot) bool {
+	return slices.Equal(s.live, other.live) && slices.Equal(s.eligible, other.eligible) &&
+		maps.EqualFunc(s.view, other.view, catalog.Inventory.Equal)
+}
+
+// selectEligible returns the nodes that may keep copies: those that are not
+// draining, and are live or have been down for less than Options.Delay.
+func (c *coordinator) selectEligible(table placement.Table) placement.Table {
+	previous := c.downSince
+	c.downSince = make(map[topology.NodeName]time.Time)
+	return table.Filter(func(node topology.Node) bool {
+		if placement.IsLive(node) {
+			return !node.Draining
+		}
+		since, found := previous[node.Name]
+		if !found {
+			since = time.Now()
+		}
+		c.downSince[node.Name] = since
+		return !node.Draining && time.Since(since) < c.options.Delay
+	})
+}
+
+// executePlan starts tasks in order, with at most concurrency running, until
+// planLifetime has passed. It does not wait for them.
+func (c *coordinator) executePlan(ctx context.Context, tasks []task, concurrency int) {
+	planContext, cancel := context.WithTimeout(ctx, planLifetime)
+	defer cancel()
+	maps.DeleteFunc(c.refusedAt, func(_ topology.NodeName, at time.Time) bool { return time.Since(at) > c.options.Delay })
+	for _, next := range tasks {
+		for len(c.running) >= concurrency && planContext.Err() == nil {
+			select {
+			case finished := <-c.outcomes:
+				c.recordOutcome(finished)
+			case <-planContext.Done():
+			}
+		}
+		if planContext.Err() != nil {
+			return
+		}
+		if c.running[next.index] {
+			continue
+		}
+		next.candidates = next.candidates.Filter(func(node topology.Node) bool {
+			_, hasRefused := c.refusedAt[node.Name]
+			return !hasRefused || slices.Contains(next.holders, node.Name)
+		})
+		c.running[next.index] = true
+		c.tasks.Go(func() { c.outcomes <- c.executeTask(ctx, next) })
+	}
+}
+
+func (c *coordinator) executeTask(ctx context.Context, planned task) outcome {
+	id, priority := segment.ID{Log: c.log.ID, Index: planned.index}, storagepb.Priority_PRIORITY_BACKGROUND
+	if planned.copyCount < c.options.GetRequiredCopies() {
+		priority = storagepb.Priority_PRIORITY_URGENT
+	}
+	keepers, failures := c.options.Client.Replicate(ctx, remote.Replication{
+		ID: id, Holders: planned.holders, Candidates: planned.candidates, Priority: priority, Timeout: remote.TransferTimeout,
+	})
+	result := outcome{index: planned.index, failures: failures, err: remote.JoinErrors(failures)}
+	table := c.options.Client.GetTable()
+	if len(table.Select(keepers).Filter(placement.IsLive)) == placement.CopyCount {
+		surplus := table.Select(planned.holders).Filter(func(node topology.Node) bool {
+			return placement.IsLive(node) && !slices.Contains(keepers, node.Name)
+		})
+		result.err = errors.Join(result.err, c.options.Client.RemoveCopies(ctx, id, surplus.Names(), keepers))
+	}
+	if result.err != nil {
+		remote.Sleep(ctx, failureDelay)
+	}
+	return result
+}
+
+func (c *coordinator) recordOutcome(finished outcome) {
+	delete(c.running, finished.index)
+	for _, failure := range finished.failures {
+		// The other codes may be the fault of the source.
+		if code := status.Code(failure.Err); code == codes.ResourceExhausted || code == codes.DeadlineExceeded {
+			c.refusedAt[failure.Node] = time.Now()
+		}
+	}
+	if finished.err != nil {
+		c.logFailure(finished.err)
+	}
+}
+
+func (c *coordinator) logFailure(err error) {
+	c.warnings.Do(func() { c.options.Logger.Warn("segment repair failed and will be retried", "shard", c.log.Name, "error", err) })
+}

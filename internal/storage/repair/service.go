@@ -1,0 +1,116 @@
+// Package repair keeps every segment on three hosts: it replaces the copies of
+// failed and draining nodes, removes surplus copies, and rebalances.
+//
+// Each log has one coordinator, chosen by hashing. It alone reads the log's
+// whole catalog, and it only issues commands: the bytes flow between the other
+// nodes, so repair gets faster as the cluster grows. Safety does not depend on
+// the coordinator being unique or its catalog being right.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Options configures a Service.
+type Options struct {
+	Name topology.NodeName
+	Logs []*ct.Log
+	// IsRegistered reports whether this process has joined the cluster as Name.
+	IsRegistered func() bool
+	// GetRequiredCopies returns f+1.
+	GetRequiredCopies func() int
+	// Delay is how long a node is down before its copies are replaced.
+	Delay  time.Duration
+	Etcd   clientv3.KV
+	Client *remote.Client
+	Logger *slog.Logger
+}
+
+// Service coordinates the logs that hash to this node, and implements the
+// Coordinator service.
+type Service struct {
+	storagepb.UnimplementedCoordinatorServer
+	coordinators map[ct.LogID]*coordinator
+}
+
+// NewService returns a service, which the caller registers.
+func NewService(options Options) *Service {
+	service := &Service{coordinators: make(map[ct.LogID]*coordinator)}
+	for _, log := range options.Logs {
+		service.coordinators[log.ID] = newCoordinator(options, log)
+	}
+	return service
+}
+
+// Run coordinates until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for _, coordinator := range s.coordinators {
+		group.Go(func() { coordinator.run(ctx) })
+	}
+	group.Wait()
+}
+
+// GetRedundancy returns a log's latest figures, if this node coordinates it.
+func (s *Service) GetRedundancy(logID ct.LogID) (Redundancy, error) {
+	latest, err := s.getSnapshot(logID)
+	if err != nil {
+		return Redundancy{}, err
+	}
+	return latest.redundancy, nil
+}
+
+func (s *Service) getSnapshot(logID ct.LogID) (*snapshot, error) {
+	if coordinator, found := s.coordinators[logID]; found {
+		if latest := coordinator.latest.Load(); latest != nil {
+			return latest, nil
+		}
+	}
+	return nil, status.Errorf(codes.FailedPrecondition, "node has not read the catalog of log %x", logID[:])
+}
+
+// ReadRedundancy implements the Coordinator service.
+func (s *Service) ReadRedundancy(_ context.Context, request *storagepb.LogRequest) (*storagepb.Redundancy, error) {
+	logID, err := storagepb.ParseLogID(request.GetLogId())
+	if err != nil {
+		return nil, err
+	}
+	redundancy, err := s.GetRedundancy(logID)
+	return &storagepb.Redundancy{SegmentsByCopyCount: redundancy[:]}, err
+}
+
+// Locate implements the Coordinator service. It answers from memory, also
+// while the lock is down.
+func (s *Service) Locate(_ context.Context, request *storagepb.SegmentID) (*storagepb.Locations, error) {
+	id, err := request.Parse()
+	if err != nil {
+		return nil, err
+	}
+	latest, err := s.getSnapshot(id.Log)
+	if err != nil {
+		return nil, err
+	}
+	first, group := uint64(id.Index-id.Index%storagepb.LocationGroupSize), roaring.New()
+	group.AddRange(first, first+storagepb.LocationGroupSize)
+	inventories := make(map[string]*storagepb.Inventory)
+	for name, inventory := range latest.view {
+		if inventory.Held.Intersects(group) {
+			inventories[string(name)] = catalog.Inventory{Held: roaring.And(inventory.Held, group), Lost: roaring.New()}.Encode()
+		}
+	}
+	return &storagepb.Locations{Inventories: inventories}, nil
+}
