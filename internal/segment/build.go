@@ -1,18 +1,11 @@
 package segment
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 
-	"github.com/klauspost/compress/gzip"
-
 	"navarretrust.example/tilelog/internal/ct"
 )
-
-// compressionLevel is not part of the format. See journal/segment-compression.md.
-const compressionLevel = 2
 
 // Build writes segment id to output and returns the Merkle root of its entries,
 // which the caller must compare with a trusted root.
@@ -33,11 +26,8 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 		return err
 	}
 
-	var compressed bytes.Buffer
-	compressor, err := gzip.NewWriterLevel(&compressed, compressionLevel)
-	if err != nil {
-		return ct.Hash{}, err
-	}
+	gzipCodec := codecs.Get().(*codec)
+	defer codecs.Put(gzipCodec)
 	entries := newSummary(id)
 	for position := range tileCount {
 		content, err := readTile(id.GetDataTile(position))
@@ -47,13 +37,7 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 		if err := entries.addTile(content); err != nil {
 			return ct.Hash{}, err
 		}
-		compressed.Reset()
-		compressor.Reset(&compressed)
-		_, err = compressor.Write(content)
-		if err := errors.Join(err, compressor.Close()); err != nil {
-			return ct.Hash{}, err
-		}
-		if err := writeBlock(position, compressed.Bytes()); err != nil {
+		if err := writeBlock(position, gzipCodec.compress(content)); err != nil {
 			return ct.Hash{}, err
 		}
 	}
@@ -65,6 +49,6 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 			return ct.Hash{}, err
 		}
 	}
-	_, err = output.WriteAt(result.encode(), 0)
+	_, err := output.WriteAt(result.encode(), 0)
 	return result.root, err
 }

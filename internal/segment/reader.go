@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/klauspost/compress/gzip"
-
 	"navarretrust.example/tilelog/internal/ct"
 )
 
@@ -70,32 +68,24 @@ func (r *Reader) WriteTo(output io.Writer) (int64, error) {
 // tiles, the keys and Root are those of the entries. If visitTile is not nil, it
 // receives each uncompressed data tile, valid only during the call.
 func (r *Reader) VerifyEntries(visitTile func(ct.Tile, []byte) error) error {
-	var (
-		entries      = newSummary(r.id)
-		decompressor gzip.Reader
-		content      bytes.Buffer
-		stored       []byte
-		err          error
-	)
+	gzipCodec := codecs.Get().(*codec)
+	defer codecs.Put(gzipCodec)
+	entries := newSummary(r.id)
+	var stored []byte
+	var err error
 	for position := range tileCount {
 		if stored, err = r.readBlock(position, stored); err != nil {
 			return err
 		}
-		content.Reset()
-		if err = decompressor.Reset(bytes.NewReader(stored)); err == nil {
-			_, err = content.ReadFrom(io.LimitReader(&decompressor, MaxTileBytes+1))
-		}
+		content, err := gzipCodec.decompress(stored)
 		if err != nil {
 			return r.id.newCorruptionError("data tile %d: %v", position, err)
 		}
-		if content.Len() > MaxTileBytes {
-			return r.id.newCorruptionError("data tile %d exceeds %d bytes", position, MaxTileBytes)
-		}
-		if err := entries.addTile(content.Bytes()); err != nil {
+		if err := entries.addTile(content); err != nil {
 			return err
 		}
 		if visitTile != nil {
-			if err := visitTile(r.id.GetDataTile(position), content.Bytes()); err != nil {
+			if err := visitTile(r.id.GetDataTile(position), content); err != nil {
 				return err
 			}
 		}

@@ -1,29 +1,223 @@
 // Package storage keeps sealed segments on the storage nodes and reads them
-// from any node.
+// from any node. It assembles the subpackages, in the order of the data flow:
+//
+//	sealing    builds segments from the WAL, and trims the WAL
+//	disk       stores this node's copies
+//	holder     serves, receives, verifies and removes them for peers
+//	catalog    records them in etcd
+//	placement  chooses nodes
+//	remote     finds, reads and replicates the copies of all nodes
+//	recovery   restores what this node lost, and scrubs
+//	repair     replaces the copies of other nodes, and rebalances
 package storage
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/disk"
+	"navarretrust.example/tilelog/internal/storage/holder"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/recovery"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/repair"
+	"navarretrust.example/tilelog/internal/storage/sealing"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	defaultRepairBytesPerSecond = 64 << 20
+	defaultScrubBytesPerSecond  = 16 << 20
+	defaultRepairDelay          = 10 * time.Second
 )
 
 // ErrUnavailable reports that no intact copy of a segment could be reached. It
 // is transient, and is no proof that the segment does not exist.
-var ErrUnavailable = errors.New("no intact copy of the segment is reachable")
+var ErrUnavailable = remote.ErrUnavailable
 
-// Store is a node's access to sealed segments.
-type Store struct{}
+// Replica is the local WAL of one shard.
+type Replica = sealing.Replica
+
+// Registry is the membership table.
+type Registry interface {
+	remote.Registry
+	// Synced reports whether the node has joined the cluster in this boot.
+	Synced() bool
+}
+
+// TileReader reads published tiles of level ct.SegmentLevel from the write set.
+type TileReader interface {
+	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+}
+
+// Options configures a Store. A node without the storage role, or an operator's
+// tool, leaves Directory and all fields after it unset.
+type Options struct {
+	Logs     []*ct.Log
+	Registry Registry
+	Pool     remote.Pool
+	// WriteSetSize returns 2f+1.
+	WriteSetSize func() int
+	// Etcd is needed by storage nodes, InspectNode, ForgetNode and DeleteLog.
+	Etcd clientv3.KV
+
+	// Directory holds the node's segment files.
+	Directory  string
+	Name       topology.NodeName
+	Server     grpc.ServiceRegistrar
+	GetReplica func(ct.ShardName) Replica
+	Tiles      TileReader
+	// ReadWriteSet returns the members of a shard's write set.
+	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
+	// Fail is called after an unrecoverable disk error.
+	Fail       func(error)
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+
+	// RepairBytesPerSecond limits repair traffic in each direction; default 64 MiB.
+	RepairBytesPerSecond int
+	// ScrubBytesPerSecond limits scrubbing; default 16 MiB.
+	ScrubBytesPerSecond int
+	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
+	RepairDelay time.Duration
+	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
+	ReserveBytes uint64
+	// SealEverywhere is for comparison only; see journal/sealing.md.
+	SealEverywhere bool
+}
+
+// Store is a node's access to sealed segments. It is safe for concurrent use.
+type Store struct {
+	options Options
+	client  *remote.Client
+
+	// The rest is nil without Options.Directory.
+	disk     *disk.Disk
+	sealer   *sealing.Sealer
+	recovery *recovery.Recovery
+	repair   *repair.Service
+}
+
+// Open lists the local segment files and registers the gRPC services. It does
+// not use the network.
+func Open(options Options) (*Store, error) {
+	s := &Store{options: options}
+	clientOptions := remote.Options{Registry: options.Registry, Pool: options.Pool}
+	if options.Directory == "" {
+		s.client = remote.NewClient(clientOptions)
+		return s, nil
+	}
+
+	logger := cmp.Or(options.Logger, slog.Default())
+	logIDs := make([]ct.LogID, len(options.Logs))
+	for i, log := range options.Logs {
+		logIDs[i] = log.ID
+	}
+	var err error
+	s.disk, err = disk.Open(disk.Options{
+		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open segment directory: %w", err)
+	}
+	clientOptions.Name, clientOptions.Disk = options.Name, s.disk
+	s.client = remote.NewClient(clientOptions)
+	publisher := catalog.NewPublisher(options.Etcd, options.Name, logIDs, s.disk)
+	s.sealer = sealing.New(sealing.Options{
+		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
+		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Logger: logger,
+		SealEverywhere: options.SealEverywhere,
+	})
+	server := holder.NewServer(holder.Options{
+		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing,
+		RepairBytesPerSecond: cmp.Or(options.RepairBytesPerSecond, defaultRepairBytesPerSecond),
+	})
+	s.recovery = recovery.New(recovery.Options{
+		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
+		ReadRoot: s.readRoot, ScrubBytesPerSecond: cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond),
+		Etcd: options.Etcd, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
+	})
+	s.repair = repair.NewService(repair.Options{
+		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
+		Delay: cmp.Or(options.RepairDelay, defaultRepairDelay), Etcd: options.Etcd, Client: s.client, Logger: logger,
+	})
+	storagepb.RegisterSegmentsServer(options.Server, server)
+	storagepb.RegisterCoordinatorServer(options.Server, s.repair)
+	s.registerMetrics()
+	return s, nil
+}
+
+// Run seals, recovers, scrubs and repairs until ctx ends.
+func (s *Store) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	if s.disk != nil {
+		group.Go(func() { s.sealer.Run(ctx) })
+		group.Go(func() { s.recovery.Run(ctx) })
+		group.Go(func() { s.repair.Run(ctx) })
+	}
+	<-ctx.Done()
+	group.Wait()
+	return nil
+}
+
+// Waiting is empty once every segment that the node lost has f+1 verified copies.
+func (s *Store) Waiting() []string {
+	if s.disk == nil {
+		return nil
+	}
+	return s.recovery.Waiting()
+}
 
 // ReadTile returns the full tile of which tile is a prefix: the stored gzip
 // bytes of a data tile, or the hashes of a level 0 or level 1 tile.
 func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
-	return nil, ErrUnavailable
+	logID, err := s.findLogID(shard)
+	if err != nil {
+		return nil, err
+	}
+	return s.client.ReadTile(ctx, logID, tile)
 }
 
 // ReadKeys returns the segment's keys within keyRange, sorted by key and index.
 func (s *Store) ReadKeys(ctx context.Context, shard ct.ShardName, index ct.SegmentIndex, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
-	return nil, ErrUnavailable
+	logID, err := s.findLogID(shard)
+	if err != nil {
+		return nil, err
+	}
+	return s.client.ReadKeys(ctx, segment.ID{Log: logID, Index: index}, keyRange)
+}
+
+// GetRequiredCopies returns f+1, the number of hosts on which a segment is durable.
+func (s *Store) GetRequiredCopies() int {
+	return min(s.options.WriteSetSize()/2+1, placement.CopyCount)
+}
+
+func (s *Store) findLogID(shard ct.ShardName) (ct.LogID, error) {
+	for _, log := range s.options.Logs {
+		if log.Name == shard {
+			return log.ID, nil
+		}
+	}
+	return ct.LogID{}, fmt.Errorf("shard %q is not configured", shard)
+}
+
+func (s *Store) readRoot(ctx context.Context, id segment.ID) (ct.Hash, error) {
+	for _, log := range s.options.Logs {
+		if log.ID == id.Log {
+			return id.ReadRoot(func(tile ct.Tile) ([]byte, error) { return s.options.Tiles.ReadTile(ctx, log.Name, tile) })
+		}
+	}
+	return ct.Hash{}, fmt.Errorf("log %x is not configured", id.Log[:])
 }

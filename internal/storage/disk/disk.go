@@ -24,10 +24,10 @@ import (
 )
 
 const (
-	intactSuffix       = ".seg"
-	damagedSuffix      = ".damaged"
+	intactSuffix  = ".seg"
+	damagedSuffix = ".damaged"
 	// foreignSuffix marks a file from another tree, which is never read again.
-	foreignSuffix = ".foreign"
+	foreignSuffix      = ".foreign"
 	temporaryDirectory = "tmp"
 )
 
@@ -115,7 +115,9 @@ func (d *Disk) GetInventory(logID ct.LogID) catalog.Inventory {
 }
 
 // Holds reports whether the inventory lists segment id as held.
-func (d *Disk) Holds(id segment.ID) bool { return d.GetInventory(id.Log).Held.Contains(uint32(id.Index)) }
+func (d *Disk) Holds(id segment.ID) bool {
+	return d.GetInventory(id.Log).Held.Contains(uint32(id.Index))
+}
 
 // Counts are totals over all logs.
 type Counts struct {

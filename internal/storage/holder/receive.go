@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
@@ -60,7 +61,7 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topolog
 // Upload implements the Segments service.
 func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadRequest, storagepb.CopyStatus]) error {
 	ctx := stream.Context()
-	if err := peer.RequireRole(ctx, topology.RoleOperator); err != nil {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return err
 	}
 	message, err := stream.Recv()

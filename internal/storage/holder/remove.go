@@ -10,11 +10,11 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 // Remove implements the Segments service.
@@ -57,7 +57,7 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 
 // DeleteLog implements the Segments service.
 func (s *Server) DeleteLog(ctx context.Context, request *storagepb.LogRequest) (*storagepb.Empty, error) {
-	if err := peer.RequireRole(ctx, topology.RoleOperator); err != nil {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
 	logID, err := storagepb.ParseLogID(request.GetLogId())

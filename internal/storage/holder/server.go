@@ -20,6 +20,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
@@ -142,7 +143,7 @@ func (s *Server) ReadInventory(_ context.Context, request *storagepb.LogRequest)
 
 // authorizeMaintenance admits storage nodes and operators, and parses encodedID.
 func authorizeMaintenance(ctx context.Context, encodedID *storagepb.SegmentID) (segment.ID, error) {
-	if err := peer.RequireRole(ctx, topology.RoleStorage, topology.RoleOperator); err != nil {
+	if err := peer.RequireRole(ctx, topology.RoleStorage, pki.RoleOperator); err != nil {
 		return segment.ID{}, err
 	}
 	return encodedID.Parse()

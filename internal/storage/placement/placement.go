@@ -77,10 +77,14 @@ func (t Table) Names() []topology.NodeName {
 }
 
 // CountHosts returns the number of distinct hosts, at most CopyCount.
-func (t Table) CountHosts() int { return t.countDomains(func(node topology.Node) string { return node.Host }) }
+func (t Table) CountHosts() int {
+	return t.countDomains(func(node topology.Node) string { return node.Host })
+}
 
 // CountZones returns the number of distinct zones, at most CopyCount.
-func (t Table) CountZones() int { return t.countDomains(func(node topology.Node) string { return node.Zone }) }
+func (t Table) CountZones() int {
+	return t.countDomains(func(node topology.Node) string { return node.Zone })
+}
 
 func (t Table) countDomains(getDomain func(topology.Node) string) int {
 	domains := make([]string, 0, CopyCount)

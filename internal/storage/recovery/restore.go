@@ -1,15 +1,12 @@
 package recovery
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -92,10 +89,6 @@ func (r *Recovery) salvageSegment(ctx context.Context, id segment.ID) error {
 		if err != nil {
 			return nil, err
 		}
-		decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
-		if err != nil {
-			return nil, err
-		}
-		return io.ReadAll(io.LimitReader(decompressor, segment.MaxTileBytes))
+		return segment.DecompressTile(compressed)
 	})
 }

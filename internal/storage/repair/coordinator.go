@@ -228,5 +228,7 @@ func (c *coordinator) recordOutcome(finished outcome) {
 }
 
 func (c *coordinator) logFailure(err error) {
-	c.warnings.Do(func() { c.options.Logger.Warn("segment repair failed and will be retried", "shard", c.log.Name, "error", err) })
+	c.warnings.Do(func() {
+		c.options.Logger.Warn("segment repair failed and will be retried", "shard", c.log.Name, "error", err)
+	})
 }

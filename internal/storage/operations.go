@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/repair"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Redundancy counts segments by the number of live hosts that hold a copy.
+type Redundancy = repair.Redundancy
+
+// ReadRedundancy returns each shard's figures from its repair coordinator, a few
+// seconds old, without using the lock. A shard whose coordinator has no answer
+// within 500 ms is absent from the result and named in the error.
+func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]Redundancy, error) {
+	responses, errs := make([]*storagepb.Redundancy, len(s.options.Logs)), make([]error, len(s.options.Logs))
+	var group sync.WaitGroup
+	for i, log := range s.options.Logs {
+		group.Go(func() { responses[i], errs[i] = s.client.ReadRedundancy(ctx, log.ID) })
+	}
+	group.Wait()
+	result := make(map[ct.ShardName]Redundancy)
+	for i, log := range s.options.Logs {
+		if errs[i] != nil {
+			errs[i] = fmt.Errorf("read redundancy of shard %s: %w", log.Name, errs[i])
+			continue
+		}
+		var redundancy Redundancy
+		copy(redundancy[:], responses[i].GetSegmentsByCopyCount())
+		result[log.Name] = redundancy
+	}
+	return result, errors.Join(errs...)
+}
+
+// InspectNode returns the redundancy that the segments on node name, over all
+// shards, would have without it. A drain is complete when CountSegments is zero.
+// Removing the node would lose the last reachable copy of CountBelow(1) segments,
+// and is safe when CountBelow(GetRequiredCopies()) is zero.
+//
+// The catalog only says whom to ask: a copy elsewhere counts if its holder lists
+// it now. The cost grows with the cluster, so this is for operators.
+func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (Redundancy, error) {
+	var total Redundancy
+	others := s.client.GetTable().Filter(func(node topology.Node) bool { return placement.IsLive(node) && node.Name != name })
+	for _, log := range s.options.Logs {
+		view, err := catalog.ReadView(ctx, s.options.Etcd, log.ID)
+		if err != nil {
+			return total, err
+		}
+		own, found := s.client.ReadInventories(ctx, log.ID, []topology.NodeName{name})[name]
+		if !found {
+			if own, found = view[name]; !found {
+				continue
+			}
+		}
+		partners := others.Filter(func(node topology.Node) bool {
+			inventory, found := view[node.Name]
+			return found && inventory.Held.Intersects(own.Held)
+		})
+		current := s.client.ReadInventories(ctx, log.ID, partners.Names())
+		current[name] = own
+		for index, holders := range current.ListHolders() {
+			if own.Held.Contains(uint32(index)) {
+				total[others.Select(holders).CountHosts()]++
+			}
+		}
+	}
+	return total, nil
+}
+
+// ForgetNode deletes the catalog records of a node that was removed from the cluster.
+func (s *Store) ForgetNode(ctx context.Context, name topology.NodeName) error {
+	for _, log := range s.options.Logs {
+		if err := catalog.DeleteRecord(ctx, s.options.Etcd, log.ID, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsDurable reports whether f+1 hosts confirm a cataloged copy of a segment with
+// the given root. It lets an interrupted import skip what it has stored.
+func (s *Store) IsDurable(ctx context.Context, id segment.ID, root ct.Hash) bool {
+	copies := slices.DeleteFunc(s.client.FindCopies(ctx, id), func(reply remote.Copy) bool {
+		return !reply.Value.GetIsCataloged() || !bytes.Equal(reply.Value.GetRoot(), root[:])
+	})
+	return s.client.GetTable().Select(remote.ListHolders(copies)).CountHosts() >= s.GetRequiredCopies()
+}
+
+// StoreSegment stores file, a result of segment.Build, on the nodes that
+// placement chooses, each of which verifies every entry. It succeeds once
+// IsDurable holds, and may be retried. It needs an operator's certificate. The
+// shard must be configured on the nodes, but need not have been created.
+func (s *Store) StoreSegment(ctx context.Context, id segment.ID, file io.ReaderAt) error {
+	reader, err := segment.NewReader(file, id)
+	if err != nil {
+		return err
+	}
+	writable := s.client.GetTable().Filter(placement.IsWritable)
+	var errs []error
+	for _, target := range writable.Choose(id, nil) {
+		if err := s.client.Upload(ctx, target, id, file); status.Code(err) == codes.AlreadyExists {
+			return err
+		} else if err != nil {
+			errs = append(errs, err)
+			continue
+		}
+		_, failures := s.client.Replicate(ctx, remote.Replication{
+			ID: id, Holders: []topology.NodeName{target}, Candidates: writable,
+			Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: remote.TransferTimeout,
+		})
+		errs = append(errs, remote.JoinErrors(failures))
+		break
+	}
+	if s.IsDurable(ctx, id, reader.Root()) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("fewer than %d hosts confirm a cataloged copy of %s", s.GetRequiredCopies(), id), errors.Join(errs...))
+}
+
+// CopyReport is the result of verifying one node's copy of a segment.
+type CopyReport struct {
+	Node topology.NodeName
+	// Size is the file length of an intact copy.
+	Size int64
+	// Err is nil for an intact copy. It wraps segment.ErrCorrupt for a bad one;
+	// otherwise the node could not be checked.
+	Err error
+}
+
+// VerifyCopies has every holder of a segment recompute its copy's hashes and keys
+// from the entries, and compares the result with root. A holder replaces a copy
+// that it finds damaged. The caller compares the number of reports with the number
+// of copies that it expects. It needs an operator's or a storage node's certificate.
+func (s *Store) VerifyCopies(ctx context.Context, id segment.ID, root ct.Hash) []CopyReport {
+	found := s.client.FindCopies(ctx, id)
+	verified := s.client.VerifyCopies(ctx, id, remote.ListHolders(found), true)
+	failed := slices.DeleteFunc(found, func(reply remote.Copy) bool { return reply.Err == nil })
+	var reports []CopyReport
+	for _, reply := range append(verified, failed...) {
+		report := CopyReport{Node: reply.Node, Size: reply.Value.GetSize(), Err: reply.Err}
+		if status.Code(reply.Err) == codes.DataLoss {
+			report.Err = fmt.Errorf("%w: %w", segment.ErrCorrupt, reply.Err)
+		} else if reply.Err == nil && !bytes.Equal(reply.Value.GetRoot(), root[:]) {
+			report.Err = fmt.Errorf("%w: %s has %x, expected %x", segment.ErrWrongRoot, id, reply.Value.GetRoot(), root[:])
+		}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// DeleteLog irreversibly deletes a retired log's segments from every storage
+// node, and then its catalog records. A node refuses while the log is in its
+// configuration. After an error, which names the nodes, call it again. It needs
+// an operator's certificate.
+func (s *Store) DeleteLog(ctx context.Context, logID ct.LogID) error {
+	if err := s.client.DeleteLog(ctx, logID); err != nil {
+		return err
+	}
+	return catalog.DeleteLog(ctx, s.options.Etcd, logID)
+}
