@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// In a cluster above maxBroadcastSize, only lock nodes and seeds get announcements.
+	maxBroadcastSize = 16
+	announceTimeout  = cloneProbeTimeout + time.Second
+)
+
+// Admit returns an error that wraps ErrClone if this node is already running
+// elsewhere. Call it before listening on the peer port and before starting any
+// component, so that a clone never acts under its original's name. It needs
+// neither the lock nor any peer to be up.
+func (r *Registry) Admit(ctx context.Context) error {
+	self := r.options.Self
+	if err := r.checkNoOtherBoot(ctx, self.Name, self.Address, r.bootID); err != nil {
+		return err
+	}
+	// The first verdict suffices, so one frozen peer delays no restart.
+	recipients := r.listRecipients()
+	verdicts := make(chan error, len(recipients))
+	for _, name := range recipients {
+		go func() { verdicts <- r.announceTo(ctx, name) }()
+	}
+	for range recipients {
+		if err := <-verdicts; err == nil || status.Code(err) == codes.AlreadyExists {
+			return toCloneError(err)
+		}
+	}
+	if previous := r.getRow(self.Name).Address; previous != self.Address {
+		return r.checkNoOtherBoot(ctx, self.Name, previous, r.bootID)
+	}
+	return nil
+}
+
+// toCloneError returns nil unless err is a refusal by Announce.
+func toCloneError(err error) error {
+	if status.Code(err) != codes.AlreadyExists {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrClone, status.Convert(err).Message())
+}
+
+// keepAnnounced repeats the announcement while the lock cannot tell the peers
+// where this node is.
+func (r *Registry) keepAnnounced(ctx context.Context) error {
+	for delay := retryInterval; sleep(ctx, delay); delay = min(2*delay, 2*r.getProbeInterval()) {
+		if r.Synced() && r.isFollowing.Load() {
+			continue
+		}
+		var group errgroup.Group
+		for _, name := range r.listRecipients() {
+			group.Go(func() error { return toCloneError(r.announceTo(ctx, name)) })
+		}
+		// Once registered, a node yields only to the lock's record.
+		if err := group.Wait(); err != nil && !r.Synced() {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Registry) listRecipients() []topology.NodeName {
+	nodes := r.Nodes()
+	var names []topology.NodeName
+	for _, node := range nodes {
+		isSeed := slices.ContainsFunc(r.options.Seeds, func(seed topology.Node) bool { return seed.Name == node.Name })
+		if node.Name != r.options.Self.Name && (len(nodes) <= maxBroadcastSize || isSeed || node.HasRole(topology.RoleLock)) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (r *Registry) announceTo(ctx context.Context, recipient topology.NodeName) error {
+	callContext, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	request := &clusterpb.AnnounceRequest{BootId: string(r.bootID), Address: r.options.Self.Address}
+	response, err := clusterpb.NewMembershipClient(r.options.Pool.Conn(recipient, peer.Commit)).Announce(callContext, request)
+	for name, address := range response.GetLockAddresses() {
+		known := r.getRow(topology.NodeName(name))
+		if known.Name != "" && known.Name != r.options.Self.Name && known.Address != address && !r.isFollowing.Load() {
+			go r.adoptAddress(ctx, known.Name, address)
+		}
+	}
+	return err
+}
+
+// adoptAddress takes a lock node's address from a third party, whose knowledge
+// may be the staler one, only if the node answers there.
+func (r *Registry) adoptAddress(ctx context.Context, name topology.NodeName, address string) {
+	if bootID := r.readBootID(ctx, name, address); bootID != "" {
+		r.acceptAnnouncement(name, bootID, address)
+	}
+}

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// cache is the content of Options.CacheFile.
+type cache struct {
+	Version int `json:"version"`
+	// Seeds are the configured seeds at the time of writing.
+	Seeds    []topology.Node `json:"seeds"`
+	Nodes    []topology.Node `json:"nodes"`
+	Checksum uint32          `json:"checksum"`
+}
+
+// loadKnownNodes returns the seeds and the cached nodes; later elements override
+// earlier ones. The cache overrides a seed unless the seed was edited since.
+func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
+	var cached cache
+	content, err := os.ReadFile(r.options.CacheFile)
+	if err == nil {
+		cached, err = decodeVersioned[cache](r.options.CacheFile, content)
+	}
+	if err == nil && cached.Checksum != computeChecksum(cached.Nodes) {
+		err = errors.New("checksum mismatch")
+	}
+	switch {
+	case errors.Is(err, errNewerFormat):
+		return nil, err
+	case errors.Is(err, fs.ErrNotExist):
+		return r.options.Seeds, nil
+	case err != nil:
+		r.options.Logger.Warn("ignoring the cached membership table", "file", r.options.CacheFile, "error", err)
+		return r.options.Seeds, nil
+	}
+	known := slices.Concat(r.options.Seeds, cached.Nodes)
+	for _, seed := range r.options.Seeds {
+		if !slices.ContainsFunc(cached.Seeds, func(old topology.Node) bool { return equalNodes(old, seed) }) {
+			known = append(known, seed)
+		}
+	}
+	return known, nil
+}
+
+// keepCache rewrites the cache file after changes, at most once per probe interval.
+func (r *Registry) keepCache(ctx context.Context) error {
+	for {
+		changed := r.Changed()
+		if r.Synced() {
+			if err := r.writeCache(r.Nodes()); err != nil {
+				r.options.Logger.Warn("cannot cache the membership table", "error", err)
+			}
+			sleep(ctx, r.getProbeInterval()+100*r.getPublishDelay())
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+func (r *Registry) writeCache(nodes []topology.Node) error {
+	content, err := json.Marshal(cache{Version: formatVersion, Seeds: r.options.Seeds, Nodes: nodes, Checksum: computeChecksum(nodes)})
+	if err != nil {
+		return err
+	}
+	path := r.options.CacheFile
+	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// computeChecksum keeps a bit flip from adding a node that does not exist.
+func computeChecksum(nodes []topology.Node) uint32 {
+	content, _ := json.Marshal(nodes) // Strings and integers always encode.
+	return crc32.ChecksumIEEE(content)
+}

@@ -1,0 +1,137 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// watchedCount is the number of unsuspected peers that each node probes.
+	watchedCount = 3
+	// maxWatchedCount bounds the probes when a long run of the ring is suspected.
+	maxWatchedCount = 12
+
+	// A peer is suspected after missesToSuspect consecutive missed probes, and
+	// down after missesToDown more. Rounds are counted, not time, so a pause of
+	// the observer is not mistaken for silence of the peer.
+	missesToSuspect = 5
+	missesToDown    = 4
+)
+
+// observation counts the probes that a peer has missed since its record last changed.
+type observation struct {
+	revision  int64
+	missCount int
+}
+
+// detectFailures probes this node's successors on a hash ring. A silent peer is
+// first marked as suspected, which it clears if it can reach the lock. So a node
+// becomes down only if it has lost both a peer and the lock, while that peer has
+// not: neither one broken link nor an outage of the lock is enough.
+func (r *Registry) detectFailures(ctx context.Context) error {
+	observations := map[topology.NodeName]*observation{}
+	changed := r.Changed()
+	ring := orderRing(r.options.Self.Name, r.Nodes())
+	for tick := time.Tick(r.getProbeInterval()); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+		select {
+		case <-changed:
+			changed = r.Changed()
+			ring = orderRing(r.options.Self.Name, r.Nodes())
+		default:
+		}
+		var group sync.WaitGroup
+		next := map[topology.NodeName]*observation{}
+		for _, target := range r.selectTargets(ring) {
+			observed := observations[target.Name]
+			if observed == nil || observed.revision != target.revision {
+				observed = &observation{revision: target.revision}
+			}
+			next[target.Name] = observed
+			group.Go(func() { r.observePeer(ctx, target, observed) })
+		}
+		group.Wait()
+		observations = next
+	}
+}
+
+// orderRing returns the other nodes that are not down, by their distance after
+// self. Hashing spreads the nodes of one host or zone around the ring.
+func orderRing(self topology.NodeName, nodes []topology.Node) []topology.NodeName {
+	hashName := func(name topology.NodeName) uint64 {
+		digest := sha256.Sum256([]byte(name))
+		return binary.BigEndian.Uint64(digest[:])
+	}
+	origin := hashName(self)
+	distances := make(map[topology.NodeName]uint64, len(nodes))
+	var ring []topology.NodeName
+	for _, node := range nodes {
+		if node.Name != self && node.State != topology.StateDown {
+			distances[node.Name] = hashName(node.Name) - origin
+			ring = append(ring, node.Name)
+		}
+	}
+	slices.SortFunc(ring, func(a, b topology.NodeName) int { return cmp.Compare(distances[a], distances[b]) })
+	return ring
+}
+
+func (r *Registry) selectTargets(ring []topology.NodeName) []record {
+	var targets []record
+	unsuspectedCount := 0
+	for _, name := range ring {
+		if unsuspectedCount == watchedCount || len(targets) == maxWatchedCount {
+			break
+		}
+		target := r.getRow(name).record
+		if target.revision == 0 || target.Removed || target.State == topology.StateDown {
+			continue
+		}
+		targets = append(targets, target)
+		if !target.Suspected {
+			unsuspectedCount++
+		}
+	}
+	return targets
+}
+
+func (r *Registry) observePeer(ctx context.Context, target record, observed *observation) {
+	probeContext, cancel := context.WithTimeout(ctx, r.getProbeInterval())
+	defer cancel()
+	// An answer from a later boot does not count: that boot has yet to register.
+	response, err := r.probePeer(probeContext, target.Name)
+	if err == nil && BootID(response.GetBootId()) == target.BootID {
+		observed.missCount = 0
+		return
+	}
+	observed.missCount++
+	switch {
+	case !r.isFollowing.Load():
+		if target.Suspected {
+			observed.missCount = 0 // The peer may have had no lock to answer in.
+		}
+		return
+	case !target.Suspected && observed.missCount >= missesToSuspect:
+		target.Suspected = true
+	case target.Suspected && observed.missCount >= missesToDown:
+		target.Suspected, target.State = false, topology.StateDown
+	default:
+		return
+	}
+	isSwapped, err := r.swapRecord(ctx, target)
+	if err != nil {
+		r.options.Logger.Debug("cannot report a silent node", "peer", target.Name, "error", err)
+	} else if isSwapped && target.State == topology.StateDown {
+		r.options.Logger.Warn("node is down", "peer", target.Name, "address", target.Address)
+	}
+}

@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// cloneProbeTimeout is how long a node's old address may stay silent before the
+// node counts as moved.
+const cloneProbeTimeout = 2 * time.Second
+
+// ErrClone means that another live process has this node's name.
+var ErrClone = errors.New("refused as a clone")
+
+func (r *Registry) probePeer(ctx context.Context, name topology.NodeName) (*clusterpb.ProbeResponse, error) {
+	return clusterpb.NewMembershipClient(r.options.Pool.Conn(name, peer.Commit)).Probe(ctx, &clusterpb.ProbeRequest{})
+}
+
+// ProbeState asks a node for its current state, bypassing the table. A node that
+// does not answer before ctx ends is down.
+func (r *Registry) ProbeState(ctx context.Context, name topology.NodeName) topology.State {
+	switch response, err := r.probePeer(ctx, name); {
+	case err != nil:
+		return topology.StateDown
+	case response.GetReady():
+		return topology.StateReady
+	default:
+		return topology.StateRecovering
+	}
+}
+
+// checkNoOtherBoot returns an error that wraps ErrClone if the named node answers
+// at address with a boot ID other than bootID.
+func (r *Registry) checkNoOtherBoot(ctx context.Context, name topology.NodeName, address string, bootID BootID) error {
+	if other := r.readBootID(ctx, name, address); other != "" && other != bootID {
+		return fmt.Errorf("%w: node %s is already running at %s", ErrClone, name, address)
+	}
+	return nil
+}
+
+// readBootID returns "" unless the named node answers at address.
+func (r *Registry) readBootID(ctx context.Context, name topology.NodeName, address string) BootID {
+	if address == "" {
+		return ""
+	}
+	connection, err := r.options.Pool.Dial(name, address)
+	if err != nil {
+		return ""
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, cloneProbeTimeout)
+	defer cancel()
+	response, _ := clusterpb.NewMembershipClient(connection).Probe(ctx, &clusterpb.ProbeRequest{})
+	return BootID(response.GetBootId())
+}

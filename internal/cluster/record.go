@@ -1,0 +1,125 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	formatVersion = 1
+
+	tablePrefix = "/nodes/"
+	// sequenceKey gets a random value with every change, which lets a follower
+	// detect missed events with a one-key read. It is not a valid node name.
+	sequenceKey = tablePrefix + "~sequence"
+)
+
+// ErrUnknownNode means that the membership table has no node of the given name.
+var ErrUnknownNode = errors.New("unknown node")
+
+var errNewerFormat = errors.New("unsupported membership format")
+
+// record is a node's row as stored in the lock.
+type record struct {
+	Version int `json:"version"`
+	topology.Node
+	BootID BootID `json:"boot_id,omitempty"`
+	// Suspected is set by a peer that gets no answer, and cleared by the node itself.
+	Suspected bool `json:"suspected,omitempty"`
+	// Removed marks a tombstone, which hides a node that seed lists still name.
+	Removed bool `json:"removed,omitempty"`
+
+	revision int64 // the key's ModRevision; 0 if the key is absent
+}
+
+// decodeVersioned decodes a JSON object that has a "version" field.
+func decodeVersioned[T any](source string, content []byte) (decoded T, err error) {
+	var header struct {
+		Version int `json:"version"`
+	}
+	if json.Unmarshal(content, &header) == nil && header.Version > formatVersion {
+		return decoded, fmt.Errorf("%w: %s has version %d, newer than %d", errNewerFormat, source, header.Version, formatVersion)
+	}
+	if err := json.Unmarshal(content, &decoded); err != nil {
+		return decoded, fmt.Errorf("decode %s: %w", source, err)
+	}
+	return decoded, nil
+}
+
+func decodeRecord(pair *mvccpb.KeyValue) (record, error) {
+	decoded, err := decodeVersioned[record](string(pair.Key), pair.Value)
+	decoded.revision = pair.ModRevision
+	return decoded, err
+}
+
+// swapRecord stores next unless its key has changed since next.revision.
+func (r *Registry) swapRecord(ctx context.Context, next record) (isSwapped bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	next.Version = formatVersion
+	value, err := json.Marshal(next)
+	if err != nil {
+		return false, err
+	}
+	key := tablePrefix + string(next.Name)
+	response, err := r.options.GetEtcd().Txn(ctx).
+		If(clientv3.Compare(clientv3.ModRevision(key), "=", next.revision)).
+		Then(clientv3.OpPut(key, string(value)), clientv3.OpPut(sequenceKey, rand.Text()[:12])).
+		Commit()
+	return err == nil && response.Succeeded, err
+}
+
+// updateRecord applies change to the current record of a node, retrying on conflicts.
+func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, change func(*record) error) error {
+	for {
+		response, err := r.options.GetEtcd().Get(ctx, tablePrefix+string(name))
+		if err != nil {
+			return err
+		}
+		// A seed that never registered is in the snapshot but has no record.
+		node, exists := r.FindNode(name)
+		current := record{Node: node}
+		if len(response.Kvs) > 0 {
+			if current, err = decodeRecord(response.Kvs[0]); err != nil {
+				return err
+			}
+			exists = !current.Removed
+		}
+		if !exists {
+			return fmt.Errorf("%w %q", ErrUnknownNode, name)
+		}
+		if err := change(&current); err != nil {
+			return err
+		}
+		if isSwapped, err := r.swapRecord(ctx, current); isSwapped || err != nil {
+			return err
+		}
+	}
+}
+
+// SetDraining stores a node's draining flag, which outlasts its restarts.
+func (r *Registry) SetDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {
+	return r.updateRecord(ctx, name, func(current *record) error {
+		current.Draining = isDraining
+		return nil
+	})
+}
+
+// Remove drops a down node from the table. If it starts again, it joins as a new node.
+func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
+	return r.updateRecord(ctx, name, func(current *record) error {
+		if current.State != topology.StateDown {
+			return fmt.Errorf("node %s is %s; stop it and wait until it is down before removing it", name, current.State)
+		}
+		*current = record{Node: topology.Node{Name: name}, Removed: true, revision: current.revision}
+		return nil
+	})
+}

@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// announcement is a boot that a node reported directly. It overrides the
+// node's record while the record describes another boot.
+type announcement struct {
+	bootID  BootID
+	address string
+	expiry  time.Time
+}
+
+// row is all that is known about one node.
+type row struct {
+	// A record with revision 0 comes from the seeds, the cache file, or a lock
+	// that has lost it since.
+	record
+	// registerBy is when a node that the lock has no record of becomes down.
+	// It is zero until the lock has been read.
+	registerBy time.Time
+	announced  announcement
+}
+
+// resolve returns the node as consumers see it, and its boot ID.
+func (r row) resolve(now time.Time) (topology.Node, BootID) {
+	node := r.Node
+	if r.revision == 0 {
+		node.State = topology.StateRecovering
+		if !r.registerBy.IsZero() && now.After(r.registerBy) {
+			node.State = topology.StateDown
+		}
+	}
+	if r.announced.bootID == r.BootID || !now.Before(r.announced.expiry) {
+		return node, r.BootID
+	}
+	node.Address, node.State = r.announced.address, topology.StateRecovering
+	return node, r.announced.bootID
+}
+
+// table merges the sources of membership. It performs no I/O.
+type table map[topology.NodeName]row
+
+func (t table) applyRecord(next record) {
+	previous := t[next.Name]
+	updated := row{record: next}
+	if next.BootID == previous.BootID {
+		updated.announced = previous.announced
+	}
+	t[next.Name] = updated
+}
+
+// replaceRecords installs a complete read of the lock. Nodes that it lacks stay
+// known, and have until registerBy to register.
+func (t table) replaceRecords(records []record, registerBy time.Time) {
+	for name, known := range t {
+		if known.registerBy.IsZero() {
+			known.revision, known.registerBy = 0, registerBy
+			t[name] = known
+		}
+	}
+	for _, next := range records {
+		t.applyRecord(next)
+	}
+}
+
+// listNodes returns the nodes sorted by name, with self in place of its own row.
+func (t table) listNodes(self topology.Node, now time.Time) []topology.Node {
+	nodes := append(make([]topology.Node, 0, len(t)+1), self)
+	for _, known := range t {
+		if !known.Removed && known.Name != self.Name {
+			node, _ := known.resolve(now)
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+func equalNodes(a, b topology.Node) bool {
+	return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && slices.Equal(a.Roles, b.Roles) &&
+		a.Address == b.Address && a.State == b.State && a.Draining == b.Draining && a.FreeBytes == b.FreeBytes
+}
