@@ -122,8 +122,8 @@ func (n *Node) validateShards(p *problems) {
 		p.requireValue(field+".public_key_file", shard.PublicKeyFile)
 		p.require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
 			"is required by the submit and sequencer roles, and forbidden without them")
-		p.require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "is required")
-		p.require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be later than not_after_start")
+		p.require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
+		p.require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time later than not_after_start")
 		for _, earlier := range n.Shards[:i] {
 			p.require(earlier.Name != shard.Name, field+".name", "%q is listed twice", shard.Name)
 			p.require(earlier.Origin != shard.Origin, field+".origin", "%q is also the origin of shard %s", shard.Origin, earlier.Name)
