@@ -127,3 +127,12 @@ func (n *Node) SeedNodes() []topology.Node {
 	}
 	return nodes
 }
+
+// ShardNames returns the names of the shards, in order.
+func (n *Node) ShardNames() []ct.ShardName {
+	var names []ct.ShardName
+	for _, shard := range n.Shards {
+		names = append(names, shard.Name)
+	}
+	return names
+}

@@ -59,7 +59,7 @@ func TestLoadNamesEachMistake(t *testing.T) {
 		{"zone: a\n", "roles: [storge]\n", `config.yaml:4: roles: unknown role "storge"`},
 		{"zone: a\n", "roles: [storage]\n", "config.yaml:24: shards[0].private_key_file:"},
 		{"zone: a\n", "write_set_size: 2\n", "config.yaml:4: write_set_size: is 2"},
-		{"zone: a\n", "external_lock: {endpoints: [\"http://127.0.0.1:1\"]}\n", "excludes the lock role"},
+		{"zone: a\n", "roles: [lock]\nexternal_lock: {endpoints: [\"http://127.0.0.1:1\"]}\n", "excludes the lock role"},
 		{"peer: 192.0.2.1", "peer: 0.0.0.0", "advertise.peer:"},
 		{":8400", ":84000", "config.yaml:7: listen.public:"},
 		{"  key_file: key.pem\n", "", "config.yaml:11: cluster_tls.key_file: is required"},
