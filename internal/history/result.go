@@ -44,6 +44,11 @@ type Violation struct {
 
 // Result holds what Verify checked and what it found.
 type Result struct {
+	Version int `json:"version"`
+	// Passed means that the check was complete, not vacuous, and found no violation.
+	Passed bool `json:"passed"`
+	// Unanswered counts valid submissions that the client stopped retrying.
+	Unanswered        int64 `json:"unanswered"`
 	Receipts          int64 `json:"receipts"`
 	DuplicateReceipts int64 `json:"duplicate_receipts"`
 	Refusals          int64 `json:"refusals"`
@@ -51,12 +56,12 @@ type Result struct {
 	TileReads         int64 `json:"tile_reads"`
 	Entries           int64 `json:"entries"`
 	Issuers           int64 `json:"issuers"`
-	// Unanswered counts valid submissions that the client stopped retrying.
-	Unanswered      int64               `json:"unanswered"`
-	LongestWriteGap Gap                 `json:"longest_write_gap"`
-	Violations      map[Rule]*Violation `json:"violations"`
+	// CheckpointsAfterReceipt counts the checkpoints that had to cover an earlier receipt.
+	CheckpointsAfterReceipt int64               `json:"checkpoints_after_receipt"`
+	LongestWriteGap         Gap                 `json:"longest_write_gap"`
+	Violations              map[Rule]*Violation `json:"violations"`
 
-	mutex sync.Mutex // guards the fields above while Verify runs
+	mutex sync.Mutex // guards Violations while Verify runs
 }
 
 func (result *Result) addViolation(rule Rule, format string, arguments ...any) {

@@ -1,11 +1,29 @@
 package history
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
 	"time"
+
+	"navarretrust.example/tilelog/internal/history/stream"
 )
+
+const (
+	// DefaultClockTolerance allows for a log's clock being slightly ahead of the client's.
+	DefaultClockTolerance = 2 * time.Second
+	// maxRecordDuration bounds the memory of a GapTracker.
+	maxRecordDuration = 7 * 24 * time.Hour
+)
+
+// ErrVacuous reports records that hold too little evidence to support the promises.
+var ErrVacuous = errors.New("the records hold no receipt followed by a checkpoint read, so they prove nothing")
 
 // VerifyOptions configures Verify.
 type VerifyOptions struct {
@@ -15,13 +33,118 @@ type VerifyOptions struct {
 	Logs []Log
 	// MaxWriteGap is the longest permitted write gap. Zero means no limit.
 	MaxWriteGap time.Duration
+	// ClockTolerance is how far a timestamp may be ahead of the recording
+	// client's clock. Zero means DefaultClockTolerance.
+	ClockTolerance time.Duration
 	// TLS configures https endpoints; nil uses the system's roots.
 	TLS *tls.Config
 }
 
+// verification is the state of one call of Verify.
+type verification struct {
+	options   VerifyOptions
+	client    *http.Client
+	directory string
+	result    *Result
+	trees     []*treeChecker
+}
+
 // Verify checks the records against the final tree, which it downloads from the
-// running log. An error means that the check could not be completed or would
-// have been vacuous; Result.Err reports violations.
+// running log. An error means that the check was incomplete or vacuous. The
+// result is never nil; Result.Err reports the violations found.
 func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
-	return nil, errors.ErrUnsupported
+	result := &Result{Violations: make(map[Rule]*Violation)}
+	directory, err := os.MkdirTemp("", "tilelog-verify-")
+	if err != nil {
+		return result, err
+	}
+	v := &verification{options: options, directory: directory, result: result, client: &http.Client{
+		Timeout:       requestTimeout,
+		Transport:     &http.Transport{TLSClientConfig: options.TLS, MaxIdleConnsPerHost: 2 * runtime.GOMAXPROCS(0)},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	err = v.checkRecords(ctx)
+	v.client.CloseIdleConnections()
+	for _, tree := range v.trees {
+		tree.claims.close()
+		tree.keys.close()
+	}
+	return result, errors.Join(err, os.RemoveAll(directory))
+}
+
+func (v *verification) checkRecords(ctx context.Context) error {
+	// The events before a truncation are still evidence, so they are checked.
+	var incomplete error
+	for _, path := range v.options.RecordFiles {
+		if err := v.scanRecord(ctx, path); errors.Is(err, stream.ErrTruncated) {
+			incomplete = errors.Join(incomplete, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	for _, tree := range v.trees {
+		if err := tree.checkTree(ctx); err != nil {
+			return fmt.Errorf("log %s: %w", tree.log.Name, err)
+		}
+	}
+	if v.result.CheckpointsAfterReceipt == 0 && len(v.result.Violations) == 0 {
+		return errors.Join(incomplete, ErrVacuous)
+	}
+	return incomplete
+}
+
+func (v *verification) scanRecord(ctx context.Context, path string) error {
+	var header Header
+	reader, err := stream.Open[Event](path, recordFormat, &header)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	scanners := make([]*scanner, len(header.Logs))
+	for i, log := range header.Logs {
+		tree, err := v.openTree(ctx, log)
+		if err != nil {
+			return fmt.Errorf("log %s: %w", log.Name, err)
+		}
+		scanners[i] = &scanner{
+			tree: tree, result: v.result, endpoints: log.Endpoints, start: header.Start,
+			clockTolerance: cmp.Or(v.options.ClockTolerance, DefaultClockTolerance),
+		}
+	}
+	err = reader.ForEach(func(event *Event) error {
+		if !isWellFormed(event, header.Logs) {
+			return fmt.Errorf("read %s: malformed event %+v", path, *event)
+		}
+		return cmp.Or(scanners[event.Log].scanEvent(event), ctx.Err())
+	})
+	for _, s := range scanners {
+		s.checkGaps(v.options.MaxWriteGap)
+	}
+	return err
+}
+
+func isWellFormed(event *Event, logs []Log) bool {
+	return event.Kind >= KindSubmission && event.Kind <= KindIssuer && event.Class <= ClassInvalid &&
+		event.Log >= 0 && event.Log < len(logs) && event.Endpoint >= 0 && event.Endpoint < len(logs[event.Log].Endpoints) &&
+		event.FirstStart >= 0 && event.FirstStart <= event.Start && event.Start <= event.End && event.End <= maxRecordDuration
+}
+
+// openTree returns the one checker for log's public key.
+func (v *verification) openTree(ctx context.Context, log Log) (*treeChecker, error) {
+	for _, tree := range v.trees {
+		if bytes.Equal(tree.log.PublicKey, log.PublicKey) {
+			return tree, nil
+		}
+	}
+	for _, replacement := range v.options.Logs {
+		if bytes.Equal(replacement.PublicKey, log.PublicKey) {
+			log.Endpoints = replacement.Endpoints
+		}
+	}
+	tree, err := newTreeChecker(log, v.client, v.directory, v.result)
+	if err != nil {
+		return nil, err
+	}
+	v.trees = append(v.trees, tree)
+	return tree, tree.fetchFinalCheckpoint(ctx)
 }

@@ -2,8 +2,18 @@ package load
 
 import (
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"net/url"
+	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/history"
 )
 
 // Options configures Run. Start from DefaultOptions.
@@ -47,6 +57,7 @@ type Options struct {
 	StalledConnections int
 
 	// AttemptTimeout is when an unanswered attempt moves to the next endpoint.
+	// With one endpoint, a submission's attempt lasts until RetryTimeout.
 	AttemptTimeout time.Duration
 	// RetryTimeout is how long after its first attempt a submission may be retried.
 	RetryTimeout time.Duration
@@ -79,4 +90,107 @@ func DefaultOptions() Options {
 		RetryTimeout:        time.Minute,
 		DrainTimeout:        10 * time.Second,
 	}
+}
+
+func (options *Options) hasSubmissions() bool { return options.Rate > 0 || options.Connections > 0 }
+
+// newRun validates options and opens the test CA.
+func newRun(options Options) (*run, error) {
+	if err := options.checkRanges(); err != nil {
+		return nil, err
+	}
+	logs, err := options.selectLogs()
+	if err != nil {
+		return nil, err
+	}
+	if options.Seed == 0 {
+		options.Seed = 1 + rand.Uint64N(1<<53-1) // exact as a JSON number
+	}
+	r := &run{
+		options: options, logs: logs, statistics: newStatistics(logs),
+		probeLimiter: rate.NewLimiter(rate.Limit(options.ProbeRate), 1),
+	}
+	if r.digests, err = newDigestCache(); err == nil && options.hasSubmissions() {
+		r.issuers, err = openIssuers(options.Target.CADirectory)
+	}
+	return r, err
+}
+
+func (options *Options) checkRanges() error {
+	const week = 7 * 24 * 3600
+	for _, limit := range []struct {
+		name                    string
+		value, minimum, maximum float64
+	}{
+		{"rate", options.Rate, 0, 1e7},
+		{"connections", float64(options.Connections), 0, maxPendingSubmissions},
+		{"duration in seconds", options.Duration.Seconds(), 0, week - 2*3600},
+		{"precertificate share", options.PrecertificateShare, 0, 1},
+		{"old share", options.OldShare, 0, 1},
+		{"duplicate share", options.DuplicateShare, 0, 1},
+		{"invalid share", options.InvalidShare, 0, 1},
+		{"duplicate share plus invalid share", options.DuplicateShare + options.InvalidShare, 0, 1},
+		{"tailing monitors", float64(options.TailingMonitors), 0, 1e5},
+		{"bulk monitors", float64(options.BulkMonitors), 0, 1e5},
+		{"pollers", float64(options.Pollers), 0, 1e5},
+		{"stalled connections", float64(options.StalledConnections), 0, 1e5},
+		{"bulk rate", options.BulkRate, 0, 1e9},
+		{"probe rate", options.ProbeRate, 0, 1e5},
+		{"poll interval in seconds", options.PollInterval.Seconds(), 0.001, 3600},
+		{"attempt timeout in seconds", options.AttemptTimeout.Seconds(), 0.001, 3600},
+		{"retry timeout in seconds", options.RetryTimeout.Seconds(), 0, week},
+		{"drain timeout in seconds", options.DrainTimeout.Seconds(), 0, 3600},
+	} {
+		if inRange := limit.value >= limit.minimum && limit.value <= limit.maximum; !inRange {
+			return fmt.Errorf("%s is %g, expected %g to %g", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	if keyMixes[options.KeyMix] == nil {
+		return fmt.Errorf("key mix is %q, expected rsa2048, p256, p384 or mix", options.KeyMix)
+	}
+	return nil
+}
+
+func (options *Options) selectLogs() ([]history.Log, error) {
+	logs := options.Target.Logs
+	if len(options.Shards) > 0 {
+		logs = nil
+		for _, name := range options.Shards {
+			index := slices.IndexFunc(options.Target.Logs, func(log history.Log) bool { return log.Name == name })
+			if index < 0 {
+				return nil, fmt.Errorf("the target has no shard named %q", name)
+			}
+			logs = append(logs, options.Target.Logs[index])
+		}
+	}
+	if len(logs) == 0 {
+		return nil, errors.New("the target has no shards")
+	}
+	for _, log := range logs {
+		if err := checkLog(log, max(1, len(logs[0].Endpoints))); err != nil {
+			return nil, fmt.Errorf("shard %q: %w", log.Name, err)
+		}
+	}
+	return logs, nil
+}
+
+func checkLog(log history.Log, endpointCount int) error {
+	if len(log.Endpoints) != endpointCount {
+		return fmt.Errorf("endpoint count is %d, expected %d", len(log.Endpoints), endpointCount)
+	}
+	for _, endpoint := range log.Endpoints {
+		for _, prefix := range []string{endpoint.SubmissionPrefix, endpoint.MonitoringPrefix} {
+			if parsed, err := url.Parse(prefix); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+				return fmt.Errorf("prefix %q is not an http or https URL", prefix)
+			}
+		}
+	}
+	if log.NotAfterLimit.Sub(log.NotAfterStart) < time.Minute {
+		return fmt.Errorf("NotAfter range from %s to %s is shorter than a minute",
+			log.NotAfterStart.Format(time.RFC3339), log.NotAfterLimit.Format(time.RFC3339))
+	}
+	if _, err := x509.ParsePKIXPublicKey(log.PublicKey); err != nil {
+		return fmt.Errorf("public key: %w", err)
+	}
+	return nil
 }
