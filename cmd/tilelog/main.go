@@ -19,6 +19,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newLoadCommand(),
+		newVerifyHistoryCommand(),
 	// One line per command.
 	)
 	return root

@@ -53,7 +53,10 @@ type verification struct {
 // running log. An error means that the check was incomplete or vacuous. The
 // result is never nil; Result.Err reports the violations found.
 func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
-	result := &Result{Violations: make(map[Rule]*Violation)}
+	result := &Result{Version: 1, Violations: make(map[Rule]*Violation)}
+	if options.MaxWriteGap < 0 || options.ClockTolerance < 0 {
+		return result, fmt.Errorf("maximum write gap %s and clock tolerance %s must not be negative", options.MaxWriteGap, options.ClockTolerance)
+	}
 	directory, err := os.MkdirTemp("", "tilelog-verify-")
 	if err != nil {
 		return result, err
@@ -64,6 +67,7 @@ func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	err = v.checkRecords(ctx)
+	result.Passed = err == nil && len(result.Violations) == 0
 	v.client.CloseIdleConnections()
 	for _, tree := range v.trees {
 		tree.claims.close()

@@ -46,6 +46,9 @@ type run struct {
 // ctx is a clean stop, not an error.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	r, err := newRun(options)
+	if err == nil {
+		err = checkEndpoints(r.logs)
+	}
 	if err != nil {
 		return nil, err
 	}

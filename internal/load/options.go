@@ -167,30 +167,30 @@ func (options *Options) selectLogs() ([]history.Log, error) {
 		return nil, errors.New("the target has no shards")
 	}
 	for _, log := range logs {
-		if err := checkLog(log, max(1, len(logs[0].Endpoints))); err != nil {
-			return nil, fmt.Errorf("shard %q: %w", log.Name, err)
+		if log.NotAfterLimit.Sub(log.NotAfterStart) < time.Minute {
+			return nil, fmt.Errorf("shard %q: NotAfter range from %s to %s is shorter than a minute",
+				log.Name, log.NotAfterStart.Format(time.RFC3339), log.NotAfterLimit.Format(time.RFC3339))
 		}
 	}
 	return logs, nil
 }
 
-func checkLog(log history.Log, endpointCount int) error {
-	if len(log.Endpoints) != endpointCount {
-		return fmt.Errorf("endpoint count is %d, expected %d", len(log.Endpoints), endpointCount)
-	}
-	for _, endpoint := range log.Endpoints {
-		for _, prefix := range []string{endpoint.SubmissionPrefix, endpoint.MonitoringPrefix} {
-			if parsed, err := url.Parse(prefix); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-				return fmt.Errorf("prefix %q is not an http or https URL", prefix)
+// checkEndpoints validates what traffic needs and a corpus does not.
+func checkEndpoints(logs []history.Log) error {
+	for _, log := range logs {
+		if expected := max(1, len(logs[0].Endpoints)); len(log.Endpoints) != expected {
+			return fmt.Errorf("shard %q has %d submission prefixes, expected %d", log.Name, len(log.Endpoints), expected)
+		}
+		for _, endpoint := range log.Endpoints {
+			for _, prefix := range []string{endpoint.SubmissionPrefix, endpoint.MonitoringPrefix} {
+				if parsed, err := url.Parse(prefix); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+					return fmt.Errorf("shard %q: prefix %q is not an http or https URL", log.Name, prefix)
+				}
 			}
 		}
-	}
-	if log.NotAfterLimit.Sub(log.NotAfterStart) < time.Minute {
-		return fmt.Errorf("NotAfter range from %s to %s is shorter than a minute",
-			log.NotAfterStart.Format(time.RFC3339), log.NotAfterLimit.Format(time.RFC3339))
-	}
-	if _, err := x509.ParsePKIXPublicKey(log.PublicKey); err != nil {
-		return fmt.Errorf("public key: %w", err)
+		if _, err := x509.ParsePKIXPublicKey(log.PublicKey); err != nil {
+			return fmt.Errorf("shard %q: public key: %w", log.Name, err)
+		}
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 const blockSize = 64 << 10
 
 // ErrTruncated reports a file that ends before its end marker.
-var ErrTruncated = errors.New("file is truncated")
+var ErrTruncated = errors.New("file is truncated or damaged")
 
 // Format identifies the content of a file. Name contains no spaces.
 type Format struct {
@@ -111,7 +111,7 @@ func (reader *Reader[Item]) ForEach(visit func(*Item) error) error {
 	for {
 		var next frame[Item]
 		err := reader.decoder.Decode(&next)
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, s2.ErrCorrupt) {
 			err = ErrTruncated
 		}
 		if err != nil {
