@@ -59,22 +59,33 @@ func (c *CheckpointRead) HandleResponse(call Call, response *protocolpb.Response
 	return c.planCalls()
 }
 
-func (c *CheckpointRead) planCalls() (calls []Call) {
-	hasQuorum := c.Head.Membership.HasMajority(c.isReadable)
-	for _, member := range c.Head.Membership.Members() {
-		request := &protocolpb.Request{Shard: string(c.Log.Name)}
-		switch {
-		case !slices.Contains(c.queried, member):
+// Query returns the calls that query those of members that were not queried yet.
+// Any node's head can lead to the current write set.
+func (c *CheckpointRead) Query(members WriteSet) (calls []Call) {
+	for _, member := range members {
+		if !slices.Contains(c.queried, member) {
 			c.queried = append(c.queried, member)
-			request.Operation = &protocolpb.Request_Query{Query: &protocolpb.Query{}}
-		case hasQuorum && c.isReadable(member) && !c.holdsResult(member) && !slices.Contains(c.writtenBack, member):
-			c.writtenBack = append(c.writtenBack, member)
-			request.BootId = uint64(c.Reports.Get(member).BootID)
-			request.Operation = &protocolpb.Request_WriteBackNote{WriteBackNote: c.Verified.Note}
-		default:
-			continue
+			query := &protocolpb.Request_Query{Query: &protocolpb.Query{}}
+			calls = append(calls, Call{member, &protocolpb.Request{Shard: string(c.Log.Name), Operation: query}})
 		}
-		calls = append(calls, Call{Member: member, Request: request})
+	}
+	return calls
+}
+
+func (c *CheckpointRead) planCalls() []Call {
+	members := c.Head.Membership.Members()
+	calls := c.Query(members)
+	if !c.Head.Membership.HasMajority(c.isReadable) {
+		return calls
+	}
+	for _, member := range members {
+		if c.isReadable(member) && !c.holdsResult(member) && !slices.Contains(c.writtenBack, member) {
+			c.writtenBack = append(c.writtenBack, member)
+			calls = append(calls, Call{member, &protocolpb.Request{
+				Shard: string(c.Log.Name), BootId: uint64(c.Reports.Get(member).BootID),
+				Operation: &protocolpb.Request_WriteBackNote{WriteBackNote: c.Verified.Note},
+			}})
+		}
 	}
 	return calls
 }

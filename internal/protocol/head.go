@@ -88,9 +88,10 @@ func (h Head) IsAfter(other Head) bool {
 	return h.Timestamp > other.Timestamp || h.Exists() && !other.Exists()
 }
 
-// Covers reports whether h can be a successor of earlier, or equal to it.
+// Covers reports whether h can be a successor of earlier, or equal to it. Every
+// head covers the zero TreeHead.
 func (h Head) Covers(earlier ct.TreeHead) bool {
-	return h.Timestamp >= earlier.Timestamp && (h.Size > earlier.Size || h.Size == earlier.Size && h.Root == earlier.Root)
+	return h.Timestamp >= earlier.Timestamp && (earlier.Size == 0 || h.Size > earlier.Size || h.Size == earlier.Size && h.Root == earlier.Root)
 }
 
 func convertStrings[To, From ~string](values []From) (converted []To) {

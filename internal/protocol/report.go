@@ -102,3 +102,19 @@ func (r Reports) FindLatestHead(known Head) Head {
 	}
 	return known
 }
+
+// DescribeMember summarizes the member's report for an operator.
+func (r Reports) DescribeMember(member topology.NodeName) string {
+	report, condition := r.Get(member), "restarted"
+	switch {
+	case !r.Contains(member):
+		return fmt.Sprintf("%s does not answer", member)
+	case !report.Head.Exists():
+		return fmt.Sprintf("%s is empty", member)
+	case report.Suspect:
+		condition = "copied or damaged"
+	case r.IsTrusted(member):
+		condition = "recovered"
+	}
+	return fmt.Sprintf("%s has %d entries from epoch %d (%s)", member, report.Head.Size, report.Head.Epoch.Counter, condition)
+}

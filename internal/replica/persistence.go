@@ -25,7 +25,7 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{options: options, log: log, wal: files, issuers: &issuerSet{}}
+	r := &Replica{options: options, log: log, wal: files, issuers: &issuerSet{}, publication: make(chan struct{})}
 	r.state.tail = &tail{tileHeight: options.TileHeight}
 	records, err := files.Replay()
 	if len(records) > 0 {

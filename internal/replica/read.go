@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/tree"
 	"navarretrust.example/tilelog/internal/wal"
@@ -28,10 +31,30 @@ func (r *Replica) Bounds() (base, published ct.TreeSize) {
 // Others may have newer ones.
 func (r *Replica) Checkpoint() ct.Checkpoint { return r.getState().checkpoint }
 
-// IsRecovered reports whether the member counts in write and read quorums.
-func (r *Replica) IsRecovered() bool {
+// Head returns the accepted head, committed or not.
+func (r *Replica) Head() protocol.Head { return r.getState().head }
+
+// IsFollowing reports whether the member has recovered and a sequencer is in
+// contact with it.
+func (r *Replica) IsFollowing() bool {
 	current := r.getState()
-	return current.isReadable()
+	return current.isReadable() && r.options.MonotonicClock().Sub(current.lastHeartbeat) < time.Second
+}
+
+// WaitForEntry returns once the entry at index is published, or ctx ends.
+func (r *Replica) WaitForEntry(ctx context.Context, index ct.LeafIndex) {
+	for ctx.Err() == nil {
+		r.stateMutex.Lock()
+		published, publication := r.state.published, r.publication
+		r.stateMutex.Unlock()
+		if published > ct.TreeSize(index) {
+			return
+		}
+		select {
+		case <-publication:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // getPublishedTail returns the tail if the entries [start, end) are readable.

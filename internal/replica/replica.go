@@ -45,6 +45,8 @@ type Replica struct {
 	// stateMutex guards state, and is never held during I/O.
 	stateMutex sync.Mutex
 	state      state
+	// publication is closed and replaced when state.published grows.
+	publication chan struct{}
 }
 
 type state struct {
@@ -86,6 +88,8 @@ func (r *Replica) updateState(update func(*state)) {
 	for _, signed := range []ct.TreeHead{s.checkpoint.TreeHead, s.unmatched} {
 		if signed.Size > s.published && s.tail.contains(signed.Size) && s.tail.computeFrontier(signed.Size).Root() == signed.Root {
 			s.published = signed.Size
+			close(r.publication)
+			r.publication = make(chan struct{})
 		}
 	}
 	if s.unmatched.Size <= s.tail.end.Size() {
@@ -267,4 +271,6 @@ func (s *state) encodeReport(now time.Time) *protocolpb.Report {
 	return report
 }
 
-func (s *state) isReadable() bool { return s.recovered && s.checkpoint.Timestamp >= s.recoveryTimestamp }
+func (s *state) isReadable() bool {
+	return s.recovered && s.checkpoint.Timestamp >= s.recoveryTimestamp
+}

@@ -1046,9 +1046,11 @@ func (*Query) Descriptor() ([]byte, []int) {
 }
 
 type ReadKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Wait briefly for the entry at start to be published.
+	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1097,13 @@ func (x *ReadKeys) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ReadKeys) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
 }
 
 type Response struct {
@@ -1634,10 +1643,11 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
 	"\rissuer_offset\x18\x03 \x01(\x04R\fissuerOffset\"\a\n" +
-	"\x05Query\"6\n" +
+	"\x05Query\"J\n" +
 	"\bReadKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x8a\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x8a\x02\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +

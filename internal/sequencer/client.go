@@ -1,0 +1,178 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	grpcpeer "google.golang.org/grpc/peer"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/sequencer/sequencerpb"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+type (
+	// Result answers one Submission.
+	Result = machine.Result
+	// Outcome says what the caller may do with a Result.
+	Outcome = machine.Outcome
+)
+
+// The outcomes; see package machine.
+const (
+	Retry          = machine.Retry
+	Committed      = machine.Committed
+	Unverified     = machine.Unverified
+	StaleWatermark = machine.StaleWatermark
+	Overloaded     = machine.Overloaded
+	Frozen         = machine.Frozen
+)
+
+// successorPollInterval is how often a pending Submit checks for a new sequencer.
+const successorPollInterval = 100 * time.Millisecond
+
+// Submission is a validated entry that the index lacks below Watermark.
+type Submission struct {
+	Leaf      ct.Leaf
+	Watermark ct.TreeSize
+	Issuers   []ct.Issuer
+}
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Pool  *peer.Pool
+	Nodes func() []topology.Node
+	// Shards lists the configured shards in order, which spreads new ones over the nodes.
+	Shards []ct.ShardName
+	// WriteSets locates sequencers. Create and Recover do not need it.
+	WriteSets *writeset.Client
+	// Local is nil on a node without the sequencer role.
+	Local *Service
+}
+
+// Client reaches each shard's sequencer. It is safe for concurrent use.
+type Client struct {
+	options ClientOptions
+
+	mutex      sync.Mutex
+	sequencers map[ct.ShardName]topology.NodeName
+}
+
+// NewClient returns a client that knows no sequencer yet.
+func NewClient(options ClientOptions) *Client {
+	return &Client{options: options, sequencers: map[ct.ShardName]topology.NodeName{}}
+}
+
+// Submit makes one attempt to log submissions, and returns one result for each.
+// It does not retain them. Every error is retryable.
+func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []Submission) ([]Result, error) {
+	c.mutex.Lock()
+	target := c.sequencers[shard]
+	c.mutex.Unlock()
+	if target == "" {
+		var err error
+		if target, err = c.locateSequencer(ctx, shard); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(successorPollInterval, func() {
+		c.waitForSuccessor(ctx, shard, target)
+		cancel()
+	}).Stop()
+
+	request := encodeSubmissions(shard, submissions)
+	response, err := c.sendSubmissions(ctx, target, request)
+	if response.GetNeedsIssuers() {
+		request.Issuers = listIssuers(submissions)
+		response, err = c.sendSubmissions(ctx, target, request)
+	}
+	if err != nil || response.Sequencer != nil {
+		c.replaceSequencer(shard, target, topology.NodeName(response.GetSequencer()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("sequencer %s: %w", target, err)
+	}
+	if count := len(submissions); len(response.Outcomes) != count || len(response.Indexes) != count || len(response.Timestamps) != count {
+		return nil, fmt.Errorf("sequencer %s returned %d results for %d submissions", target, len(response.Outcomes), count)
+	}
+	results := make([]Result, len(submissions))
+	for i := range results {
+		results[i] = Result{Outcome: Outcome(response.Outcomes[i]), Index: ct.LeafIndex(response.Indexes[i]), Timestamp: ct.Timestamp(response.Timestamps[i])}
+	}
+	return results, nil
+}
+
+func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
+	if local := c.options.Local; local != nil && local.options.Name == target {
+		return local.submit(ctx, request)
+	}
+	var responder grpcpeer.Peer
+	response, err := sequencerpb.NewSequencerClient(c.options.Pool.Conn(target, peer.Submit)).Submit(ctx, request, grpc.Peer(&responder))
+	if err != nil {
+		return nil, err
+	}
+	// Storage nodes name the sequencer, but must not be able to cause a signature.
+	if err := peer.RequireRole(grpcpeer.NewContext(ctx, &responder), topology.RoleSequencer); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
+	description, err := c.options.WriteSets.Describe(ctx, shard)
+	if description.Sequencer == "" {
+		return "", errors.Join(fmt.Errorf("shard %s has no known sequencer", shard), err)
+	}
+	c.replaceSequencer(shard, "", description.Sequencer)
+	return description.Sequencer, nil
+}
+
+func (c *Client) replaceSequencer(shard ct.ShardName, expected, next topology.NodeName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sequencers[shard] == expected {
+		c.sequencers[shard] = next
+	}
+}
+
+// waitForSuccessor returns once another node has taken over from target, which
+// may be frozen or cut off and never answer, or once ctx ends.
+func (c *Client) waitForSuccessor(ctx context.Context, shard ct.ShardName, target topology.NodeName) {
+	for ctx.Err() == nil {
+		if current, err := c.locateSequencer(ctx, shard); err == nil && current != target {
+			c.replaceSequencer(shard, target, current)
+			return
+		}
+		time.Sleep(successorPollInterval)
+	}
+}
+
+func encodeSubmissions(shard ct.ShardName, submissions []Submission) *sequencerpb.SubmitRequest {
+	leaves, watermarks := make([][]byte, len(submissions)), make([]uint64, len(submissions))
+	for i, submission := range submissions {
+		leaves[i], watermarks[i] = submission.Leaf.Bytes(), uint64(submission.Watermark)
+	}
+	return &sequencerpb.SubmitRequest{Shard: string(shard), Leaves: bytes.Join(leaves, nil), Watermarks: watermarks}
+}
+
+func listIssuers(submissions []Submission) (certificates [][]byte) {
+	isListed := map[ct.Fingerprint]bool{}
+	for _, submission := range submissions {
+		for _, issuer := range submission.Issuers {
+			if !isListed[issuer.Fingerprint] {
+				isListed[issuer.Fingerprint], certificates = true, append(certificates, issuer.DER)
+			}
+		}
+	}
+	return certificates
+}

@@ -1,0 +1,117 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+var (
+	// ErrAlreadyExists refuses to create a shard whose log ID is known.
+	ErrAlreadyExists = errors.New("shard already exists")
+	// ErrNotSequencer refuses a command that only the serving sequencer can run.
+	ErrNotSequencer = errors.New("node is not the shard's sequencer")
+	// ErrHalted reports evidence that more than f disks were rolled back.
+	ErrHalted = errors.New("shard is halted and signs nothing")
+)
+
+// runCommand calls done with start's error, if any; otherwise start has arranged
+// for the call.
+func (m *Machine) runCommand(name ct.ShardName, done func(error), start func(*shard) error) {
+	s, err := m.findShard(name)
+	if err == nil {
+		err = start(s)
+		s.advance()
+	}
+	if err != nil {
+		done(err)
+	}
+}
+
+// Create creates an empty shard with this node as its sequencer.
+func (m *Machine) Create(name ct.ShardName, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if s.latestHead.Exists() {
+			return ErrAlreadyExists
+		}
+		s.startTerm(CauseCreation, done)
+		return nil
+	})
+}
+
+// Recover takes over although members are missing or the lock has no record, if
+// the members that answer prove that nothing acknowledged is lost. It does
+// nothing for a shard that has a working sequencer. signedNote is an optional
+// checkpoint that the recovered tree must cover.
+func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if len(signedNote) > 0 {
+			checkpoint, err := s.signer.VerifyCheckpoint(signedNote)
+			if err != nil {
+				return err
+			}
+			if checkpoint.Timestamp > s.operatorEvidence.Timestamp {
+				s.operatorEvidence = checkpoint.TreeHead
+			}
+		}
+		if s.hasWorkingSequencer() {
+			done(nil)
+		} else {
+			s.startTerm(CauseOperatorRecovery, done)
+		}
+		return nil
+	})
+}
+
+// Freeze ends the shard's growth. done is called once the final tree is published.
+func (m *Machine) Freeze(name ct.ShardName, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if !s.isServing() {
+			return ErrNotSequencer
+		}
+		s.term.lifecycle = protocol.Frozen
+		s.enqueue(&request{done: func(_ []Result, err error) { done(err) }})
+		return nil
+	})
+}
+
+// Move hands the shard over to successor, and does not wait for its takeover.
+func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if !s.isServing() {
+			return ErrNotSequencer
+		}
+		if !slices.ContainsFunc(s.env.Nodes(), func(node topology.Node) bool {
+			return node.Name == successor && node.HasRole(topology.RoleSequencer) && node.State != topology.StateDown && !node.Draining
+		}) {
+			return fmt.Errorf("node %q is unknown, down, draining or lacks the sequencer role", successor)
+		}
+		if successor != m.Name {
+			s.handOver(successor, "operator request")
+		}
+		done(nil)
+		return nil
+	})
+}
+
+// TakeOver accepts a handover from the sequencer of epoch from.
+func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if m.isResigning || from.Counter < s.latestEpoch.Counter {
+			return fmt.Errorf("node %s is stopping or knows an epoch after %v", m.Name, from)
+		}
+		s.observe(from, protocol.Head{})
+		s.startTerm(CauseHandover, done)
+		return nil
+	})
+}
+
+// Resign hands every shard over and takes over none again.
+func (m *Machine) Resign() {
+	m.isResigning = true
+	m.advance()
+}

@@ -1,0 +1,36 @@
+package machine
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// Environment is a Machine's only access to clocks, randomness and the network.
+// No method blocks. Each callback runs exactly once, after the method has
+// returned, and never concurrently with another callback or a Machine method. An
+// error, a timeout included, leaves open whether the operation took effect.
+type Environment interface {
+	// Now reads a monotonic clock.
+	Now() time.Time
+	// WallClock may be wrong by any amount.
+	WallClock() time.Time
+	Random() uint64
+	After(delay time.Duration, callback func())
+	// Nodes returns the membership table, sorted by name. It may be out of date.
+	Nodes() []topology.Node
+
+	CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
+	// GetRecord yields the lock record, or nil if there is none.
+	GetRecord(id ct.LogID, timeout time.Duration, callback func([]byte, error))
+	// SwapRecord replaces expected by next, and yields the record afterwards.
+	SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error))
+	// RequestTakeover makes successor call Machine.TakeOver. It may be lost.
+	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch)
+	// FetchEvidence yields the newest tree head known outside the cluster, or zero
+	// if there is none. It fails if sources are configured and none answers.
+	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error))
+}

@@ -1,0 +1,204 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// follower is one boot of a member, to which a term replicates. Within a term,
+// timestamps identify and order the heads.
+type follower struct {
+	name   topology.NodeName
+	bootID protocol.BootID
+	// hasRestarted means that another boot answered in its stead.
+	hasRestarted bool
+	// isBound means that it has promised the epoch and holds the term's bindings.
+	isBound bool
+	// frontier is that of the tail that it reported to a fence.
+	frontier []byte
+
+	// verifiedSize is the prefix of the term's log that it is known to hold, and
+	// nextSize the end of what it has staged beyond that.
+	verifiedSize, nextSize ct.TreeSize
+	// source supplies the entries that it lacks; copiedIssuerCount is an offset
+	// into the issuers of that source.
+	source            *follower
+	copiedIssuerCount uint64
+	copiedChunkCount  int
+
+	acceptedTimestamp, checkpointTimestamp ct.Timestamp
+	// One call of each kind is in flight at most, so a slow follower receives
+	// larger appends and never builds a queue.
+	isReplicating, isPublishing bool
+}
+
+// findFollower returns the named follower, or nil.
+func (t *term) findFollower(name topology.NodeName) *follower {
+	for _, f := range t.followers {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+func (t *term) filterFollowers(predicate func(topology.NodeName) bool) []*follower {
+	return slices.DeleteFunc(slices.Clone(t.followers), func(f *follower) bool { return !predicate(f.name) })
+}
+
+func (t *term) hasAccepted(head protocol.Head) func(topology.NodeName) bool {
+	return func(name topology.NodeName) bool {
+		f := t.findFollower(name)
+		return f != nil && f.acceptedTimestamp >= head.Timestamp
+	}
+}
+
+func (t *term) holdsCheckpoint(head protocol.Head) func(topology.NodeName) bool {
+	return func(name topology.NodeName) bool {
+		f := t.findFollower(name)
+		return f != nil && f.checkpointTimestamp >= head.Timestamp
+	}
+}
+
+func (t *term) isDurable(head protocol.Head) bool {
+	return head.Membership.HasMajority(t.hasAccepted(head))
+}
+
+func (t *term) isAcceptedByAll(head protocol.Head) bool {
+	return !slices.ContainsFunc(t.followers, func(f *follower) bool { return f.acceptedTimestamp < head.Timestamp })
+}
+
+func (t *term) countCopiedChunks() (count int) {
+	for _, f := range t.followers {
+		count += f.copiedChunkCount
+	}
+	return count
+}
+
+// finishCall clears isInFlight, after retryDelay if err is not nil, and reports
+// whether the call succeeded.
+func (t *term) finishCall(isInFlight *bool, err error) bool {
+	if err == nil {
+		*isInFlight = false
+		return true
+	}
+	t.logger.Debug("call to a member failed", "error", err)
+	t.env.After(retryDelay, func() {
+		*isInFlight = false
+		t.shard.advance()
+	})
+	return false
+}
+
+// sendFence fences f. A head without a valid MAC counts as a damaged disk.
+func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
+	fence := &protocolpb.Fence{Epoch: t.epoch.Encode(), Bindings: t.bindings.Encode()}
+	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_Fence{Fence: fence}}, func(response *protocolpb.Response, err error) {
+		var report protocol.Report
+		if err == nil {
+			report, err = protocol.ParseReport(f.name, response, 0)
+		}
+		if report.Head.Exists() && !report.Head.IsAuthentic(t.signer) {
+			t.logger.Error("a member reports a tail that no sequencer wrote", "member", f.name, "tree_size", report.Head.Size)
+			report = protocol.Report{Member: f.name, BootID: f.bootID, Suspect: true}
+		}
+		t.observe(report.Promised, report.Head)
+		if err == nil && !f.isBound && len(fence.Bindings) > 0 {
+			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
+		}
+		callback(report, err)
+	})
+}
+
+// replicate sends f the next thing that it lacks: the fence, entries that are no
+// longer in memory, or the retained batches.
+func (t *term) replicate(f *follower) {
+	if f.isReplicating || f.acceptedTimestamp == t.head.Timestamp || !t.machine.isReachable(f.name) {
+		return
+	}
+	f.isReplicating = true
+	if !f.isBound {
+		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.isReplicating, err) })
+		return
+	}
+	index := len(t.batches)
+	for index > 0 && t.batches[index-1].start >= f.nextSize && t.batches[index-1].head.Timestamp > f.acceptedTimestamp {
+		index--
+	}
+	batches := t.batches[index:]
+	if len(batches) == 0 {
+		batches = []*batch{{start: t.head.Size, head: t.head}}
+	}
+	if f.nextSize == batches[0].start {
+		t.sendBatches(f, batches)
+	} else {
+		t.copyChunk(f, batches[0].start)
+	}
+}
+
+// sendBatches sends a prefix of batches as one append.
+func (t *term) sendBatches(f *follower, batches []*batch) {
+	first := batches[0]
+	chunk := &protocolpb.Chunk{Start: uint64(first.start), Entries: slices.Clip(first.entries), Issuers: slices.Clip(first.issuers)}
+	head, length := first.head, first.length
+	for _, b := range batches[1:] {
+		if length += b.length; length > t.machine.Limits.BatchBytes {
+			break
+		}
+		chunk.Entries, chunk.Issuers, head = append(chunk.Entries, b.entries...), append(chunk.Issuers, b.issuers...), b.head
+	}
+	t.sendAppend(f, chunk, head, func() {
+		f.verifiedSize, f.nextSize, f.acceptedTimestamp = head.Size, head.Size, head.Timestamp
+	})
+}
+
+// copyChunk relays one chunk of [f.nextSize, end) from another follower. The
+// source is not trusted: f verifies the staged entries against the next head.
+func (t *term) copyChunk(f *follower, end ct.TreeSize) {
+	isSource := func(name topology.NodeName) bool {
+		source := t.findFollower(name)
+		return source != nil && source != f && source.verifiedSize >= end && t.machine.isReachable(name)
+	}
+	if f.source == nil || !isSource(f.source.name) {
+		sources := t.filterFollowers(isSource)
+		if len(sources) == 0 {
+			t.finishCall(&f.isReplicating, errors.New("no reachable member holds the entries"))
+			return
+		}
+		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
+	}
+	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
+	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
+		chunk := response.GetChunk()
+		leaves, parseErr := ct.ParseLeaves(chunk.GetEntries())
+		if err := errors.Join(err, parseErr); err != nil {
+			f.source = nil
+			t.finishCall(&f.isReplicating, err)
+			return
+		}
+		t.sendAppend(f, chunk, protocol.Head{}, func() {
+			if chunk.GetBase() == nil && len(leaves) == 0 {
+				f.copiedIssuerCount += uint64(len(chunk.GetIssuers()))
+			}
+			f.nextSize = ct.TreeSize(chunk.GetStart()) + ct.TreeSize(len(leaves))
+			f.copiedChunkCount++
+		})
+	})
+}
+
+func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.Head, onSuccess func()) {
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
+	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
+		if t.finishCall(&f.isReplicating, err) {
+			onSuccess()
+		} else if response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
+			// A new fence tells from where to copy again.
+			f.isBound, f.source = false, nil
+		}
+	})
+}

@@ -1,0 +1,152 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	pollTimeout  = time.Second
+	// maxClockDeviation bounds a timestamp's distance from the write set's median clock.
+	maxClockDeviation = time.Second
+)
+
+// peer is what the last poll of a storage node revealed. One poll carries the
+// heartbeats and reports of all shards.
+type peer struct {
+	isPolling bool
+	// answerTime and completionTime are those of the last successful poll and of
+	// the last poll. failureTime is that of the first failure since the last success.
+	answerTime, completionTime, failureTime time.Time
+	bootID                                  protocol.BootID
+	clock                                   time.Time
+	reports                                 map[ct.ShardName]protocol.Report
+}
+
+func (m *Machine) isReachable(name topology.NodeName) bool {
+	p := m.peers[name]
+	return p != nil && p.failureTime.IsZero() && m.Environment.Now().Sub(p.answerTime) < pollTimeout+2*pollInterval
+}
+
+// getFailureDuration returns for how long every poll of the node has failed.
+func (m *Machine) getFailureDuration(name topology.NodeName) (duration time.Duration, isFailing bool) {
+	if p := m.peers[name]; p != nil && !p.failureTime.IsZero() {
+		return p.completionTime.Sub(p.failureTime), true
+	}
+	return 0, false
+}
+
+// getReport returns the last polled report of a reachable member.
+func (s *shard) getReport(member topology.NodeName) (report protocol.Report, isKnown bool) {
+	if s.machine.isReachable(member) {
+		report, isKnown = s.machine.peers[member].reports[s.signer.Name]
+	}
+	return report, isKnown
+}
+
+// pollPeers polls the write sets of the shards that this node leads or stands by for.
+func (m *Machine) pollPeers() {
+	shardsByMember := map[topology.NodeName][]*shard{}
+	for _, s := range m.shards {
+		for _, member := range s.listPolledMembers() {
+			shardsByMember[member] = append(shardsByMember[member], s)
+		}
+	}
+	for _, member := range slices.Sorted(maps.Keys(shardsByMember)) {
+		m.pollPeer(member, shardsByMember[member])
+	}
+}
+
+func (s *shard) listPolledMembers() protocol.WriteSet {
+	switch {
+	case s.term != nil:
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects).Union(s.term.probedMembers)
+	case s.isStandby():
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet)
+	default:
+		return nil
+	}
+}
+
+func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{reports: map[ct.ShardName]protocol.Report{}}
+		m.peers[name] = p
+	}
+	if p.isPolling {
+		return
+	}
+	p.isPolling = true
+	poll := &protocolpb.Poll{}
+	for _, s := range shards {
+		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat()})
+	}
+	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
+	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {
+		defer m.advance()
+		now := m.Environment.Now()
+		p.isPolling, p.completionTime = false, now
+		if err != nil {
+			if p.failureTime.IsZero() {
+				p.failureTime = now
+			}
+			return
+		}
+		p.answerTime, p.failureTime = now, time.Time{}
+		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
+		clear(p.reports)
+		for i, s := range shards {
+			if report, err := protocol.ParseReport(name, response, i); err == nil {
+				p.reports[s.signer.Name] = report
+				s.observe(report.Promised, report.Head)
+			}
+		}
+	})
+}
+
+// probePeers suspends the takeover until isSufficient, or until each of members
+// has reported on the shard or failed to.
+func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
+	if isSufficient() {
+		return
+	}
+	t.probedMembers = members
+	defer func() { t.probedMembers = nil }()
+	startTime := t.env.Now()
+	t.machine.pollPeers()
+	t.waitUntil(2*pollTimeout, func() bool {
+		return isSufficient() || members.Count(func(member topology.NodeName) bool {
+			_, isKnown := t.getReport(member)
+			p := t.machine.peers[member]
+			return p.completionTime.After(startTime) && (isKnown || !p.failureTime.IsZero())
+		}) == len(members)
+	})
+}
+
+// readBoundedClock returns the local time, limited to maxClockDeviation around the
+// latest time that a majority of writeSet has reached. A minority of wrong clocks,
+// the local one included, therefore cannot move the log into the future. It
+// returns zero while no majority is reachable.
+func (m *Machine) readBoundedClock(writeSet protocol.WriteSet) ct.Timestamp {
+	now, local := m.Environment.Now(), m.Environment.WallClock()
+	var offsets []time.Duration
+	for _, member := range writeSet {
+		if p := m.peers[member]; m.isReachable(member) {
+			offsets = append(offsets, p.clock.Add(now.Sub(p.answerTime)).Sub(local))
+		}
+	}
+	if len(offsets) < writeSet.Majority() {
+		return 0
+	}
+	slices.Sort(offsets)
+	median := offsets[len(offsets)-writeSet.Majority()]
+	return ct.NewTimestamp(local.Add(min(max(0, median-maxClockDeviation), median+maxClockDeviation)))
+}

@@ -1,0 +1,104 @@
+package machine
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// shard is the state that outlives a term.
+type shard struct {
+	machine *Machine
+	env     Environment
+	signer  *ct.Signer
+	index   int
+	logger  *slog.Logger
+
+	// term is nil while the node stands by.
+	term *term
+
+	// latestEpoch and latestHead are the highest seen anywhere. They say whom to
+	// ask and which counter to exceed; a takeover adopts only what a fence reports.
+	latestEpoch protocol.Epoch
+	latestHead  protocol.Head
+
+	// operatorEvidence is the newest checkpoint given to Recover, or zero.
+	operatorEvidence ct.TreeHead
+
+	// queue survives a change of term on this node.
+	queue      []*request
+	queueBytes int
+	// issuers caches certificates, so that submit nodes need not send them each time.
+	issuers     map[ct.Fingerprint][]byte
+	issuerBytes int
+
+	plan         plan
+	nextHintTime time.Time
+	// nextAttemptTime delays the next automatic takeover.
+	nextAttemptTime time.Time
+	problem         string
+	takeovers       []Takeover
+}
+
+// advance does all that the current state allows. Every event ends with it.
+func (s *shard) advance() {
+	if s.term == nil {
+		s.watchSequencer()
+	} else {
+		s.reviewTerm()
+	}
+	if t := s.term; t != nil {
+		if t.advance(); t.err != nil {
+			s.endTerm(t.err)
+			s.recordFailure(t)
+		}
+	}
+	s.refuseQueue()
+}
+
+func (s *shard) observe(epoch protocol.Epoch, head protocol.Head) {
+	if epoch.Counter > s.latestEpoch.Counter {
+		s.latestEpoch = epoch
+	}
+	if head.IsAfter(s.latestHead) && head.IsAuthentic(s.signer) {
+		s.latestHead = head
+	}
+}
+
+func (s *shard) isServing() bool { return s.term != nil && s.term.window != nil }
+
+// startTerm replaces any current term by a takeover, whose result goes to done.
+func (s *shard) startTerm(cause Cause, done func(error)) {
+	s.endTerm(errors.New("another takeover started on this node"))
+	s.term = newTerm(s, cause, done)
+}
+
+func (s *shard) endTerm(cause error) {
+	if t := s.term; t != nil {
+		s.term = nil
+		t.close(cause)
+	}
+}
+
+// handOver stops committing at once, so that the successor's compare-and-swap does
+// not compete with this node's. If the request is lost, the heartbeats have
+// stopped and a standby takes over.
+func (s *shard) handOver(successor topology.NodeName, reason string) {
+	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
+	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch)
+	s.nextAttemptTime = s.env.Now().Add(heartbeatTimeout)
+	// Refusals name the owner, which sends submit nodes straight to the successor.
+	s.latestEpoch.Owner = successor
+	s.endTerm(ErrNotSequencer)
+}
+
+func (s *shard) setProblem(problem string) {
+	if problem != s.problem && problem != "" {
+		s.logger.Warn("cannot take over", "problem", problem)
+	}
+	s.problem = problem
+}

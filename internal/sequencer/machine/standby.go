@@ -1,0 +1,180 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// heartbeatTimeout is the heartbeat age at which a member reports the
+	// sequencer missing. crashTimeout replaces it once the standby's own polls of
+	// the sequencer's node fail, as they do at once after a crash.
+	heartbeatTimeout = 700 * time.Millisecond
+	crashTimeout     = 250 * time.Millisecond
+	// standbyStagger separates the attempts of consecutive standbys.
+	standbyStagger = 150 * time.Millisecond
+	// lockStallTimeout is how long a sequencer sends heartbeats while the lock
+	// does not answer. It exceeds an election of the lock's leader.
+	lockStallTimeout = 800 * time.Millisecond
+)
+
+// encodeHeartbeat returns the term's epoch while it can reach the lock, or nil.
+func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
+	t := s.term
+	if t == nil || t.bindings == nil || !t.swapStartTime.IsZero() && s.env.Now().Sub(t.swapStartTime) > lockStallTimeout {
+		return nil
+	}
+	return t.epoch.Encode()
+}
+
+func (s *shard) isStandby() bool {
+	return !s.machine.isResigning && slices.Contains(s.plan.standbys, s.machine.Name)
+}
+
+// watchSequencer starts a takeover once a majority of the write set misses the
+// heartbeats and the standbys ahead of this one have had their turn.
+func (s *shard) watchSequencer() {
+	if !s.isStandby() {
+		return
+	}
+	now := s.env.Now()
+	if !s.isSequencerMissing() {
+		rank := slices.Index(s.plan.standbys, s.machine.Name)
+		if slices.Contains(s.plan.standbys[:rank], s.latestEpoch.Owner) {
+			rank--
+		}
+		if earliest := now.Add(time.Duration(rank) * standbyStagger); earliest.After(s.nextAttemptTime) {
+			s.nextAttemptTime = earliest
+		}
+		if s.problem != "" && s.hasWorkingSequencer() {
+			s.setProblem("")
+		}
+		return
+	}
+	if err := s.checkQuorumAvailable(s.latestHead.Membership); err != nil {
+		s.setProblem(err.Error())
+		// After a cold start, each shard goes to its first standby.
+		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
+	} else if !now.Before(s.nextAttemptTime) {
+		s.startTerm(CauseMissingHeartbeat, nil)
+	}
+}
+
+func (s *shard) isSequencerMissing() bool {
+	timeout := heartbeatTimeout
+	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
+		timeout = crashTimeout
+	}
+	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
+		report, isKnown := s.getReport(member)
+		return isKnown && report.HeartbeatAge > timeout
+	})
+}
+
+// hasWorkingSequencer reports whether a majority has accepted a head from the
+// epoch that it follows, and still receives heartbeats.
+func (s *shard) hasWorkingSequencer() bool {
+	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
+		report, _ := s.getReport(member)
+		return report.Recovered && report.Head.Epoch == report.Promised && report.HeartbeatAge < crashTimeout
+	})
+}
+
+// checkQuorumAvailable predicts from the polls whether a fence can succeed, so
+// that a hopeless takeover does not disturb one that can.
+func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
+	hasAnswered := func(member topology.NodeName) bool {
+		_, isKnown := s.getReport(member)
+		return isKnown
+	}
+	isRecovered := func(member topology.NodeName) bool {
+		report, _ := s.getReport(member)
+		return report.Recovered
+	}
+	if membership.HasTakeoverQuorum(isRecovered, hasAnswered) {
+		return nil
+	}
+	return newQuorumError(membership, hasAnswered)
+}
+
+func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {
+	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
+		"if one is lost for good, run `tilelog recover`", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members())
+}
+
+// reviewTerm ends, hands over or renews the term according to the polls.
+func (s *shard) reviewTerm() {
+	t := s.term
+	switch {
+	case t.err != nil:
+	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
+		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
+	case !s.isServing():
+	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
+		s.handOver(s.findSuccessor(), "node is stopping or draining")
+	case t.hasUnboundMember():
+		// A new boot can be written to only in a new epoch.
+		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
+			s.setProblem(err.Error())
+		} else {
+			s.startTerm(CauseNewMemberBoot, nil)
+		}
+	}
+}
+
+func (t *term) hasUnboundMember() bool {
+	isUnbound := func(member topology.NodeName) bool {
+		f, p := t.findFollower(member), t.machine.peers[member]
+		return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
+	}
+	return slices.ContainsFunc(t.head.Membership.Current, isUnbound) || slices.ContainsFunc(t.head.Membership.Next, isUnbound) ||
+		slices.ContainsFunc(t.plan.writeSet, isUnbound)
+}
+
+// findSuccessor returns the first other standby that seems to work, or "".
+func (s *shard) findSuccessor() topology.NodeName {
+	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
+		if _, isFailing := s.machine.getFailureDuration(name); name != s.machine.Name && !isFailing {
+			return name
+		}
+	}
+	return ""
+}
+
+// recordFailure delays the next takeover after t has failed. A fence counts as a
+// heartbeat, so the delay after one leaves the other standbys time to try.
+func (s *shard) recordFailure(t *term) {
+	delay := crashTimeout
+	if t.epoch.Counter != 0 {
+		delay = heartbeatTimeout + standbyStagger
+	}
+	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
+	if errors.Is(t.err, errSuperseded) {
+		s.logger.Info("standing by", "reason", t.err)
+	} else if t.cause != CauseCreation {
+		s.setProblem(t.err.Error())
+	}
+}
+
+// refreshHint reads the lock while no majority of the last known write set has a
+// sequencer, because the write set may have moved.
+func (s *shard) refreshHint() {
+	const hintInterval = 500 * time.Millisecond
+	if s.term != nil || !s.isStandby() || s.hasWorkingSequencer() || s.env.Now().Before(s.nextHintTime) {
+		return
+	}
+	s.nextHintTime = s.env.Now().Add(hintInterval)
+	s.env.GetRecord(s.signer.ID, callTimeout, func(encoded []byte, _ error) {
+		if record, err := protocol.VerifyLockRecord(s.signer, encoded); err != nil {
+			s.setProblem(err.Error())
+		} else {
+			s.observe(record.Epoch, record.Head)
+		}
+	})
+}

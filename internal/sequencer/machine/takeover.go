@@ -1,0 +1,243 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/tree"
+)
+
+// takeOver makes this node the sequencer. It is safe at any time, also while
+// another sequencer is alive. What it reads does not depend on the tree size.
+func (t *term) takeOver() error {
+	if err := t.readRecord(); err != nil {
+		return err
+	}
+	// Boot IDs are learned before the epoch exists, so no earlier boot of a
+	// follower can have acknowledged anything in it.
+	if err := t.learnBootIDs(); err != nil {
+		return err
+	}
+	// From here on the previous sequencer cannot commit.
+	if err := t.claimEpoch(); err != nil {
+		return err
+	}
+	// From here on it cannot reach a majority either, even if the lock rolls back.
+	// A member could promise and then roll back while the others are still being
+	// asked, so a second round shows that the whole quorum held the promise at once.
+	reports, err := t.fenceFollowers(t.followers)
+	if err != nil {
+		return err
+	}
+	if err := t.bindFollowers(reports); err != nil {
+		return err
+	}
+	if reports, err = t.fenceFollowers(t.filterFollowers(reports.Contains)); err != nil {
+		return err
+	}
+	// The latest tail is adopted, committed or not: the lock may have forgotten.
+	adopted := reports.FindLatestHead(t.record.Head)
+	if err := t.checkForRollback(reports, adopted); err != nil {
+		return err
+	}
+	if err := t.commitAdoptedTail(reports, adopted); err != nil {
+		return err
+	}
+	return t.loadWindow()
+}
+
+// readRecord sets t.record. Only an operator's command proceeds without one.
+func (t *term) readRecord() error {
+	knownEpoch := t.latestEpoch
+	encoded, err := awaitResult(t, func(callback func([]byte, error)) { t.env.GetRecord(t.signer.ID, callTimeout, callback) })
+	if err != nil {
+		return fmt.Errorf("waiting for the lock: %w", err)
+	}
+	if t.record, err = protocol.VerifyLockRecord(t.signer, encoded); err != nil {
+		return err
+	}
+	t.observe(t.record.Epoch, t.record.Head)
+	switch {
+	case !t.record.Exists():
+		return t.substituteRecord()
+	case t.cause == CauseCreation:
+		return ErrAlreadyExists
+	case t.cause == CauseOperatorRecovery:
+	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
+		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
+	case t.record.Epoch.Counter < knownEpoch.Counter:
+		t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch)
+	}
+	return nil
+}
+
+// substituteRecord sets t.record.Head for a lock without a record, after asking
+// every storage node whether it knows the shard.
+func (t *term) substituteRecord() error {
+	if t.cause != CauseCreation && t.cause != CauseOperatorRecovery {
+		return errors.New("storage holds the shard but the lock has no record of it, so the lock was wiped or is the wrong one; " +
+			"check the lock's configuration, then run `tilelog recover`")
+	}
+	t.probePeers(t.listStorageNodes(), func() bool { return false })
+	switch {
+	case t.err != nil:
+		return t.err
+	case t.cause == CauseCreation && t.latestHead.Exists():
+		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
+	case t.cause == CauseCreation:
+		writeSet := t.selectWriteSet(nil)
+		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
+			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
+		}
+		genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}}
+		t.record.Head = genesis.Authenticate(t.signer)
+	case t.latestHead.Exists():
+		// The latest head may be uncommitted, so only its membership is kept.
+		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
+		t.record.Head = pointer.Authenticate(t.signer)
+	default:
+		return errors.New("neither the lock nor any storage node that answers knows the shard")
+	}
+	return nil
+}
+
+// learnBootIDs sets t.followers to the reachable members of the write set and of
+// its planned successor.
+func (t *term) learnBootIDs() error {
+	membership := t.latestHead.Membership
+	if t.cause == CauseCreation {
+		membership = t.record.Head.Membership
+	}
+	members := membership.Members().Union(t.plan.writeSet)
+	t.probePeers(members, func() bool { return t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil })
+	for _, member := range members {
+		if t.machine.isReachable(member) {
+			t.followers = append(t.followers, &follower{name: member, bootID: t.machine.peers[member].bootID})
+		}
+	}
+	if t.err != nil || t.cause == CauseOperatorRecovery {
+		return t.err
+	}
+	return t.checkQuorumAvailable(membership)
+}
+
+// claimEpoch swaps the record to an epoch above all that this node has seen.
+func (t *term) claimEpoch() error {
+	epoch := protocol.Epoch{Counter: t.latestEpoch.Counter + 1, Nonce: t.env.Random(), Owner: t.machine.Name}
+	for previous := t.record.Epoch; t.record.Epoch != epoch; {
+		next := protocol.NewLockRecord(t.signer, epoch, t.record.Head)
+		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
+			t.env.SwapRecord(t.signer.ID, t.record.Encoded, next.Encoded, callTimeout, callback)
+		})
+		if err != nil {
+			return fmt.Errorf("waiting for the lock: %w", err)
+		}
+		if t.record, err = protocol.VerifyLockRecord(t.signer, encoded); err != nil {
+			return err
+		}
+		t.observe(t.record.Epoch, t.record.Head)
+		// Within the previous epoch, its sequencer has merely committed again.
+		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
+			return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
+		}
+	}
+	t.epoch = epoch
+	return nil
+}
+
+// fenceFollowers fences followers and returns the reports of a takeover quorum of
+// the latest head's membership.
+func (t *term) fenceFollowers(followers []*follower) (protocol.Reports, error) {
+	var reports protocol.Reports
+	pendingCount := len(followers)
+	for _, f := range followers {
+		t.sendFence(f, func(report protocol.Report, err error) {
+			if pendingCount--; err == nil {
+				reports = append(reports, report)
+			}
+		})
+	}
+	getMembership := func() protocol.Membership { return reports.FindLatestHead(t.record.Head).Membership }
+	hasQuorum := func() bool { return getMembership().HasTakeoverQuorum(reports.IsTrusted, reports.Contains) }
+	t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 || hasQuorum() })
+	// An operator's recovery is judged by checkForRollback alone.
+	if t.err == nil && !hasQuorum() && t.cause != CauseOperatorRecovery {
+		return nil, newQuorumError(getMembership(), reports.Contains)
+	}
+	return slices.Clip(reports), t.err
+}
+
+// bindFollowers sets t.bindings, which every later fence carries: all that the
+// quorum knows, and this epoch's followers.
+func (t *term) bindFollowers(reports protocol.Reports) error {
+	var bindings protocol.Bindings
+	for _, report := range reports {
+		bindings = append(bindings, report.Bindings...)
+	}
+	if slices.ContainsFunc(bindings, func(binding protocol.Binding) bool { return binding.Counter >= t.epoch.Counter }) {
+		return fmt.Errorf("%w: epoch counter %d was used before", errSuperseded, t.epoch.Counter)
+	}
+	t.followers = t.filterFollowers(func(member topology.NodeName) bool { return !t.findFollower(member).hasRestarted })
+	for _, f := range t.followers {
+		bindings = append(bindings, protocol.Binding{Member: f.name, BootID: f.bootID, Counter: t.epoch.Counter})
+	}
+	t.bindings = bindings.Merge(nil)
+	return nil
+}
+
+// commitAdoptedTail commits and publishes an empty batch on top of adopted. The
+// commit path copies the tail to the followers that lack it.
+func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head) error {
+	for _, f := range t.followers {
+		frontier, err := tree.ParseFrontier(adopted.Size, f.frontier)
+		if err == nil && frontier.Root() == adopted.Root && reports.Get(f.name).Head.Checksum == adopted.Checksum {
+			t.frontier, f.verifiedSize, f.nextSize = frontier, adopted.Size, adopted.Size
+		}
+	}
+	if t.frontier.Root() != adopted.Root {
+		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
+	}
+	t.head, t.lifecycle = adopted, adopted.Lifecycle
+	if !adopted.Membership.HasMajority(reports.Contains) {
+		// Only in an operator's recovery. The fenced members intersect every old
+		// majority, so they alone can become the write set.
+		fenced := slices.DeleteFunc(adopted.Membership.Members(), func(member topology.NodeName) bool { return !reports.Contains(member) })
+		t.head.Membership = protocol.Membership{Current: fenced}
+	}
+	t.cutBatch()
+	for !t.published.Exists() {
+		progress := t.countCopiedChunks()
+		if !t.waitUntil(2*callTimeout, func() bool { return t.published.Exists() || t.countCopiedChunks() > progress }) {
+			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
+		}
+	}
+	return nil
+}
+
+// loadWindow reads the most recent unsealed keys, which starts the service.
+func (t *term) loadWindow() error {
+	start := t.head.Size - min(t.head.Size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))
+	read := &protocolpb.Request_ReadKeys{ReadKeys: &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(t.head.Size - start)}}
+	var loaded *window
+	for _, f := range t.filterFollowers(t.holdsCheckpoint(t.published)) {
+		t.callFollower(f, &protocolpb.Request{Operation: read}, func(response *protocolpb.Response, err error) {
+			if err != nil || loaded != nil {
+				return
+			}
+			first := ct.TreeSize(response.Start)
+			if records, err := protocol.ParseKeyRecords(response.Content); err == nil && first+ct.TreeSize(len(records)) == t.head.Size {
+				loaded = newWindow(t.machine.Limits.WindowKeys, first, records)
+			}
+		})
+	}
+	if !t.waitUntil(heartbeatTimeout, func() bool { return loaded != nil }) {
+		return errors.New("waiting for a member to supply the recent deduplication keys")
+	}
+	t.window = loaded
+	return nil
+}

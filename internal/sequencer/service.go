@@ -1,0 +1,135 @@
+// Package sequencer connects the protocol in package machine to real clocks, the
+// lock and the network, and provides the client that submit nodes and operators use.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+var errStopped = errors.New("sequencer has stopped")
+
+// Lock stores one record per shard.
+type Lock interface {
+	writeset.Lock
+	// CompareAndSwap returns the record after the transaction.
+	CompareAndSwap(ctx context.Context, id ct.LogID, expected, next []byte) ([]byte, error)
+}
+
+// Options configures a Service.
+type Options struct {
+	Name topology.NodeName
+	// Signers lists the shards, in the same order on every node.
+	Signers      []*ct.Signer
+	WriteSetSize int
+	Lock         Lock
+	Transport    writeset.Transport
+	Nodes        func() []topology.Node
+	WallClock    func() time.Time
+	// FetchEvidence returns the newest verified tree head known outside the
+	// cluster, or zero. It is nil if no source is configured.
+	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
+	Logger        *slog.Logger
+}
+
+// Service runs a node's machine.Machine on one goroutine.
+type Service struct {
+	options Options
+	machine *machine.Machine
+	events  chan func()
+	// lifetime ends when Run returns.
+	lifetime context.Context
+	stop     context.CancelFunc
+}
+
+// NewService returns a standby for every shard.
+func NewService(options Options) *Service {
+	s := &Service{options: options, events: make(chan func(), 256)}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.machine = machine.New(machine.Options{
+		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize,
+		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger,
+	})
+	return s
+}
+
+// Run processes events until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.machine.Close()
+	defer s.stop()
+	for {
+		select {
+		case event := <-s.events:
+			event()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *Service) postEvent(event func()) {
+	select {
+	case s.events <- event:
+	case <-s.lifetime.Done():
+	}
+}
+
+// callMachine runs start on the machine's goroutine, and waits for its callback.
+func callMachine[Value any](ctx context.Context, s *Service, start func(done func(Value, error))) (value Value, err error) {
+	type result struct {
+		value Value
+		err   error
+	}
+	results := make(chan result, 1)
+	s.postEvent(func() { start(func(value Value, err error) { results <- result{value, err} }) })
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	case <-s.lifetime.Done():
+		return value, errStopped
+	}
+}
+
+// Status describes every shard as this node sees it. It needs Run to have started.
+func (s *Service) Status() []machine.ShardStatus {
+	statuses, _ := callMachine(s.lifetime, s, func(done func([]machine.ShardStatus, error)) { done(s.machine.Status(), nil) })
+	return statuses
+}
+
+// Waiting lists the shards that this node is trying in vain to take over.
+func (s *Service) Waiting() (reasons []string) {
+	for _, status := range s.Status() {
+		if status.Problem != "" {
+			reasons = append(reasons, fmt.Sprintf("shard %s: %s", status.Name, status.Problem))
+		}
+	}
+	return reasons
+}
+
+// Resign hands every shard over, and waits until the successors have written
+// their first heads or ctx ends. The node never takes over again.
+func (s *Service) Resign(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	s.postEvent(s.machine.Resign)
+	for slices.ContainsFunc(s.Status(), func(status machine.ShardStatus) bool {
+		return status.Head.Epoch.Owner == s.options.Name && status.Epoch.Owner != s.options.Name
+	}) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package writeset
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/replica"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// keyWaitTimeout bounds a member's wait for further keys.
+const keyWaitTimeout = time.Second
+
+// Transport delivers requests to write set members.
+type Transport struct {
+	Pool *peer.Pool
+	// Replicas is nil on a node without the storage role.
+	Replicas *replica.Set
+}
+
+// Call sends request to member. A call to the local node can outlast ctx while
+// the disk stalls.
+func (t Transport) Call(ctx context.Context, member topology.NodeName, request *protocolpb.Request) (*protocolpb.Response, error) {
+	if t.Replicas != nil && member == t.Replicas.Name() {
+		return handleRequest(ctx, t.Replicas, request)
+	}
+	return protocolpb.NewReplicaClient(t.Pool.Conn(member, classifyRequest(request))).Call(ctx, request)
+}
+
+func classifyRequest(request *protocolpb.Request) peer.Class {
+	switch request.Operation.(type) {
+	case *protocolpb.Request_ReadTail:
+		return peer.Repair
+	case *protocolpb.Request_ReadTilePath, *protocolpb.Request_ReadIssuerFingerprint:
+		return peer.Read
+	default:
+		return peer.Commit
+	}
+}
+
+func handleRequest(ctx context.Context, replicas *replica.Set, request *protocolpb.Request) (*protocolpb.Response, error) {
+	if local := replicas.Get(ct.ShardName(request.Shard)); local != nil && request.GetReadKeys().GetWait() {
+		ctx, cancel := context.WithTimeout(ctx, keyWaitTimeout)
+		defer cancel()
+		local.WaitForEntry(ctx, ct.LeafIndex(request.GetReadKeys().Start))
+	}
+	return replicas.Handle(request)
+}
+
+// RegisterServer serves replicas to other nodes.
+func RegisterServer(registrar grpc.ServiceRegistrar, replicas *replica.Set) {
+	protocolpb.RegisterReplicaServer(registrar, &server{replicas: replicas})
+}
+
+type server struct {
+	protocolpb.UnimplementedReplicaServer
+	replicas *replica.Set
+}
+
+func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
+	switch request.Operation.(type) {
+	case *protocolpb.Request_Query, *protocolpb.Request_WriteBackNote, *protocolpb.Request_ReadTilePath,
+		*protocolpb.Request_ReadIssuerFingerprint, *protocolpb.Request_ReadKeys:
+	default:
+		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
+			return nil, err
+		}
+	}
+	return handleRequest(ctx, s.replicas, request)
+}
