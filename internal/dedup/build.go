@@ -1,0 +1,156 @@
+package dedup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/segment"
+)
+
+// A partition is built in runs: one key range, read from every segment and sorted in memory.
+const (
+	// preferredRunKeys takes 48 MiB. Runs grow up to maxRunKeys so that they span
+	// prefixesPerBlock, the unit in which a segment's keys are read from disk.
+	preferredRunKeys = 1 << 20
+	maxRunKeys       = 4 << 20
+	prefixesPerBlock = 256
+	// Runs up to maxSmallRunKeys, as after a restart, do not wait for other shards' builds.
+	maxSmallRunKeys    = 128 << 10
+	segmentReaderCount = 8
+	warningInterval    = time.Minute
+)
+
+var errBuildObsolete = errors.New("the partition or the sealed size is no longer needed")
+
+// maintainPartitions deletes released partitions and builds those that are
+// behind the sealed size, until ctx ends or nothing is held.
+func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store) error {
+	// A failed Drop or Ingest was obsolete, or has ended ctx or the store's health.
+	for ctx.Err() == nil && store.Health().Err() == nil {
+		state, changed := r.getState()
+		watermarks := store.Watermarks()
+		behind := state.held &^ watermarks.AtLeast(state.sealedSize)
+		switch {
+		case state.held == state.released:
+			return errNothingHeld
+		case state.released != 0:
+			if store.Drop(ctx, state.released) == nil {
+				r.updateState(func(next *replicaState) {
+					next.held, next.released = next.held&^state.released|next.assigned, next.released&^state.released
+					next.rewriteCount++
+				})
+			}
+		case behind != 0:
+			// The partition that needs the least work becomes usable first.
+			partition := slices.MaxFunc(slices.Collect(behind.All()), func(a, b keystore.Partition) int {
+				return cmp.Compare(watermarks[a], watermarks[b])
+			})
+			if r.buildPartition(ctx, store, partition, watermarks[partition], state.sealedSize) == nil {
+				r.updateState(func(next *replicaState) { next.rewriteCount++ })
+			}
+		default:
+			waitForChange(ctx, changed.Done(), nil)
+		}
+	}
+	return nil
+}
+
+// buildPartition indexes the sealed entries [start, end) of partition.
+func (r *replica) buildPartition(ctx context.Context, store *keystore.Store, partition keystore.Partition, start, end ct.TreeSize) error {
+	prefixCount := choosePrefixesPerRun(int(ct.LeafIndex(end).Segment() - ct.LeafIndex(start).Segment()))
+	bounds, warnings := partition.KeyRange(), rate.Sometimes{Interval: warningInterval}
+	return store.Ingest(ctx, partition, start, end, func(writeRun func([]segment.IndexedKey) error) error {
+		for first := int(bounds.First); first <= int(bounds.Last); {
+			if state, _ := r.getState(); state.released.Contains(partition) || state.sealedSize < end {
+				return errBuildObsolete
+			}
+			keyRange := segment.KeyRange{First: uint16(first), Last: uint16(min(first+prefixCount-1, int(bounds.Last)))}
+			err := r.buildRun(ctx, keyRange, start, end, writeRun)
+			if err == nil {
+				first += prefixCount
+				continue
+			}
+			if !waitForChange(ctx, nil, time.After(retryInterval)) {
+				return ctx.Err()
+			}
+			warnings.Do(func() {
+				r.logger.Warn("retrying the build of a deduplication partition", "partition", partition, "error", err)
+			})
+		}
+		return nil
+	})
+}
+
+// choosePrefixesPerRun returns a power of two. A segment has one key per 2-byte prefix on average.
+func choosePrefixesPerRun(segmentCount int) int {
+	keyCount := min(max(preferredRunKeys, prefixesPerBlock*segmentCount), maxRunKeys)
+	return 1 << bits.Len(uint(keyCount/segmentCount/2))
+}
+
+// buildRun passes the sorted entries [start, end) within keyRange to writeRun.
+func (r *replica) buildRun(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, writeRun func([]segment.IndexedKey) error) error {
+	expectedKeyCount := int(end-start) * (int(keyRange.Last-keyRange.First) + 1) >> 16
+	if expectedKeyCount > maxSmallRunKeys {
+		if err := r.index.largeRuns.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.index.largeRuns.Release(1)
+	}
+	run, err := r.readSegments(ctx, keyRange, start, end, make([]segment.IndexedKey, 0, expectedKeyCount+expectedKeyCount/64))
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(run, func(a, b segment.IndexedKey) int {
+		if order := cmp.Compare(binary.BigEndian.Uint64(a.Key[:]), binary.BigEndian.Uint64(b.Key[:])); order != 0 {
+			return order
+		}
+		return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Index, b.Index))
+	})
+	r.index.metrics.builtKeys.Add(float64(len(run)))
+	return writeRun(run)
+}
+
+// readSegments appends the entries [start, end) within keyRange to run, in any order.
+func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, run []segment.IndexedKey) ([]segment.IndexedKey, error) {
+	var mutex sync.Mutex
+	var startedCount atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for range segmentReaderCount {
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				index := ct.LeafIndex(start).Segment() + ct.SegmentIndex(startedCount.Add(1)-1)
+				if index.End() > end {
+					return nil
+				}
+				keys, err := r.index.options.Segments.ReadKeys(ctx, r.log.Name, index, keyRange)
+				if err != nil {
+					return fmt.Errorf("read keys of segment %d: %w", index, err)
+				}
+				mutex.Lock()
+				for _, key := range keys {
+					if ct.TreeSize(key.Index) >= start {
+						run = append(run, key)
+					}
+				}
+				mutex.Unlock()
+			}
+			return ctx.Err()
+		})
+	}
+	err := group.Wait()
+	return run, err
+}

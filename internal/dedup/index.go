@@ -1,0 +1,167 @@
+// Package dedup is the exact deduplication index: it maps the key of every
+// published entry to the lowest index that holds it.
+//
+// Each shard's keys are split into partitions, which package assignment maps to
+// storage nodes. A node's replica derives its partitions from the log itself,
+// from the write set (tail.go) and from sealed segments (build.go). Every answer
+// is true by itself: a hit can be verified, and a miss states the watermark below
+// which it holds. So lookups (lookup.go) need no quorum, and moving a partition
+// (handover.go) needs no consensus.
+package dedup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup/assignment"
+	"navarretrust.example/tilelog/internal/dedup/deduppb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const defaultCacheBytes = 32 << 20
+
+// Registry is the part of *cluster.Registry that an Index uses.
+type Registry interface {
+	assignment.Registry
+	Synced() bool
+}
+
+// Pool is the part of *peer.Pool that an Index uses.
+type Pool interface {
+	Conn(topology.NodeName, peer.Class) grpc.ClientConnInterface
+}
+
+// WriteSet is the part of *writeset.Client that an Index uses.
+type WriteSet interface {
+	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
+	LatestCheckpoint(ct.ShardName) ct.Checkpoint
+	// ReadKeys may block for a few seconds while no entry is published at start.
+	ReadKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error)
+}
+
+// Segments is the part of *storage.Store that an Index uses.
+type Segments interface {
+	ReadKeys(context.Context, ct.ShardName, ct.SegmentIndex, segment.KeyRange) ([]segment.IndexedKey, error)
+}
+
+// Options configures an Index. Operator commands need only Logs, Registry and Pool.
+type Options struct {
+	Logs     []*ct.Log
+	Registry Registry
+	Pool     Pool
+
+	// Name and Zone are this node's. Lookups prefer replicas in the same zone.
+	Name       topology.NodeName
+	Zone       string
+	WriteSet   WriteSet
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+
+	// Directory holds the stores of a storage node. It is empty on other nodes,
+	// which need none of the following fields.
+	Directory string
+	Server    grpc.ServiceRegistrar
+	Segments  Segments
+	// GetRequiredCopies returns f+1.
+	GetRequiredCopies func() int
+	// Fail is called after an unrecoverable disk error.
+	Fail func(error)
+	// CacheBytes limits the block cache of all shards together; default 32 MiB.
+	CacheBytes int64
+}
+
+// Index is a node's access to the deduplication index. It is safe for concurrent use.
+type Index struct {
+	options     Options
+	logIDs      map[ct.ShardName]ct.LogID
+	assignments *assignment.Cache
+	metrics     *metrics
+
+	sourcesMutex sync.Mutex
+	sources      map[sourceID]*source
+
+	// replicas has one element for each log on a storage node, and none elsewhere.
+	replicas map[ct.LogID]*replica
+	// largeRuns limits the memory and CPU of building, over all shards.
+	largeRuns *semaphore.Weighted
+}
+
+// New returns an Index and, on a storage node, registers its service.
+func New(options Options) (*Index, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	x := &Index{
+		options:     options,
+		logIDs:      map[ct.ShardName]ct.LogID{},
+		assignments: assignment.NewCache(options.Registry),
+		metrics:     newMetrics(options.Registerer),
+		sources:     map[sourceID]*source{},
+		replicas:    map[ct.LogID]*replica{},
+		largeRuns:   semaphore.NewWeighted(1),
+	}
+	for _, log := range options.Logs {
+		x.logIDs[log.Name] = log.ID
+	}
+	if options.Directory == "" {
+		return x, nil
+	}
+	if err := prepareDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	for _, log := range options.Logs {
+		x.replicas[log.ID] = newReplica(x, log)
+		registerReplicaMetrics(options.Registerer, x.replicas[log.ID])
+	}
+	deduppb.RegisterIndexServer(options.Server, &server{index: x})
+	return x, nil
+}
+
+// Run maintains this node's replicas until ctx ends.
+func (x *Index) Run(ctx context.Context) error {
+	cache := pebble.NewCache(cmp.Or(x.options.CacheBytes, defaultCacheBytes))
+	defer cache.Unref()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, r := range x.replicas {
+		group.Go(func() error { return r.runStores(ctx, cache) })
+		group.Go(func() error { r.followAssignment(ctx); return nil })
+	}
+	<-ctx.Done()
+	return group.Wait()
+}
+
+// Waiting lists the shards with partitions that this node may have lost, and
+// that are neither current here nor current on f+1 other hosts.
+func (x *Index) Waiting() (reasons []string) {
+	for _, log := range x.options.Logs {
+		if r := x.replicas[log.ID]; r != nil {
+			if unrecovered := r.updateUnrecovered(0); unrecovered != 0 {
+				reasons = append(reasons, fmt.Sprintf("%d deduplication partitions of shard %s to catch up (indexed: %d entries, published: at least %d)",
+					unrecovered.Len(), log.Name, r.getWatermarks().Min(unrecovered), r.getKnownSize()))
+			}
+		}
+	}
+	return reasons
+}
+
+func (x *Index) findLogID(shard ct.ShardName) (ct.LogID, error) {
+	logID, found := x.logIDs[shard]
+	if !found {
+		return logID, fmt.Errorf("shard %q is not configured", shard)
+	}
+	return logID, nil
+}
+
+func (x *Index) connect(name topology.NodeName, class peer.Class) deduppb.IndexClient {
+	return deduppb.NewIndexClient(x.options.Pool.Conn(name, class))
+}

@@ -1,0 +1,93 @@
+package dedup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+const (
+	// tailInterval is the shortest period of reads from the write set while caught up.
+	tailInterval    = 40 * time.Millisecond
+	maxTailKeys     = 16384
+	writeSetTimeout = 5 * time.Second
+)
+
+// followLog indexes unsealed entries as they are published, until ctx ends.
+func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
+	for delay := time.Duration(0); waitForChange(ctx, nil, time.After(delay)); {
+		if err := r.readBounds(ctx); err != nil {
+			if errors.Is(err, writeset.ErrNotCreated) {
+				r.updateState(func(state *replicaState) { state.hasCheckpoint = true })
+			}
+			delay = min(delay+tailInterval, retryInterval)
+			continue
+		}
+		var err error
+		for err == nil && ctx.Err() == nil {
+			err = r.indexNextKeys(ctx, store)
+		}
+		delay = tailInterval
+	}
+}
+
+// readBounds learns the published size and the size below which the write set has trimmed its entries.
+func (r *replica) readBounds(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, writeSetTimeout)
+	defer cancel()
+	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, r.log.Name)
+	if err != nil {
+		return err
+	}
+	sealedSize := checkpoint.Size - checkpoint.Size%ct.SegmentSize
+	for ; sealedSize > 0; sealedSize -= ct.SegmentSize {
+		if _, err := r.writeSet.ReadKeys(ctx, r.log.Name, ct.LeafIndex(sealedSize-1), 1); errors.Is(err, writeset.ErrSealed) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	r.updateState(func(state *replicaState) {
+		// Members trim at different times. An import's target, however, is replaced.
+		if state.isCreated {
+			sealedSize = max(sealedSize, state.sealedSize)
+		}
+		state.hasCheckpoint, state.isCreated, state.checkpointSize, state.sealedSize = true, true, checkpoint.Size, sealedSize
+	})
+	return nil
+}
+
+// indexNextKeys extends the partitions that need no segment, lowest watermark first.
+func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store) error {
+	state, changed := r.getState()
+	watermarks := store.Watermarks()
+	partitions := state.held &^ state.released & watermarks.AtLeast(state.sealedSize)
+	if partitions == 0 {
+		waitForChange(ctx, changed.Done(), nil)
+		return nil
+	}
+	// A change of state may add a partition, so it interrupts a read that waits for entries.
+	readContext, cancel := context.WithTimeout(ctx, writeSetTimeout)
+	defer cancel()
+	defer context.AfterFunc(changed, cancel)()
+	start := ct.LeafIndex(watermarks.Min(partitions))
+	entries, err := r.writeSet.ReadKeys(readContext, r.log.Name, start, maxTailKeys)
+	if err != nil && changed.Err() != nil {
+		return nil //nolint:nilerr // The interrupted read is repeated with the new state.
+	} else if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		if err := store.Append(partitions, start, entries); err != nil {
+			return err
+		}
+	}
+	if len(entries) < maxTailKeys {
+		waitForChange(ctx, changed.Done(), time.After(tailInterval))
+	}
+	return nil
+}
