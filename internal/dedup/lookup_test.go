@@ -1,0 +1,104 @@
+package dedup
+
+import (
+	"errors"
+	"testing"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/segment"
+)
+
+func lookupKey(t *testing.T, index *Index, key ct.DedupKey) Result {
+	t.Helper()
+	results, err := index.Lookup(t.Context(), testShard, []ct.DedupKey{key})
+	requireNoError(t, err)
+	return results[0]
+}
+
+func TestWatermarkReachesEachSizeAroundASegmentBoundary(t *testing.T) {
+	c := newCluster(t, 3)
+	c.startNodes(c.nodes...)
+	c.waitUntilIndexed(c.nodes...)
+	for _, size := range []int{1, 256, ct.SegmentSize - 1, ct.SegmentSize, ct.SegmentSize + 1} {
+		c.log.appendEntries(size - c.log.getSize())
+		c.waitUntilIndexed(c.nodes...)
+		c.waitUntilFound(c.nodes[0].Index)
+		c.waitUntilFound(c.client)
+	}
+	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	if c.verifyReplicas(c.log.getSize()-1) == nil {
+		t.Fatal("VerifyReplicas accepted the digests of another tree size")
+	}
+}
+
+func TestLookupBypassesDeadAndSilentReplicas(t *testing.T) {
+	c := newCluster(t, 3)
+	c.log.appendEntries(1000)
+	// n1 refuses connections. n2 listens, but never answers.
+	c.nodes[0].peer.Stop()
+	c.startNodes(c.nodes[2])
+	c.waitUntilFound(c.client)
+	for _, node := range c.nodes[:2] {
+		if c.client.getSource(testLog.ID, node.peer.Name).demotedAt.Load() == nil {
+			t.Errorf("node %s was not demoted", node.peer.Name)
+		}
+	}
+	c.nodes[2].stop()
+	if _, err := c.client.Lookup(t.Context(), testShard, []ct.DedupKey{{}}); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("Lookup returned %v, expected ErrUnavailable", err)
+	}
+}
+
+func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {
+	c := newCluster(t, 3)
+	c.startNodes(c.nodes...)
+	index, key := c.nodes[0].Index, makeEntry(0).Key
+	l := lookup{index: index, logID: testLog.ID, shard: index.assignments.Get(testLog.ID)}
+	first := l.chooseSource(keystore.PartitionOf(key))
+	if first.local == nil {
+		t.Fatalf("first choice is node %s, expected the local replica", first.name)
+	}
+	index.ReportStaleMiss(testShard, Result{source: first})
+	if l.chooseSource(keystore.PartitionOf(key)) == first {
+		t.Fatal("the stale replica is still the first choice")
+	}
+}
+
+func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
+	for name, test := range map[string]struct{ size, falseIndex int }{
+		"unsealed":       {size: 100, falseIndex: 3},
+		"sealed":         {size: ct.SegmentSize, falseIndex: 3},
+		"beyond the log": {size: 100, falseIndex: 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2)
+			c.log.appendEntries(test.size)
+			c.startNodes(c.nodes...)
+			c.waitUntilIndexed(c.nodes...)
+			damaged, key := c.nodes[0].getReplica(), makeEntry(-2).Key
+			store := damaged.store.Load()
+
+			requireNoError(t, errors.Join(damaged.checkKey(t.Context(), makeEntry(7).Key), store.Health().Err()))
+
+			requireNoError(t, store.Ingest(t.Context(), keystore.PartitionOf(key), 0, 0, func(writeRun func([]segment.IndexedKey) error) error {
+				return writeRun([]segment.IndexedKey{{Key: key, Index: ct.LeafIndex(test.falseIndex)}})
+			}))
+			var hit Result
+			waitUntil(t, "the damaged replica answers", func() bool {
+				hit = lookupKey(t, c.client, key)
+				if !hit.Found {
+					c.client.ReportStaleMiss(testShard, hit)
+				}
+				return hit.Found
+			})
+			c.client.ReportFalseHit(testShard, key, hit)
+			waitUntil(t, "the store is replaced", func() bool { return damaged.store.Load() != store })
+			if result := lookupKey(t, c.client, key); result.Found {
+				t.Fatalf("absent key has result %+v", result)
+			}
+			c.waitUntilIndexed(c.nodes...)
+			requireNoError(t, c.verifyReplicas(test.size))
+		})
+	}
+}
