@@ -59,7 +59,8 @@ func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *h
 	request.SetRequestURI(history.JoinURL(r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path))
 	request.Header.SetMethod(http.MethodPost)
 	request.Header.SetContentType("application/json")
-	body := append(request.SwapBody(nil)[:0], `{"chain":["`...)
+	body := request.SwapBody(nil)
+	body = append(body[:0], `{"chain":["`...)
 	body = base64.StdEncoding.AppendEncode(body, s.leaf.DER)
 	request.SwapBody(append(body, r.issuers[s.leaf.Issuer].bodySuffix...))
 

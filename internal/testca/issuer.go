@@ -2,6 +2,7 @@ package testca
 
 import (
 	"crypto"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -53,6 +54,9 @@ func readIssuer(path string, keyType KeyType) (*Issuer, error) {
 	signer, ok := pair.PrivateKey.(crypto.Signer)
 	if !ok {
 		return nil, fmt.Errorf("%s: key of type %T cannot sign", path, pair.PrivateKey)
+	}
+	if key, isRSA := signer.(*rsa.PrivateKey); isRSA {
+		signer = newMultiPrimeSigner(key)
 	}
 	issuer := &Issuer{
 		KeyType:  keyType,

@@ -84,7 +84,7 @@ func (t template) buildTBS(random *rand.Rand, options LeafOptions) (tbs, loggedT
 		encodeSequence(encodeDER(asn1.SET, encodeSequence(oidCommonName, encodeDER(asn1.PrintableString, domain)))),
 		encodeSequence(rsaKeyAlgorithm, encodeBitString(encodeSequence(encodeDER(asn1.INTEGER, modulus), rsaExponent))),
 	)
-	var names []byte
+	names := encodeDER(asn1.Tag(2).ContextSpecific(), drawDomain(random))
 	for _, prefix := range hostPrefixes[:1+random.IntN(len(hostPrefixes))] {
 		names = append(names, encodeDER(asn1.Tag(2).ContextSpecific(), []byte(prefix), domain)...)
 	}

@@ -115,28 +115,29 @@ func createHierarchy(directory string, keyType KeyType) ([]byte, error) {
 		return nil, err
 	}
 	rootPEM := encodePEM("CERTIFICATE", rootDER)
+	var group errgroup.Group
 	for rank := range IssuersPerKeyType {
-		key, err := generateKey(keyType)
-		if err != nil {
-			return nil, err
-		}
-		template := newCATemplate(fmt.Sprintf("Load Test Issuer %s %d", keyType, rank+1))
-		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-		template.MaxPathLenZero = true
-		issuerDER, err := x509.CreateCertificate(rand.Reader, template, root, key.Public(), rootKey)
-		if err != nil {
-			return nil, err
-		}
-		keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-		if err != nil {
-			return nil, err
-		}
-		content := slices.Concat(encodePEM("CERTIFICATE", issuerDER), rootPEM, encodePEM("PRIVATE KEY", keyDER))
-		if err := renameio.WriteFile(issuerPath(directory, keyType, rank), content, 0o600); err != nil {
-			return nil, err
-		}
+		group.Go(func() error {
+			key, err := generateKey(keyType)
+			if err != nil {
+				return err
+			}
+			template := newCATemplate(fmt.Sprintf("Load Test Issuer %s %d", keyType, rank+1))
+			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+			template.MaxPathLenZero = true
+			issuerDER, err := x509.CreateCertificate(rand.Reader, template, root, key.Public(), rootKey)
+			if err != nil {
+				return err
+			}
+			keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+			if err != nil {
+				return err
+			}
+			content := slices.Concat(encodePEM("CERTIFICATE", issuerDER), rootPEM, encodePEM("PRIVATE KEY", keyDER))
+			return renameio.WriteFile(issuerPath(directory, keyType, rank), content, 0o600)
+		})
 	}
-	return rootPEM, nil
+	return rootPEM, group.Wait()
 }
 
 func newCATemplate(commonName string) *x509.Certificate {
@@ -158,7 +159,7 @@ func generateKey(keyType KeyType) (crypto.Signer, error) {
 	case P384:
 		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
 	default:
-		return rsa.GenerateKey(rand.Reader, 2048)
+		return rsa.GenerateMultiPrimeKey(rand.Reader, rsaPrimeCount, 2048) //nolint:staticcheck // deprecated for its reduced strength, which a test CA accepts
 	}
 }
 
