@@ -1,0 +1,117 @@
+// Package refusal writes and counts the error responses of the public API.
+//
+// CT clients treat 500, 502 and 504 as final, so those are never sent: an error
+// that is not known to be the client's is 503 with Retry-After: 1.
+package refusal
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// Cause is the stable name of a refusal, in the response body and in metrics.
+type Cause string
+
+// Endpoint is the metric label of a group of URLs, such as "add-chain".
+type Endpoint string
+
+// OtherEndpoint labels the URLs that belong to no API.
+const OtherEndpoint Endpoint = "other"
+
+// Kind is a cause with its HTTP status.
+type Kind struct {
+	Status int
+	Cause  Cause
+}
+
+// The kinds of refusal, apart from those of chain validation. docs/api.md
+// describes each.
+var (
+	MalformedRequest = Kind{http.StatusBadRequest, "malformed_request"}
+	ShardFrozen      = Kind{http.StatusForbidden, "shard_frozen"}
+	UnknownShard     = Kind{http.StatusNotFound, "unknown_shard"}
+	UnknownEndpoint  = Kind{http.StatusNotFound, "unknown_endpoint"}
+	NotFound         = Kind{http.StatusNotFound, "not_found"}
+	MethodNotAllowed = Kind{http.StatusMethodNotAllowed, "method_not_allowed"}
+	RequestTimeout   = Kind{http.StatusRequestTimeout, "request_timeout"}
+	BodyTooLarge     = Kind{http.StatusRequestEntityTooLarge, "body_too_large"}
+	ClientLimit      = Kind{http.StatusTooManyRequests, "client_limit"}
+
+	MemoryLimit          = Kind{http.StatusServiceUnavailable, "memory_limit"}
+	QueueDelay           = Kind{http.StatusServiceUnavailable, "queue_delay"}
+	Canceled             = Kind{http.StatusServiceUnavailable, "canceled"}
+	RoleMissing          = Kind{http.StatusServiceUnavailable, "role_missing"}
+	IndexUnavailable     = Kind{http.StatusServiceUnavailable, "index_unavailable"}
+	DuplicateUnverified  = Kind{http.StatusServiceUnavailable, "duplicate_unverified"}
+	SequencerUnavailable = Kind{http.StatusServiceUnavailable, "sequencer_unavailable"}
+	SequencerOverloaded  = Kind{http.StatusServiceUnavailable, "sequencer_overloaded"}
+	NoMajority           = Kind{http.StatusServiceUnavailable, "no_majority"}
+	Unavailable          = Kind{http.StatusServiceUnavailable, "unavailable"}
+)
+
+// Error is an error that determines its HTTP response.
+type Error struct {
+	Kind
+	detail error
+}
+
+// Wrap returns a refusal of this kind that wraps detail.
+func (k Kind) Wrap(detail error) error { return &Error{Kind: k, detail: detail} }
+
+// Errorf returns a refusal of this kind. Quote client input with %q.
+func (k Kind) Errorf(format string, arguments ...any) error {
+	return k.Wrap(fmt.Errorf(format, arguments...))
+}
+
+func (e *Error) Error() string { return e.detail.Error() }
+func (e *Error) Unwrap() error { return e.detail }
+
+// NewUnknownShard refuses a shard that is not configured.
+func NewUnknownShard(shard ct.ShardName) error {
+	return UnknownShard.Errorf("this log has no shard %.200q", shard)
+}
+
+// RequireMethod refuses any method but allowed. GET implies HEAD.
+func RequireMethod(response http.ResponseWriter, request *http.Request, allowed string) error {
+	if request.Method == allowed || allowed == http.MethodGet && request.Method == http.MethodHead {
+		return nil
+	}
+	if allowed == http.MethodGet {
+		allowed = "GET, HEAD"
+	}
+	response.Header().Set("Allow", allowed)
+	return MethodNotAllowed.Errorf("method is %q, expected %s", request.Method, allowed)
+}
+
+// Writer sends refusals.
+type Writer struct{ refusals *prometheus.CounterVec }
+
+// NewWriter registers tilelog_http_refusals_total.
+func NewWriter(registerer prometheus.Registerer) *Writer {
+	return &Writer{refusals: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "tilelog_http_refusals_total",
+		Help: "Error responses of the public API.",
+	}, []string{"endpoint", "code", "cause"})}
+}
+
+// Write responds with "cause: detail" in plain text. An err that wraps no *Error
+// is Unavailable.
+func (w *Writer) Write(response http.ResponseWriter, endpoint Endpoint, err error) {
+	kind := Unavailable
+	if refused, ok := errors.AsType[*Error](err); ok {
+		kind = refused.Kind
+	}
+	w.refusals.WithLabelValues(string(endpoint), strconv.Itoa(kind.Status), string(kind.Cause)).Inc()
+	response.Header().Set("Cache-Control", "no-store")
+	if kind.Status == http.StatusServiceUnavailable || kind.Status == http.StatusTooManyRequests {
+		response.Header().Set("Retry-After", "1")
+	}
+	http.Error(response, string(kind.Cause)+": "+err.Error(), kind.Status)
+}
