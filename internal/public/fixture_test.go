@@ -1,0 +1,223 @@
+package public
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"navarretrust.example/tilelog/internal/chain"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/read"
+	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/submit"
+	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/tiles/tilestest"
+)
+
+const (
+	addChainPath    = "/2027h1/ct/v1/add-chain"
+	addPreChainPath = "/2027h1/ct/v1/add-pre-chain"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var openCA = sync.OnceValue(func() *testca.CA {
+	directory := must(os.MkdirTemp("", "test-ca"))
+	defer os.RemoveAll(directory)
+	return must(testca.Open(must(directory, testca.Create(directory))))
+})
+
+// backend is an index and a sequencer over an in-memory log.
+type backend struct {
+	*tilestest.Log
+	// The overrides, while set, replace the respective call.
+	overrideLookup atomic.Pointer[func(context.Context) (dedup.Result, error)]
+	overrideSubmit atomic.Pointer[func(context.Context) (sequencer.Result, error)]
+
+	lookupCalls, submitCalls, falseHits, staleMisses atomic.Int64
+
+	mutex sync.Mutex
+	keys  map[ct.DedupKey]dedup.Result
+}
+
+func (b *backend) setLookup(override func(context.Context) (dedup.Result, error)) {
+	b.overrideLookup.Store(&override)
+}
+
+func (b *backend) setSubmit(override func(context.Context) (sequencer.Result, error)) {
+	b.overrideSubmit.Store(&override)
+}
+
+func (b *backend) Lookup(ctx context.Context, _ ct.ShardName, keys []ct.DedupKey) ([]dedup.Result, error) {
+	b.lookupCalls.Add(1)
+	if override := b.overrideLookup.Load(); override != nil {
+		result, err := (*override)(ctx)
+		return slices.Repeat([]dedup.Result{result}, len(keys)), err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	results := make([]dedup.Result, len(keys))
+	for i, key := range keys {
+		results[i] = b.keys[key]
+		results[i].Watermark = ct.TreeSize(b.GetSize())
+	}
+	return results, nil
+}
+
+func (b *backend) ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result) { b.falseHits.Add(1) }
+func (b *backend) ReportStaleMiss(ct.ShardName, dedup.Result)             { b.staleMisses.Add(1) }
+
+func (b *backend) Submit(ctx context.Context, _ ct.ShardName, submissions []sequencer.Submission) ([]sequencer.Result, error) {
+	b.submitCalls.Add(1)
+	if override := b.overrideSubmit.Load(); override != nil {
+		result, err := (*override)(ctx)
+		return slices.Repeat([]sequencer.Result{result}, len(submissions)), err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	results := make([]sequencer.Result, len(submissions))
+	for i, submission := range submissions {
+		key := submission.Leaf.Key()
+		logged, outcome := b.keys[key], sequencer.Unverified
+		// Like the real window, this trusts the watermark.
+		if !logged.Found || ct.TreeSize(logged.Index) < submission.Watermark {
+			logged.Index, logged.Timestamp = b.AppendLeaves([]ct.Leaf{submission.Leaf}, submission.Issuers)
+			logged.Found, outcome = true, sequencer.Committed
+			b.keys[key] = logged
+		}
+		results[i] = sequencer.Result{Outcome: outcome, Index: logged.Index, Timestamp: logged.Timestamp}
+	}
+	return results, nil
+}
+
+// fixture is the public server of one node, on loopback.
+type fixture struct {
+	*backend
+	test    testing.TB
+	server  *httptest.Server
+	roots   *roots.Store
+	metrics *prometheus.Registry
+	submit  *submit.Handler
+}
+
+func newFixture(test testing.TB) *fixture {
+	f := &fixture{
+		backend: &backend{Log: tilestest.NewLog(test), keys: map[ct.DedupKey]dedup.Result{}},
+		test:    test,
+		server:  httptest.NewUnstartedServer(nil),
+		roots:   roots.NewStore(must(roots.NewSet([][]byte{getIssuer(testca.P256).Chain[1]}, nil))),
+		metrics: prometheus.NewRegistry(),
+	}
+	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
+	f.submit = submit.NewHandler(submit.Options{
+		Shards: []submit.Shard{{Signer: f.Signer, Policy: chain.Policy{NotAfterEnd: time.Now().AddDate(1, 0, 0)}}},
+		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
+	})
+	f.server.Config = NewServer(Options{
+		Submit:   f.submit,
+		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics}),
+		Refusals: refusals,
+	})
+	f.server.Start()
+	f.server.Client().CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	test.Cleanup(f.server.Close)
+	return f
+}
+
+func getIssuer(keyType testca.KeyType) *testca.Issuer {
+	return openCA().Issuers[testca.IssuerIndex(keyType, 0)]
+}
+
+// issueChain returns a new leaf and its issuer, without the root.
+func issueChain(keyType testca.KeyType, isPrecertificate bool, lifetimeDays int) [][]byte {
+	options := testca.LeafOptions{NotBefore: time.Now(), NotAfter: time.Now().AddDate(0, 0, lifetimeDays), Precertificate: isPrecertificate}
+	rand.Read(options.Seed[:])
+	return [][]byte{must(getIssuer(keyType).IssueLeaf(options)).DER, getIssuer(keyType).Chain[0]}
+}
+
+func encodeChain(certificates [][]byte) string {
+	return string(must(json.Marshal(map[string][][]byte{"chain": certificates})))
+}
+
+func newPrecertificateBody() string { return encodeChain(issueChain(testca.P256, true, 90)) }
+
+type reply struct {
+	*http.Response
+	body string
+}
+
+func (f *fixture) sendRequest(method, path, body string) reply {
+	request := must(http.NewRequestWithContext(f.test.Context(), method, f.server.URL+path, strings.NewReader(body)))
+	response := must(f.server.Client().Do(request))
+	defer response.Body.Close()
+	return reply{response, string(must(io.ReadAll(response.Body)))}
+}
+
+func (f *fixture) expectSuccess(method, path, body string) reply {
+	f.test.Helper()
+	actual := f.sendRequest(method, path, body)
+	if actual.StatusCode != http.StatusOK {
+		f.test.Errorf("%s %s: %s: %s", method, path, actual.Status, actual.body)
+	}
+	return actual
+}
+
+func (f *fixture) expectRefusal(method, path, body string, expected refusal.Kind) {
+	f.test.Helper()
+	actual := f.sendRequest(method, path, body)
+	if actual.StatusCode != expected.Status || !strings.HasPrefix(actual.body, string(expected.Cause)+": ") ||
+		actual.Header.Get("Cache-Control") != "no-store" || actual.Uncompressed || strings.Count(actual.body, "\n") != 1 ||
+		(actual.Header.Get("Retry-After") == "1") != (expected.Status == http.StatusServiceUnavailable) {
+		f.test.Errorf("%s %s: %s %v %q, expected %v", method, path, actual.Status, actual.Header, actual.body, expected)
+	}
+}
+
+// sumMetric adds up the series of a counter or gauge.
+func (f *fixture) sumMetric(name string) (sum float64) {
+	for _, family := range must(f.metrics.Gather()) {
+		for _, series := range family.GetMetric() {
+			if family.GetName() == name {
+				sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
+			}
+		}
+	}
+	return sum
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.test.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.test.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// sendRaw writes text to a new connection, which stays open until the test ends.
+func (f *fixture) sendRaw(text string) net.Conn {
+	connection := must(new(net.Dialer).DialContext(f.test.Context(), "tcp", f.server.Listener.Addr().String()))
+	f.test.Cleanup(func() { connection.Close() })
+	must(io.WriteString(connection, text))
+	return connection
+}

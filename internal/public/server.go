@@ -1,0 +1,106 @@
+// Package public assembles a node's public HTTP server from the submission and
+// monitoring handlers.
+package public
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/read"
+	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/submit"
+)
+
+const (
+	// readTimeout covers a TLS handshake, and a request's header and body.
+	readTimeout = 5 * time.Second
+	// writeTimeout disconnects stalled readers.
+	writeTimeout = 30 * time.Second
+	// idleTimeout exceeds the 90 s of Go's client, so that the client closes first
+	// and never sends a POST on a closing connection.
+	idleTimeout    = 120 * time.Second
+	maxHeaderBytes = 16 << 10
+
+	healthEndpoint refusal.Endpoint = "health"
+)
+
+var (
+	anyOrigin = []string{"*"}
+
+	errNoSubmitRole = refusal.RoleMissing.Errorf("this node does not have the submit role")
+	errNoReadRole   = refusal.RoleMissing.Errorf("this node does not have the read role")
+)
+
+// Options configures a server.
+type Options struct {
+	// Submit and Read are nil on a node without that role.
+	Submit   *submit.Handler
+	Read     *read.Handler
+	Refusals *refusal.Writer
+	// Routes maps further exact paths, such as "/2027h1/log.v3.json", to handlers.
+	Routes map[string]http.Handler
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(options Options) *http.Server {
+	return &http.Server{
+		Handler:        &router{options},
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+		// Failed TLS handshakes are routine on a public listener.
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+}
+
+// router replaces http.ServeMux, which redirects non-canonical paths. Some
+// monitors refuse redirects.
+type router struct{ Options }
+
+func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	response.Header()["Access-Control-Allow-Origin"] = anyOrigin
+	fullPath := request.URL.Path
+	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
+	isSubmission := submit.IsEndpoint(path) || fullPath == "/health"
+	switch {
+	case request.Method == http.MethodOptions:
+		servePreflight(response)
+	case r.Routes[fullPath] != nil:
+		r.Routes[fullPath].ServeHTTP(response, request)
+	case isSubmission && r.Submit == nil:
+		r.Refusals.Write(response, refusal.OtherEndpoint, errNoSubmitRole)
+	case !isSubmission && r.Read == nil:
+		r.Refusals.Write(response, refusal.OtherEndpoint, errNoReadRole)
+	case fullPath == "/health":
+		r.serveHealth(response, request, r.Submit.CheckHealth)
+	case fullPath == "/health/read":
+		r.serveHealth(response, request, r.Read.CheckHealth)
+	case isSubmission:
+		r.Submit.ServeShard(response, request, ct.ShardName(shard), path)
+	default:
+		r.Read.ServeShard(response, request, ct.ShardName(shard), path)
+	}
+}
+
+func servePreflight(response http.ResponseWriter) {
+	response.Header().Set("Access-Control-Allow-Methods", "GET, HEAD, POST")
+	response.Header().Set("Access-Control-Allow-Headers", "*")
+	response.Header().Set("Access-Control-Max-Age", "86400")
+	response.WriteHeader(http.StatusNoContent)
+}
+
+func (r *router) serveHealth(response http.ResponseWriter, request *http.Request, checkHealth func(context.Context) error) {
+	if err := checkHealth(request.Context()); err != nil {
+		r.Refusals.Write(response, healthEndpoint, err)
+		return
+	}
+	response.Header().Set("Cache-Control", "no-store")
+	_, _ = io.WriteString(response, "ok\n")
+}

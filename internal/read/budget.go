@@ -1,0 +1,83 @@
+package read
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/admission"
+)
+
+// journal/overload.md explains these values.
+const (
+	recentSlots = 64
+	bulkSlots   = 16
+	// maxBulkPause guarantees bulkSlots/maxBulkPause = 1,333 tiles/s under any
+	// load, less fetch time. 40 monitors at 4,500 entries/s need 703.
+	maxBulkPause       = 12 * time.Millisecond
+	maxConversionPause = 50 * time.Millisecond
+	// pauseFactor converts the Go scheduler's delay into a slot's pause.
+	pauseFactor = 16
+	minPause    = time.Millisecond
+
+	// maxQueueDelay and fetchTimeout add up to less than the shortest timeout of
+	// a known monitor, 10 s.
+	maxQueueDelay = 6 * time.Second
+	fetchTimeout  = 3 * time.Second
+
+	bandwidthBurstBytes = 4 << 20
+)
+
+// budget bounds the concurrency of one class of reads, and shares it fairly among
+// clients. A slot covers producing a response and not sending it, so a stalled
+// client holds none.
+type budget struct {
+	queue *admission.Queue
+	// maxPause is 0, and bandwidth nil, for the class that is never slowed.
+	maxPause  time.Duration
+	bandwidth *rate.Limiter
+}
+
+// newBudgets returns the budgets of recent tiles, of older tiles that are served
+// as stored, and of responses that cost milliseconds of CPU.
+func newBudgets(bulkBytesPerSecond int) (recent, bulk, conversion *budget) {
+	bandwidth := rate.NewLimiter(rate.Inf, bandwidthBurstBytes)
+	if bulkBytesPerSecond > 0 {
+		bandwidth = rate.NewLimiter(rate.Limit(bulkBytesPerSecond), bandwidthBurstBytes)
+	}
+	return &budget{queue: admission.NewQueue(recentSlots, maxQueueDelay)},
+		&budget{admission.NewQueue(bulkSlots, maxQueueDelay), maxBulkPause, bandwidth},
+		&budget{admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/4), maxQueueDelay), maxConversionPause, bandwidth}
+}
+
+func (b *budget) runRequest(ctx context.Context, client admission.Client, produce func(context.Context) (resource, error)) (result resource, err error) {
+	if err := b.queue.Acquire(ctx, 0, client); err != nil {
+		return resource{}, err
+	}
+	defer func() {
+		if pause := b.computePause(len(result.Body)); pause >= minPause {
+			time.AfterFunc(pause, b.queue.Release)
+		} else {
+			b.queue.Release()
+		}
+	}()
+	// A disconnect must not free the slot while the work that it began continues.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
+	defer cancel()
+	return produce(ctx)
+}
+
+// computePause returns how long a slot stays unused after a response of length
+// bytes. A yield returns at once while a processor is idle, so only CPU contention
+// and the bandwidth cap cause pauses.
+func (b *budget) computePause(length int) time.Duration {
+	if b.maxPause == 0 {
+		return 0
+	}
+	start := time.Now()
+	bandwidthPause := b.bandwidth.ReserveN(start, min(length, bandwidthBurstBytes)).DelayFrom(start)
+	runtime.Gosched()
+	return max(bandwidthPause, min(b.maxPause, pauseFactor*time.Since(start)))
+}

@@ -1,0 +1,237 @@
+// Package read serves the monitoring API: the checkpoints, tiles and issuers of
+// c2sp.org/static-ct-api, names tiles, and the RFC 6962 read endpoints.
+package read
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/tiles"
+)
+
+// Options configures a Handler.
+type Options struct {
+	Logs       []*ct.Log
+	Tiles      *tiles.Reader
+	Clients    admission.Identifier
+	Refusals   *refusal.Writer
+	Registerer prometheus.Registerer
+	// BulkBytesPerSecond caps responses other than checkpoints, issuers and recent
+	// tiles, so that downloads cannot fill the link that commits use. It is 0 (no
+	// cap) by default because the link speed is unknown. Set it to about 70% of a
+	// link slower than 10 Gbit/s. See journal/overload.md.
+	BulkBytesPerSecond int
+}
+
+// Handler serves the monitoring API of all shards.
+type Handler struct {
+	tiles    *tiles.Reader
+	clients  admission.Identifier
+	refusals *refusal.Writer
+	shards   map[ct.ShardName]*ct.Log
+	prober   *tiles.Prober
+
+	recent, bulk, conversion *budget
+	writes                   pendingWrites
+
+	responses, responseBytes *prometheus.CounterVec
+}
+
+// NewHandler registers the handler's metrics.
+func NewHandler(options Options) *Handler {
+	metrics := promauto.With(options.Registerer)
+	h := &Handler{
+		tiles:    options.Tiles,
+		clients:  options.Clients,
+		refusals: options.Refusals,
+		shards:   map[ct.ShardName]*ct.Log{},
+		prober:   options.Tiles.NewProber(func(ct.ShardName, ct.Checkpoint) error { return nil }),
+		responses: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "tilelog_read_responses_total", Help: "Successful responses of the monitoring API.",
+		}, []string{"endpoint"}),
+		responseBytes: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "tilelog_read_response_bytes_total", Help: "Body bytes of successful responses of the monitoring API.",
+		}, []string{"endpoint"}),
+	}
+	h.writes.evictions = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tilelog_read_evicted_responses_total", Help: "Stalled responses aborted to bound memory.",
+	})
+	h.recent, h.bulk, h.conversion = newBudgets(options.BulkBytesPerSecond)
+	for _, log := range options.Logs {
+		h.shards[log.Name] = log
+	}
+	return h
+}
+
+// CheckHealth returns nil if a majority answers for the checkpoint of any shard.
+func (h *Handler) CheckHealth(ctx context.Context) error { return h.prober.ProbeShards(ctx) }
+
+// query is a request whose shard exists.
+type query struct {
+	shard ct.ShardName
+	// path is relative to the monitoring prefix.
+	path     string
+	rawQuery string
+	client   admission.Client
+}
+
+// resource is a successful response.
+type resource struct {
+	tiles.Content
+	// header is shared between responses.
+	header http.Header
+}
+
+var (
+	checkpointHeader = newHeader("text/plain; charset=utf-8", noStore, "")
+	hashTileHeader   = newHeader("application/octet-stream", immutable, "")
+	dataTileHeader   = newHeader("application/octet-stream", immutable, "gzip")
+	issuerHeader     = newHeader("application/pkix-cert", immutable, "")
+	// A cache that ignored the query string would serve wrong proofs.
+	jsonHeader = newHeader("application/json", noStore, "")
+)
+
+const (
+	noStore   = "no-store"
+	immutable = "public, max-age=604800, immutable"
+)
+
+func newHeader(contentType, cacheControl, contentEncoding string) http.Header {
+	header := http.Header{"Content-Type": {contentType}, "Cache-Control": {cacheControl}, "X-Content-Type-Options": {"nosniff"}}
+	if contentEncoding != "" {
+		header.Set("Content-Encoding", contentEncoding)
+	}
+	return header
+}
+
+type route struct {
+	// path is a prefix if it ends in a slash.
+	path     string
+	endpoint refusal.Endpoint
+	serve    func(*Handler, context.Context, query) (resource, error)
+}
+
+// routes are matched in order.
+var routes = []route{
+	{"checkpoint", "checkpoint", (*Handler).getCheckpoint},
+	{dataPathPrefix, "data-tile", (*Handler).getTile},
+	{"tile/", "hash-tile", (*Handler).getTile},
+	{issuerPathPrefix, "issuer", (*Handler).getIssuer},
+	{"ct/v1/get-sth", "get-sth", (*Handler).getSTH},
+	{"ct/v1/get-sth-consistency", "get-sth-consistency", (*Handler).getSTHConsistency},
+	{"ct/v1/get-entries", "get-entries", (*Handler).getEntries},
+	{"ct/v1/get-entry-and-proof", "get-entry-and-proof", (*Handler).getEntryAndProof},
+}
+
+const (
+	dataPathPrefix   = "tile/data/"
+	issuerPathPrefix = "issuer/"
+)
+
+func findRoute(path string) route {
+	for _, candidate := range routes {
+		if path == candidate.path || strings.HasSuffix(candidate.path, "/") && strings.HasPrefix(path, candidate.path) {
+			return candidate
+		}
+	}
+	return route{endpoint: refusal.OtherEndpoint, serve: func(*Handler, context.Context, query) (resource, error) {
+		return resource{}, refusal.UnknownEndpoint.Errorf("this log has no endpoint %.200q", path)
+	}}
+}
+
+// ServeShard answers a request for path, which is relative to the shard's prefix.
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, shard ct.ShardName, path string) {
+	matched := findRoute(path)
+	if h.shards[shard] == nil {
+		h.refusals.Write(response, matched.endpoint, refusal.NewUnknownShard(shard))
+		return
+	}
+	if err := refusal.RequireMethod(response, request, http.MethodGet); err != nil && matched.endpoint != refusal.OtherEndpoint {
+		h.refusals.Write(response, matched.endpoint, err)
+		return
+	}
+	result, err := matched.serve(h, request.Context(), query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request)})
+	if err != nil {
+		h.refusals.Write(response, matched.endpoint, classifyError(err))
+		return
+	}
+	length := len(result.Body) + len(result.Trailer)
+	maps.Copy(response.Header(), result.header)
+	response.Header().Set("Content-Length", strconv.Itoa(length))
+	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
+	if request.Method != http.MethodHead {
+		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
+		h.writes.writeContent(response, result.Content)
+	}
+}
+
+func classifyError(err error) error {
+	switch _, isClassified := errors.AsType[*refusal.Error](err); {
+	case isClassified:
+	case errors.Is(err, tiles.ErrNotFound):
+		return refusal.NotFound.Wrap(err)
+	case errors.Is(err, context.Canceled):
+		return refusal.Canceled.Wrap(err)
+	case errors.Is(err, tiles.ErrNoMajority):
+		return refusal.NoMajority.Wrap(err)
+	}
+	return err
+}
+
+// getCheckpoint needs no budget: concurrent reads share one majority query.
+func (h *Handler) getCheckpoint(ctx context.Context, q query) (resource, error) {
+	checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
+	return resource{tiles.Content{Body: checkpoint.Note}, checkpointHeader}, err
+}
+
+func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
+	tile, err := h.resolveTile(ctx, q, q.path)
+	if err != nil {
+		return resource{}, err
+	}
+	header, tileBudget := hashTileHeader, h.bulk
+	if tile.Kind == ct.DataTile {
+		header = dataTileHeader
+	}
+	if h.tiles.IsRecent(q.shard, tile) {
+		tileBudget = h.recent
+	} else if tile.Kind == ct.DataTile && tile.Width < ct.TileWidth {
+		tileBudget = h.conversion
+	}
+	return tileBudget.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+		content, err := h.tiles.ReadTile(ctx, q.shard, tile)
+		return resource{content, header}, err
+	})
+}
+
+// resolveTile parses path and refuses a tile that provably does not exist.
+func (h *Handler) resolveTile(ctx context.Context, q query, path string) (ct.Tile, error) {
+	tile, err := ct.ParseTilePath(path)
+	if err != nil {
+		return ct.Tile{}, refusal.MalformedRequest.Errorf("%.200q is not the canonical path of a tile within 2^40 entries", q.path)
+	}
+	return tile, h.tiles.CheckExistence(ctx, q.shard, tile)
+}
+
+func (h *Handler) getIssuer(ctx context.Context, q query) (resource, error) {
+	text := strings.TrimPrefix(q.path, issuerPathPrefix)
+	fingerprint, err := hex.DecodeString(text)
+	if err != nil || len(fingerprint) != len(ct.Fingerprint{}) || text != strings.ToLower(text) {
+		return resource{}, refusal.MalformedRequest.Errorf("fingerprint %.200q is not 64 lowercase hexadecimal digits", text)
+	}
+	return h.recent.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+		der, err := h.tiles.ReadIssuer(ctx, q.shard, ct.Fingerprint(fingerprint))
+		return resource{tiles.Content{Body: der}, issuerHeader}, err
+	})
+}

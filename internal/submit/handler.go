@@ -1,0 +1,185 @@
+// Package submit serves add-chain, add-pre-chain and get-roots of RFC 6962.
+//
+// A receipt is signed in exactly two cases: the sequencer reports the entry as
+// committed, or its inclusion has been verified against a signed checkpoint.
+package submit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/chain"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/tiles"
+)
+
+// holdTimeout bounds everything from the request's header to signing, including
+// retries across a takeover. With maxSigningDelay it stays under 2 s, after which
+// a CA has chosen another log.
+const holdTimeout = 1500 * time.Millisecond
+
+const (
+	endpointPrefix  = "ct/v1/"
+	addChainPath    = endpointPrefix + "add-chain"
+	addPreChainPath = endpointPrefix + "add-pre-chain"
+	getRootsPath    = endpointPrefix + "get-roots"
+)
+
+// Index is the part of *dedup.Client that a Handler uses. Its hits are untrusted.
+type Index interface {
+	Lookup(context.Context, ct.ShardName, []ct.DedupKey) ([]dedup.Result, error)
+	ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result)
+	ReportStaleMiss(ct.ShardName, dedup.Result)
+}
+
+// Sequencer is the part of *sequencer.Client that a Handler uses.
+type Sequencer interface {
+	Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error)
+}
+
+// Shard is one shard's key and acceptance policy.
+type Shard struct {
+	Signer *ct.Signer
+	Policy chain.Policy
+}
+
+// Options configures a Handler.
+type Options struct {
+	Shards     []Shard
+	Roots      *roots.Store
+	Index      Index
+	Sequencer  Sequencer
+	Tiles      *tiles.Reader
+	Clients    admission.Identifier
+	Refusals   *refusal.Writer
+	Registerer prometheus.Registerer
+}
+
+// Handler serves the submission API of all shards.
+type Handler struct {
+	shards    map[ct.ShardName]*shardState
+	roots     *roots.Store
+	validator *chain.Validator
+	index     Index
+	tiles     *tiles.Reader
+	clients   admission.Identifier
+	refusals  *refusal.Writer
+	prober    *tiles.Prober
+	metrics   metrics
+
+	memory     *admission.Memory
+	processors *processorQueue
+	reputation admission.Reputation
+
+	rootsResponse atomic.Pointer[rootsResponse]
+	isDraining    atomic.Bool
+}
+
+type shardState struct {
+	Shard
+	lookups     batcher[ct.DedupKey, dedup.Result]
+	submissions batcher[sequencer.Submission, sequencer.Result]
+	progress    progress
+}
+
+// NewHandler registers the handler's metrics.
+func NewHandler(options Options) *Handler {
+	h := &Handler{
+		shards:     map[ct.ShardName]*shardState{},
+		roots:      options.Roots,
+		validator:  chain.NewValidator(chain.Options{Roots: options.Roots}),
+		index:      options.Index,
+		tiles:      options.Tiles,
+		clients:    options.Clients,
+		refusals:   options.Refusals,
+		memory:     admission.NewMemory(memoryBytes),
+		processors: newProcessorQueue(),
+	}
+	h.prober = options.Tiles.NewProber(h.checkProgress)
+	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
+	for _, shard := range options.Shards {
+		name := shard.Signer.Name
+		h.shards[name] = &shardState{
+			Shard:       shard,
+			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
+			submissions: batcher[sequencer.Submission, sequencer.Result]{shard: name, interval: submitInterval, send: options.Sequencer.Submit},
+		}
+	}
+	return h
+}
+
+// IsEndpoint reports whether path, relative to a shard's prefix, is served here.
+func IsEndpoint(path string) bool {
+	return path == addPreChainPath || path == addChainPath || path == getRootsPath
+}
+
+// ServeShard answers a request for path, which must satisfy IsEndpoint.
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string) {
+	var err error
+	switch shard := h.shards[name]; {
+	case shard == nil:
+		err = refusal.NewUnknownShard(name)
+	case path == getRootsPath:
+		err = h.serveRoots(response, request)
+	default:
+		err = h.serveSubmission(response, request, shard, path == addPreChainPath)
+	}
+	if err == nil {
+		return
+	}
+	if invalid, ok := errors.AsType[*chain.Error](err); ok {
+		err = refusal.Kind{Status: http.StatusBadRequest, Cause: refusal.Cause(invalid.Reason)}.Wrap(err)
+	}
+	h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
+}
+
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, shard *shardState, isPrecertificate bool) error {
+	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
+		return err
+	}
+	start := time.Now()
+	deadline := start.Add(holdTimeout)
+	// The deadline also bounds net/http's draining of a refused request's body.
+	if err := http.NewResponseController(response).SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	client := h.clients.IdentifyClient(request)
+	reservation := h.memory.NewReservation(client)
+	defer reservation.Release()
+	certificates, err := readChain(request, &reservation)
+	if err != nil {
+		return err
+	}
+	parsed, err := h.validator.Parse(certificates, isPrecertificate, shard.Policy)
+	if err != nil {
+		return err
+	}
+	pending := submission{
+		handler: h, shard: shard, client: client, clientContext: request.Context(), parsed: parsed,
+		priority: selectPriority(isPrecertificate, start.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
+	}
+	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {
+		return err
+	}
+	// A disconnect does not cancel ctx, so that the reservation covers the entry for
+	// as long as a batch retains it.
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	receipt, err := pending.obtainReceipt(ctx)
+	if err != nil {
+		return err
+	}
+	writeReceipt(response, shard.Signer.ID, receipt)
+	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, time.Since(start))
+	return nil
+}

@@ -1,0 +1,280 @@
+// Package tiles reads any published tile, at any width, from a shard's write set
+// or its sealed segments, and authenticates hash tiles against signed checkpoints.
+package tiles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cache"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+// The caches are separate, so that a bulk download evicts neither the tiles that
+// pollers read nor those that duplicates are verified with.
+const (
+	recentCacheBytes        = 32 << 20
+	sealedCacheBytes        = 16 << 20
+	prefixCacheBytes        = 16 << 20
+	authenticatedCacheBytes = 64 << 20
+	issuerCacheBytes        = 4 << 20
+	edgeCacheBytes          = 16 << 20
+
+	// checkpointTimeout leaves a request time to read a tile without a majority.
+	checkpointTimeout = time.Second
+)
+
+var (
+	// ErrNotFound reports that a majority read, begun after the call, showed that
+	// the object does not exist. Every other error is transient.
+	ErrNotFound = errors.New("not in the log")
+	// ErrNoMajority reports a failed checkpoint read.
+	ErrNoMajority = errors.New("no checkpoint from a majority of the write set")
+)
+
+// WriteSet is the part of *writeset.Client that a Reader uses.
+type WriteSet interface {
+	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
+	LatestCheckpoint(ct.ShardName) ct.Checkpoint
+	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
+}
+
+// Segments is the part of *storage.Store that a Reader uses.
+type Segments interface {
+	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+}
+
+// Options configures a Reader.
+type Options struct {
+	Logs     []*ct.Log
+	WriteSet WriteSet
+	Segments Segments
+}
+
+// Reader reads the shards in Options.Logs; its methods accept no other shard.
+// Returned bytes are shared and must not be modified.
+type Reader struct {
+	writeSet WriteSet
+	segments Segments
+	shards   map[ct.ShardName]*shardState
+
+	// recent and sealed hold full tiles as they are served.
+	recent, sealed *cache.Cache[tileKey, []byte]
+	// hashPrefixes and dataPrefixes hold the widest partial tile read so far.
+	hashPrefixes *cache.Cache[tileKey, []byte]
+	dataPrefixes *cache.Cache[tileKey, prefixStream]
+	// authenticated holds full hash tiles that a signed checkpoint covers.
+	authenticated *cache.Cache[tileKey, []byte]
+	edges         *cache.Cache[ct.ShardName, *edge]
+	issuers       *cache.Cache[issuerKey, []byte]
+}
+
+type shardState struct {
+	log *ct.Log
+	// sealedSize is a hint: segments are tried first for the tiles below it.
+	sealedSize atomic.Uint64
+}
+
+// tileKey names a tile by its full width.
+type tileKey struct {
+	shard ct.ShardName
+	tile  ct.Tile
+}
+
+type issuerKey struct {
+	shard       ct.ShardName
+	fingerprint ct.Fingerprint
+}
+
+// NewReader returns a Reader with empty caches.
+func NewReader(options Options) *Reader {
+	reader := &Reader{
+		writeSet:      options.WriteSet,
+		segments:      options.Segments,
+		shards:        map[ct.ShardName]*shardState{},
+		recent:        cache.NewBytes[tileKey](recentCacheBytes),
+		sealed:        cache.NewBytes[tileKey](sealedCacheBytes),
+		hashPrefixes:  cache.NewBytes[tileKey](prefixCacheBytes / 8),
+		dataPrefixes:  cache.New[tileKey](prefixCacheBytes, prefixStream.measureBytes),
+		authenticated: cache.NewBytes[tileKey](authenticatedCacheBytes),
+		edges:         cache.New[ct.ShardName](edgeCacheBytes, (*edge).measureBytes),
+		issuers:       cache.NewBytes[issuerKey](issuerCacheBytes),
+	}
+	for _, log := range options.Logs {
+		reader.shards[log.Name] = &shardState{log: log}
+	}
+	return reader
+}
+
+// ReadCheckpoint returns a checkpoint that covers every receipt returned before
+// the call.
+func (r *Reader) ReadCheckpoint(ctx context.Context, shard ct.ShardName) (ct.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, shard)
+	if err != nil {
+		return ct.Checkpoint{}, fmt.Errorf("shard %s: %w: %w", shard, ErrNoMajority, err)
+	}
+	return checkpoint, nil
+}
+
+// GetKnownSize returns a lower bound of the published tree size, without I/O.
+func (r *Reader) GetKnownSize(shard ct.ShardName) ct.TreeSize {
+	return r.writeSet.LatestCheckpoint(shard).Size
+}
+
+// IsRecent reports whether tile covers any of the last ct.SegmentSize entries.
+func (r *Reader) IsRecent(shard ct.ShardName, tile ct.Tile) bool {
+	return tile.Full().End()+ct.SegmentSize > r.GetKnownSize(shard)
+}
+
+// CheckExistence returns ErrNotFound if tile is provably beyond the tree, and
+// otherwise nil: without a majority, a committed tile may still be readable.
+func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct.Tile) error {
+	if tile.End() <= max(r.GetKnownSize(shard), ct.TreeSize(r.shards[shard].sealedSize.Load())) {
+		return nil
+	}
+	if checkpoint, err := r.ReadCheckpoint(ctx, shard); err == nil && checkpoint.Size < tile.End() {
+		return newSizeError(tile.End(), checkpoint.Size)
+	}
+	return nil
+}
+
+func newSizeError(required, current ct.TreeSize) error {
+	return fmt.Errorf("%w: the request requires tree size %d, and the tree size is %d", ErrNotFound, required, current)
+}
+
+// Content is a tile as served: Body followed by Trailer. Data tiles are gzip.
+type Content struct{ Body, Trailer []byte }
+
+// ReadTile returns a published tile. It never returns ErrNotFound; see CheckExistence.
+func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (Content, error) {
+	key := tileKey{shard, tile.Full()}
+	switch {
+	case tile.Width == ct.TileWidth:
+		body, err := r.readFullTile(ctx, key)
+		return Content{Body: body}, err
+	case tile.Kind == ct.HashTile:
+		length := tile.Width * ct.HashSize
+		hashes, err := r.hashPrefixes.GetOrUpdate(ctx, key,
+			func(cached []byte) bool { return len(cached) >= length },
+			func([]byte) ([]byte, error) { return r.ReadUncompressed(ctx, shard, tile) })
+		if err != nil {
+			return Content{}, err
+		}
+		return Content{Body: hashes[:length]}, nil
+	}
+	stream, err := r.dataPrefixes.GetOrUpdate(ctx, key,
+		func(cached prefixStream) bool { return len(cached.boundaries) >= tile.Width },
+		func(cached prefixStream) (prefixStream, error) {
+			content, err := r.ReadUncompressed(ctx, shard, tile)
+			if err != nil {
+				return prefixStream{}, err
+			}
+			return cached.extendTo(content)
+		})
+	if err != nil {
+		return Content{}, err
+	}
+	return stream.truncateTo(tile.Width), nil
+}
+
+func (r *Reader) readFullTile(ctx context.Context, key tileKey) ([]byte, error) {
+	fullTiles := r.sealed
+	if r.IsRecent(key.shard, key.tile) {
+		fullTiles = r.recent
+	}
+	return fullTiles.Get(ctx, key, func() ([]byte, error) {
+		content, isCompressed, err := r.fetchTile(ctx, key.shard, key.tile)
+		if err != nil || isCompressed || key.tile.Kind == ct.HashTile {
+			return content, err
+		}
+		return segment.CompressTile(content), nil
+	})
+}
+
+// ReadUncompressed returns the uncompressed content of a published tile,
+// bypassing the caches.
+func (r *Reader) ReadUncompressed(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+	content, isCompressed, err := r.fetchTile(ctx, shard, tile)
+	if err != nil || !isCompressed {
+		return content, err
+	}
+	if content, err = segment.DecompressTile(content); err != nil {
+		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	return ct.TruncateTile(tile, content)
+}
+
+// fetchTile returns the uncompressed tile at its exact width, or the stored gzip
+// bytes of the full data tile.
+func (r *Reader) fetchTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
+	content, isSealed, err := r.fetchFromSources(ctx, shard, tile)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	if isSealed && tile.Kind == ct.DataTile {
+		return content, true, nil
+	}
+	content, err = ct.TruncateTile(tile, content)
+	return content, false, err
+}
+
+// fetchFromSources tries both sources, the likelier one first. The write set
+// trims a segment only after it is sealed, so sealing never hides a tile.
+func (r *Reader) fetchFromSources(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isSealed bool, err error) {
+	sealedSize := &r.shards[shard].sealedSize
+	segmentEnd := uint64(tile.Start().Segment().End())
+	isSealable := tile.Level < ct.SegmentLevel
+	var segmentErr error
+	if isSealable && segmentEnd <= sealedSize.Load() {
+		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
+			return content, true, nil
+		}
+	}
+	if content, err = r.writeSet.ReadTile(ctx, shard, tile); err == nil || !isSealable {
+		return content, false, err
+	}
+	if segmentErr == nil {
+		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
+			sealedSize.Store(max(segmentEnd, sealedSize.Load()))
+			return content, true, nil
+		}
+	}
+	return nil, false, fmt.Errorf("write set: %w; segments: %w", err, segmentErr)
+}
+
+// ReadIssuer returns the DER certificate with the given fingerprint.
+func (r *Reader) ReadIssuer(ctx context.Context, shard ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
+	for {
+		hasFetched := false
+		der, err := r.issuers.Get(ctx, issuerKey{shard, fingerprint}, func() ([]byte, error) {
+			hasFetched = true
+			return r.fetchIssuer(ctx, shard, fingerprint)
+		})
+		// Another caller's fetch may have begun before the issuer was logged.
+		if !errors.Is(err, ErrNotFound) || hasFetched {
+			return der, err
+		}
+	}
+}
+
+func (r *Reader) fetchIssuer(ctx context.Context, shard ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
+	der, err := r.writeSet.ReadIssuer(ctx, shard, fingerprint)
+	if errors.Is(err, writeset.ErrNotFound) {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("issuer %x: %w", fingerprint, err)
+	}
+	if actual := ct.NewIssuer(der).Fingerprint; actual != fingerprint {
+		return nil, fmt.Errorf("issuer %x: the stored certificate has fingerprint %x", fingerprint, actual)
+	}
+	return der, nil
+}
