@@ -1,0 +1,113 @@
+// Package sigverify verifies signatures of frequently used keys faster than the
+// standard library, with the same results.
+//
+// Its running time depends on its inputs, so it must handle public values only.
+package sigverify
+
+import (
+	"crypto/ecdsa"
+	"sync"
+)
+
+const (
+	// maxTableCount bounds memory: a key's table takes at most 2.3 MiB.
+	maxTableCount = 16
+	// minUseCount is the use count at which a key qualifies for a table. Building
+	// one costs up to 180 ordinary verifications.
+	minUseCount = 256
+	// Use counts are halved every decayInterval verifications, so at most twice
+	// that many keys are tracked.
+	decayInterval = 1 << 14
+)
+
+// ECDSAKey is an ECDSA public key on any curve.
+type ECDSAKey struct {
+	key *ecdsa.PublicKey
+	// encoded is the uncompressed point; its length identifies the curve.
+	encoded string
+}
+
+// NewECDSAKey fails unless key is a valid point on a NIST curve.
+func NewECDSAKey(key *ecdsa.PublicKey) (*ECDSAKey, error) {
+	encoded, err := key.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	return &ECDSAKey{key: key, encoded: string(encoded)}, nil
+}
+
+// Verifier keeps tables for the most frequently used P-256 and P-384 keys. They
+// are built in the background, one at a time; until then a key uses crypto/ecdsa.
+// The zero value is ready for concurrent use.
+type Verifier struct {
+	mutex             sync.Mutex
+	useCounts         map[string]int
+	tables            map[string]verifyFunc
+	verificationCount uint64
+	isBuilding        bool
+}
+
+// VerifyECDSA is equivalent to ecdsa.VerifyASN1.
+func (v *Verifier) VerifyECDSA(key *ECDSAKey, digest, signature []byte) bool {
+	if verify := v.recordUse(key); verify != nil && len(digest) > 0 {
+		return verify(digest, signature)
+	}
+	return ecdsa.VerifyASN1(key.key, digest, signature)
+}
+
+// recordUse returns nil if key has no table yet.
+func (v *Verifier) recordUse(key *ECDSAKey) verifyFunc {
+	precompute := precomputeByCurve[key.key.Curve]
+	if precompute == nil {
+		return nil
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.useCounts == nil {
+		v.useCounts, v.tables = map[string]int{}, map[string]verifyFunc{}
+	}
+	if v.verificationCount++; v.verificationCount%decayInterval == 0 {
+		v.halveUseCounts()
+	}
+	useCount := v.useCounts[key.encoded] + 1
+	v.useCounts[key.encoded] = useCount
+	verify := v.tables[key.encoded]
+	if verify == nil && useCount >= minUseCount && !v.isBuilding && v.reserveTable(useCount) {
+		v.isBuilding = true
+		go v.buildTable(precompute, key.encoded)
+	}
+	return verify
+}
+
+func (v *Verifier) halveUseCounts() {
+	for key := range v.useCounts {
+		if v.useCounts[key] /= 2; v.useCounts[key] == 0 {
+			delete(v.useCounts, key)
+		}
+	}
+}
+
+// reserveTable reports whether a key with useCount may have a table. It evicts
+// only a key used less than half as often, so that similar keys do not thrash.
+func (v *Verifier) reserveTable(useCount int) bool {
+	if len(v.tables) == maxTableCount {
+		evicted, lowestCount := "", useCount/2
+		for key := range v.tables {
+			if count := v.useCounts[key]; count < lowestCount {
+				evicted, lowestCount = key, count
+			}
+		}
+		delete(v.tables, evicted)
+	}
+	return len(v.tables) < maxTableCount
+}
+
+func (v *Verifier) buildTable(precompute precomputeFunc, key string) {
+	verify, err := precompute([]byte(key))
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.isBuilding = false
+	if err == nil {
+		v.tables[key] = verify
+	}
+}
