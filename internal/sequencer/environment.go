@@ -53,16 +53,11 @@ func (e environment) SwapRecord(id ct.LogID, expected, next []byte, timeout time
 	})
 }
 
-func (e environment) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch) {
-	const timeout = 5 * time.Second
+func (e environment) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, timeout time.Duration, callback func(error)) {
 	command := &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_TakeOverFrom{TakeOverFrom: from.Encode()}}
-	go func() {
-		ctx, cancel := context.WithTimeout(e.lifetime, timeout)
-		defer cancel()
-		if err := sendCommand(ctx, e.options.Transport.Pool, successor, command); err != nil && e.lifetime.Err() == nil {
-			e.options.Logger.Warn("handover failed; a standby will take over", "shard", shard, "error", err)
-		}
-	}()
+	startOperation(e, timeout, func(_ struct{}, err error) { callback(err) }, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, sendCommand(ctx, e.options.Transport.Pool, successor, command)
+	})
 }
 
 func (e environment) FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error)) {

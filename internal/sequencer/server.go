@@ -74,7 +74,7 @@ func (s *Service) submit(ctx context.Context, request *sequencerpb.SubmitRequest
 	}
 	switch retry, isRetry := errors.AsType[*machine.RetryError](err); {
 	case isRetry:
-		response.Sequencer = new(string(retry.Sequencer))
+		response.Sequencer = new(string(retry.Successor))
 	case errors.Is(err, machine.ErrUnknownIssuer):
 		response.NeedsIssuers = true
 	case errors.Is(err, machine.ErrOverloaded):

@@ -117,14 +117,12 @@ func (s *Service) Waiting() (reasons []string) {
 	return reasons
 }
 
-// Resign hands every shard over, and waits until the successors have written
-// their first heads or ctx ends. The node never takes over again.
+// Resign hands every shard over, and waits until the successors have taken
+// over or ctx ends. The node never takes over again.
 func (s *Service) Resign(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
 	s.postEvent(s.machine.Resign)
-	for slices.ContainsFunc(s.Status(), func(status machine.ShardStatus) bool {
-		return status.Head.Epoch.Owner == s.options.Name && status.Epoch.Owner != s.options.Name
-	}) {
+	for slices.ContainsFunc(s.Status(), func(status machine.ShardStatus) bool { return status.Successor != "" }) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

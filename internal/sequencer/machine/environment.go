@@ -28,8 +28,8 @@ type Environment interface {
 	GetRecord(id ct.LogID, timeout time.Duration, callback func([]byte, error))
 	// SwapRecord replaces expected by next, and yields the record afterwards.
 	SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error))
-	// RequestTakeover makes successor call Machine.TakeOver. It may be lost.
-	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch)
+	// RequestTakeover makes successor call Machine.TakeOver, and yields its result.
+	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, timeout time.Duration, callback func(error))
 	// FetchEvidence yields the newest tree head known outside the cluster, or zero
 	// if there is none. It fails if sources are configured and none answers.
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error))

@@ -117,6 +117,8 @@ type ShardStatus struct {
 	Name ct.ShardName
 	// IsServing means that this node is the sequencer and accepts submissions.
 	IsServing bool
+	// Successor is set while this node hands the shard over.
+	Successor topology.NodeName
 	// Epoch and Head are the latest known here, committed or not.
 	Epoch protocol.Epoch
 	Head  protocol.Head
@@ -139,7 +141,7 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Problem: s.problem, Takeovers: s.takeovers,
+			Successor: s.successor, Problem: s.problem, Takeovers: s.takeovers,
 		})
 	}
 	return statuses

@@ -35,8 +35,11 @@ func (t *term) isMembershipChangeDue() bool {
 	if !slices.Equal(membership.Current, published.Current) || !slices.Equal(membership.Next, published.Next) {
 		return false
 	}
+	if membership.Next != nil {
+		return true
+	}
 	next := t.plan.writeSet
-	return membership.Next != nil || len(next) > 0 && !slices.Equal(next, membership.Current) && next.Count(func(member topology.NodeName) bool {
+	return slices.Equal(t.plan.origin, membership.Current) && !slices.Equal(next, membership.Current) && next.Count(func(member topology.NodeName) bool {
 		f := t.findFollower(member)
 		return f != nil && f.acceptedTimestamp+maxLagMilliseconds >= t.published.Timestamp && t.machine.isReachable(member)
 	}) == len(next)

@@ -25,8 +25,9 @@ type plan struct {
 	standbys            []topology.NodeName
 	healthyStandbyCount int
 	isDraining          bool
-	// writeSet is the one that the sequencer moves to.
-	writeSet protocol.WriteSet
+	// writeSet is the one that the sequencer moves to, but only from origin: a plan
+	// made before the members were known ignores them.
+	origin, writeSet protocol.WriteSet
 	// suspects are up according to the table, but fail polls. They are polled to
 	// notice their return.
 	suspects protocol.WriteSet
@@ -113,7 +114,8 @@ func (s *shard) refreshPlan() {
 	if s.term == nil && !s.isStandby() {
 		return
 	}
-	s.plan.writeSet = s.selectWriteSet(s.latestHead.Membership.Current)
+	s.plan.origin = s.latestHead.Membership.Current
+	s.plan.writeSet = s.selectWriteSet(s.plan.origin)
 	for _, node := range nodes {
 		s.plan.isDraining = s.plan.isDraining || node.Name == s.machine.Name && node.Draining
 		if _, isFailing := s.machine.getFailureDuration(node.Name); isFailing && node.State != topology.StateDown {

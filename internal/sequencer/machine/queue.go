@@ -2,7 +2,6 @@ package machine
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -25,13 +24,11 @@ var (
 // RetryError says that submissions have no result here. They may still be
 // committed, in which case a retry finds them as duplicates.
 type RetryError struct {
-	// Sequencer is the node to try next, as far as this one knows.
-	Sequencer topology.NodeName
+	// Successor is the node to try next during a handover, and otherwise empty.
+	Successor topology.NodeName
 }
 
-func (e *RetryError) Error() string {
-	return fmt.Sprintf("takeover in progress; the last known sequencer is %q", e.Sequencer)
-}
+func (e *RetryError) Error() string { return "node is not serving as the sequencer" }
 
 // Submission is a validated entry that the index lacks below Watermark.
 type Submission struct {
@@ -132,4 +129,4 @@ func (s *shard) refuseQueue() {
 	}
 }
 
-func (s *shard) refuseRequest(r *request) { r.done(nil, &RetryError{Sequencer: s.latestEpoch.Owner}) }
+func (s *shard) refuseRequest(r *request) { r.done(nil, &RetryError{Successor: s.successor}) }

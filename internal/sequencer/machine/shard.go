@@ -20,6 +20,8 @@ type shard struct {
 
 	// term is nil while the node stands by.
 	term *term
+	// successor is set during a handover.
+	successor topology.NodeName
 
 	// latestEpoch and latestHead are the highest seen anywhere. They say whom to
 	// ask and which counter to exceed; a takeover adopts only what a fence reports.
@@ -89,10 +91,12 @@ func (s *shard) endTerm(cause error) {
 // stopped and a standby takes over.
 func (s *shard) handOver(successor topology.NodeName, reason string) {
 	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
-	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch)
-	s.nextAttemptTime = s.env.Now().Add(heartbeatTimeout)
-	// Refusals name the owner, which sends submit nodes straight to the successor.
-	s.latestEpoch.Owner = successor
+	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
+	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, heartbeatTimeout, func(err error) {
+		if s.successor = ""; err != nil {
+			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
+		}
+	})
 	s.endTerm(ErrNotSequencer)
 }
 

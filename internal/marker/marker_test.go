@@ -1,0 +1,27 @@
+package marker
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestWasCopied(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	expectCopied := func(step string, stepErr error, directory string, expected bool) {
+		t.Helper()
+		actual, err := WasCopied(directory, "wal")
+		if err := errors.Join(stepErr, err); err != nil || actual != expected {
+			t.Fatalf("%s: WasCopied is %v with error %v, expected %v", step, actual, err, expected)
+		}
+	}
+	markerPath := filepath.Join(original, FileName)
+	expectCopied("empty", nil, original, false)
+	expectCopied("in use", errors.Join(Refresh(original), os.Mkdir(filepath.Join(original, "wal"), 0o700)), original, false)
+	expectCopied("copy", os.CopyFS(copied, os.DirFS(original)), copied, true)
+	oldContent, err := os.ReadFile(markerPath)
+	expectCopied("refreshed", errors.Join(err, Refresh(original)), original, false)
+	expectCopied("restored in place", os.WriteFile(markerPath, oldContent, 0o600), original, true)
+	expectCopied("marker missing", os.Remove(markerPath), original, true)
+}

@@ -1,0 +1,42 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// lock is a register with compare-and-swap. Requests and responses cross the
+// faulty network, which makes results ambiguous.
+type lock struct {
+	value   []byte
+	history [][]byte
+}
+
+func (p *process) callLock(timeout time.Duration, callback func([]byte, error), apply func(*lock)) {
+	w, finish := p.world, withTimeout(p, timeout, callback)
+	if p.isLockBlocked {
+		return
+	}
+	w.transmit(func() {
+		register := cmp.Or(p.staleLock, &w.lock)
+		apply(register)
+		value := register.value
+		w.transmit(func() { finish(value, nil) })
+	})
+}
+
+func (p *process) GetRecord(_ ct.LogID, timeout time.Duration, callback func([]byte, error)) {
+	p.callLock(timeout, callback, func(*lock) {})
+}
+
+func (p *process) SwapRecord(_ ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
+	p.callLock(timeout, callback, func(register *lock) {
+		if bytes.Equal(register.value, expected) {
+			register.value, register.history = next, append(register.history, next)
+			p.world.checker.recordCommit(next)
+		}
+	})
+}
