@@ -19,6 +19,7 @@ const (
 
 const (
 	oidKeyUsage         OID = "\x55\x1d\x0f"                             // 2.5.29.15
+	oidSubjectAltName   OID = "\x55\x1d\x11"                             // 2.5.29.17
 	oidBasicConstraints OID = "\x55\x1d\x13"                             // 2.5.29.19
 	oidExtendedKeyUsage OID = "\x55\x1d\x25"                             // 2.5.29.37
 	oidPoison           OID = "\x2b\x06\x01\x04\x01\xd6\x79\x02\x04\x03" // 1.3.6.1.4.1.11129.2.4.3
@@ -99,6 +100,13 @@ func (c *Certificate) HasExtendedKeyUsage(usage OID) bool {
 		}
 	}
 	return false
+}
+
+// FindAlternativeNames returns the concatenated GeneralName elements of the
+// subjectAltName extension, unparsed.
+func (c *Certificate) FindAlternativeNames() cryptobyte.String {
+	names, _ := c.findExtension(oidSubjectAltName, asn1.SEQUENCE)
+	return names
 }
 
 // CheckPoison reports whether the certificate is a precertificate. It fails if
