@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// FS returns the operating system's file system with the injector's faults.
+// FS returns the operating system's file system with the injector's faults on
+// reads and writes. InterceptSyncs covers fsync.
 func (injector *Injector) FS() vfs.FS {
 	return errorfs.Wrap(tornWriteFS{vfs.Default, injector}, errorfs.InjectorFunc(injector.injectError))
 }
@@ -17,21 +18,22 @@ func (injector *Injector) FS() vfs.FS {
 func (injector *Injector) injectError(operation errorfs.Op) error {
 	kind := operation.Kind
 	isRead := kind == errorfs.OpFileRead || kind == errorfs.OpFileReadAt
-	isSync := kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData || kind == errorfs.OpFileSyncTo
 	isWrite := kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt || kind == errorfs.OpCreate || kind == errorfs.OpFilePreallocate
 	switch fault := injector.faults.Load().Disk; {
 	case fault == NoSpace && isWrite:
 		return &fs.PathError{Op: "injected", Path: operation.Path, Err: syscall.ENOSPC}
-	case fault == IOError && (isRead || isWrite || isSync), fault == FailedSync && isSync:
+	case fault == IOError && (isRead || isWrite):
 		return &fs.PathError{Op: "injected", Path: operation.Path, Err: syscall.EIO}
-	case fault == Slow && isSync:
-		time.Sleep(SlowSyncDelay)
-	case fault == Stall && (isWrite || isSync):
-		for injector.faults.Load().Disk == Stall {
-			time.Sleep(pollInterval)
-		}
+	case isWrite:
+		injector.waitWhileStalled()
 	}
 	return nil
+}
+
+func (injector *Injector) waitWhileStalled() {
+	for injector.faults.Load().Disk == Stall {
+		time.Sleep(pollInterval)
+	}
 }
 
 // tornWriteFS implements TornWrite; errorfs can only fail whole operations.

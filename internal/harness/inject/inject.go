@@ -21,7 +21,7 @@ type DiskFault string
 
 // The disk faults.
 const (
-	// NoSpace fails file creation and writes with ENOSPC.
+	// NoSpace fails file creation, writes and fsync with ENOSPC.
 	NoSpace DiskFault = "enospc"
 	// IOError fails reads, writes and fsync with EIO.
 	IOError DiskFault = "eio"
@@ -44,12 +44,14 @@ type Faults struct {
 	Disk        DiskFault
 }
 
-// WriteFile atomically replaces the control file at path.
+// WriteFile atomically replaces the control file at path, and gives its
+// injector time to read it.
 func (faults Faults) WriteFile(path string) error {
 	content, err := json.Marshal(faults)
 	if err != nil {
 		return err
 	}
+	defer time.Sleep(2 * pollInterval)
 	return renameio.WriteFile(path, content, 0o600)
 }
 
