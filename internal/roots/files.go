@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -119,4 +120,14 @@ func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byt
 		return nil, errors.New(`no PEM block found, expected a line such as "-----BEGIN CERTIFICATE-----"`)
 	}
 	return values, nil
+}
+
+// hashContents changes whenever the content of a file or its read error does.
+func (f Files) hashContents() [sha256.Size]byte {
+	var summary []byte
+	for _, path := range slices.Concat(f.Roots, f.BlockedKeys) {
+		content, err := os.ReadFile(path)
+		summary = fmt.Appendf(summary, "%x %v\n", sha256.Sum256(content), err)
+	}
+	return sha256.Sum256(summary)
 }
