@@ -188,9 +188,10 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 	chunked := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n40001\r\n" +
 		strings.Repeat(" ", 0x40001) + "\r\n0\r\n\r\n"
 	for text, expected := range map[string]int{
-		formatPost(1000, "{"): http.StatusRequestTimeout,
-		formatPost(1<<30, ""): http.StatusRequestEntityTooLarge,
-		chunked:               http.StatusRequestEntityTooLarge,
+		"GET /health HTTP/1.1\r\n": http.StatusRequestTimeout,
+		formatPost(1000, "{"):      http.StatusRequestTimeout,
+		formatPost(1<<30, ""):      http.StatusRequestEntityTooLarge,
+		chunked:                    http.StatusRequestEntityTooLarge,
 	} {
 		response := must(http.ReadResponse(bufio.NewReader(f.sendRaw(text)), nil))
 		response.Body.Close()

@@ -101,17 +101,23 @@ func NewWriter(registerer prometheus.Registerer) *Writer {
 	}, []string{"endpoint", "code", "cause"})}
 }
 
-// Write responds with "cause: detail" in plain text. An err that wraps no *Error
-// is Unavailable.
-func (w *Writer) Write(response http.ResponseWriter, endpoint Endpoint, err error) {
-	kind := Unavailable
+// Count records a refusal, and returns its kind and the message "cause: detail".
+// An err that wraps no *Error is Unavailable.
+func (w *Writer) Count(endpoint Endpoint, err error) (kind Kind, message string) {
+	kind = Unavailable
 	if refused, ok := errors.AsType[*Error](err); ok {
 		kind = refused.Kind
 	}
 	w.refusals.WithLabelValues(string(endpoint), strconv.Itoa(kind.Status), string(kind.Cause)).Inc()
+	return kind, string(kind.Cause) + ": " + err.Error()
+}
+
+// Write counts a refusal and sends its message as plain text.
+func (w *Writer) Write(response http.ResponseWriter, endpoint Endpoint, err error) {
+	kind, message := w.Count(endpoint, err)
 	response.Header().Set("Cache-Control", "no-store")
 	if kind.Status == http.StatusServiceUnavailable || kind.Status == http.StatusTooManyRequests {
 		response.Header().Set("Retry-After", "1")
 	}
-	http.Error(response, string(kind.Cause)+": "+err.Error(), kind.Status)
+	http.Error(response, message, kind.Status)
 }
