@@ -57,7 +57,7 @@ func (b *budget) runRequest(ctx context.Context, client admission.Client, produc
 		return resource{}, err
 	}
 	defer func() {
-		if pause := b.computePause(len(result.Body)); pause >= minPause {
+		if pause := b.computePause(len(result.body)); pause >= minPause {
 			time.AfterFunc(pause, b.queue.Release)
 		} else {
 			b.queue.Release()

@@ -88,7 +88,7 @@ type query struct {
 
 // resource is a successful response.
 type resource struct {
-	tiles.Content
+	body []byte
 	// header is shared between responses.
 	header http.Header
 }
@@ -166,13 +166,13 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 		h.refusals.Write(response, matched.endpoint, classifyError(err))
 		return
 	}
-	length := len(result.Body) + len(result.Trailer)
+	length := len(result.body)
 	maps.Copy(response.Header(), result.header)
 	response.Header().Set("Content-Length", strconv.Itoa(length))
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
 	if request.Method != http.MethodHead {
 		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-		h.writes.writeContent(response, result.Content)
+		h.writes.writeBody(response, result.body)
 	}
 }
 
@@ -192,7 +192,7 @@ func classifyError(err error) error {
 // getCheckpoint needs no budget: concurrent reads share one majority query.
 func (h *Handler) getCheckpoint(ctx context.Context, q query) (resource, error) {
 	checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
-	return resource{tiles.Content{Body: checkpoint.Note}, checkpointHeader}, err
+	return resource{checkpoint.Note, checkpointHeader}, err
 }
 
 func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
@@ -232,6 +232,6 @@ func (h *Handler) getIssuer(ctx context.Context, q query) (resource, error) {
 	}
 	return h.recent.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
 		der, err := h.tiles.ReadIssuer(ctx, q.shard, ct.Fingerprint(fingerprint))
-		return resource{tiles.Content{Body: der}, issuerHeader}, err
+		return resource{der, issuerHeader}, err
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"navarretrust.example/tilelog/internal/tiles"
 )
 
 const maxPendingWriteBytes = 64 << 20
@@ -30,13 +28,11 @@ type pendingWrite struct {
 	size int
 }
 
-// writeContent ignores write errors: net/http closes the connection, and the
+// writeBody ignores write errors: net/http closes the connection, and the
 // client detects the truncation from Content-Length.
-func (p *pendingWrites) writeContent(response http.ResponseWriter, content tiles.Content) {
-	element := p.addWrite(&pendingWrite{response, cap(content.Body)})
-	if _, err := response.Write(content.Body); err == nil {
-		_, _ = response.Write(content.Trailer)
-	}
+func (p *pendingWrites) writeBody(response http.ResponseWriter, body []byte) {
+	element := p.addWrite(&pendingWrite{response, cap(body)})
+	_, _ = response.Write(body)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.removeWrite(element)

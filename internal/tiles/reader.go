@@ -6,8 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/cache"
 	"navarretrust.example/tilelog/internal/ct"
@@ -20,7 +23,7 @@ import (
 const (
 	recentCacheBytes        = 32 << 20
 	sealedCacheBytes        = 16 << 20
-	prefixCacheBytes        = 16 << 20
+	partialCacheBytes       = 16 << 20
 	authenticatedCacheBytes = 64 << 20
 	issuerCacheBytes        = 4 << 20
 	edgeCacheBytes          = 16 << 20
@@ -64,11 +67,11 @@ type Reader struct {
 	segments Segments
 	shards   map[ct.ShardName]*shardState
 
-	// recent and sealed hold full tiles as they are served.
-	recent, sealed *cache.Cache[tileKey, []byte]
-	// hashPrefixes and dataPrefixes hold the widest partial tile read so far.
-	hashPrefixes *cache.Cache[tileKey, []byte]
-	dataPrefixes *cache.Cache[tileKey, prefixStream]
+	// compressors bounds the CPU that pollers of partial tiles can use.
+	compressors *semaphore.Weighted
+
+	// partial and recent hold recent tiles, and sealed older ones, as they are served.
+	partial, recent, sealed *cache.Cache[tileKey, []byte]
 	// authenticated holds full hash tiles that a signed checkpoint covers.
 	authenticated *cache.Cache[tileKey, []byte]
 	edges         *cache.Cache[ct.ShardName, *edge]
@@ -81,7 +84,6 @@ type shardState struct {
 	sealedSize atomic.Uint64
 }
 
-// tileKey names a tile by its full width.
 type tileKey struct {
 	shard ct.ShardName
 	tile  ct.Tile
@@ -100,8 +102,8 @@ func NewReader(options Options) *Reader {
 		shards:        map[ct.ShardName]*shardState{},
 		recent:        cache.NewBytes[tileKey](recentCacheBytes),
 		sealed:        cache.NewBytes[tileKey](sealedCacheBytes),
-		hashPrefixes:  cache.NewBytes[tileKey](prefixCacheBytes / 8),
-		dataPrefixes:  cache.New[tileKey](prefixCacheBytes, prefixStream.measureBytes),
+		partial:       cache.NewBytes[tileKey](partialCacheBytes),
+		compressors:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		authenticated: cache.NewBytes[tileKey](authenticatedCacheBytes),
 		edges:         cache.New[ct.ShardName](edgeCacheBytes, (*edge).measureBytes),
 		issuers:       cache.NewBytes[issuerKey](issuerCacheBytes),
@@ -150,51 +152,28 @@ func newSizeError(required, current ct.TreeSize) error {
 	return fmt.Errorf("%w: the request requires tree size %d, and the tree size is %d", ErrNotFound, required, current)
 }
 
-// Content is a tile as served: Body followed by Trailer. Data tiles are gzip.
-type Content struct{ Body, Trailer []byte }
-
-// ReadTile returns a published tile. It never returns ErrNotFound; see CheckExistence.
-func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (Content, error) {
-	key := tileKey{shard, tile.Full()}
-	switch {
-	case tile.Width == ct.TileWidth:
-		body, err := r.readFullTile(ctx, key)
-		return Content{Body: body}, err
-	case tile.Kind == ct.HashTile:
-		length := tile.Width * ct.HashSize
-		hashes, err := r.hashPrefixes.GetOrUpdate(ctx, key,
-			func(cached []byte) bool { return len(cached) >= length },
-			func([]byte) ([]byte, error) { return r.ReadUncompressed(ctx, shard, tile) })
-		if err != nil {
-			return Content{}, err
+// ReadTile returns a published tile as it is served: data tiles are gzip. It never
+// returns ErrNotFound; see CheckExistence.
+func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+	served := r.sealed
+	if r.IsRecent(shard, tile) {
+		if served = r.recent; tile.Width < ct.TileWidth {
+			served = r.partial
 		}
-		return Content{Body: hashes[:length]}, nil
 	}
-	stream, err := r.dataPrefixes.GetOrUpdate(ctx, key,
-		func(cached prefixStream) bool { return len(cached.boundaries) >= tile.Width },
-		func(cached prefixStream) (prefixStream, error) {
-			content, err := r.ReadUncompressed(ctx, shard, tile)
-			if err != nil {
-				return prefixStream{}, err
-			}
-			return cached.extendTo(content)
-		})
-	if err != nil {
-		return Content{}, err
-	}
-	return stream.truncateTo(tile.Width), nil
-}
-
-func (r *Reader) readFullTile(ctx context.Context, key tileKey) ([]byte, error) {
-	fullTiles := r.sealed
-	if r.IsRecent(key.shard, key.tile) {
-		fullTiles = r.recent
-	}
-	return fullTiles.Get(ctx, key, func() ([]byte, error) {
-		content, isCompressed, err := r.fetchTile(ctx, key.shard, key.tile)
-		if err != nil || isCompressed || key.tile.Kind == ct.HashTile {
+	return served.Get(ctx, tileKey{shard, tile}, func() ([]byte, error) {
+		content, isCompressed, err := r.fetchTile(ctx, shard, tile)
+		if err == nil && isCompressed && tile.Width < ct.TileWidth {
+			content, err = extractPrefix(tile, content)
+			isCompressed = false
+		}
+		if err != nil || isCompressed || tile.Kind == ct.HashTile {
 			return content, err
 		}
+		if err := r.compressors.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.compressors.Release(1)
 		return segment.CompressTile(content), nil
 	})
 }
@@ -206,7 +185,13 @@ func (r *Reader) ReadUncompressed(ctx context.Context, shard ct.ShardName, tile 
 	if err != nil || !isCompressed {
 		return content, err
 	}
-	if content, err = segment.DecompressTile(content); err != nil {
+	return extractPrefix(tile, content)
+}
+
+// extractPrefix returns the content of tile, given the gzip bytes of its full tile.
+func extractPrefix(tile ct.Tile, compressed []byte) ([]byte, error) {
+	content, err := segment.DecompressTile(compressed)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
 	}
 	return ct.TruncateTile(tile, content)

@@ -5,11 +5,8 @@ import (
 	"compress/gzip"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/tiles"
@@ -21,8 +18,7 @@ const shard = tilestest.Shard
 // checkTile decompresses with the standard library, as monitors do.
 func checkTile(t *testing.T, log *tilestest.Log, reader *tiles.Reader, tile ct.Tile) {
 	t.Helper()
-	content, err := reader.ReadTile(t.Context(), shard, tile)
-	actual := slices.Concat(content.Body, content.Trailer)
+	actual, err := reader.ReadTile(t.Context(), shard, tile)
 	if err == nil && tile.Kind == ct.DataTile {
 		var decompressor *gzip.Reader
 		if decompressor, err = gzip.NewReader(bytes.NewReader(actual)); err == nil {
@@ -55,38 +51,16 @@ func TestEveryWidthBeforeAndAfterSealing(t *testing.T) {
 	}
 }
 
-// Entry lengths cross DEFLATE's window and block sizes.
-func TestPartialDataTilesInAnyOrder(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
-		var leaves []ct.Leaf
-		for _, pattern := range rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 200), 1, 30).Draw(r, "patterns") {
-			length := rapid.SampledFrom([]int{1, 100, 1500, 33000, 70000}).Draw(r, "length")
-			leaf, err := (&ct.Entry{Certificate: bytes.Repeat(pattern, 1+length/len(pattern))}).Encode()
-			if err != nil {
-				r.Fatal(err)
-			}
-			leaves = append(leaves, leaf)
-		}
-		log := tilestest.NewLog(t)
-		log.AppendLeaves(leaves, nil)
-		reader := log.NewReader()
-		for _, width := range rapid.SliceOfN(rapid.IntRange(1, len(leaves)), 1, 8).Draw(r, "widths") {
-			checkTile(t, log, reader, ct.Tile{Kind: ct.DataTile, Width: width})
-		}
-	})
-}
-
 func TestConcurrentReadersFetchEachTileOnce(t *testing.T) {
 	log := tilestest.NewLog(t)
 	log.GrowTo(ct.TileWidth + 100)
 	reader := log.NewReader()
 	var group sync.WaitGroup
-	for i := range 50 {
+	for range 50 {
 		group.Go(func() {
 			for _, kind := range []ct.TileKind{ct.DataTile, ct.HashTile} {
 				checkTile(t, log, reader, ct.Tile{Kind: kind, Width: ct.TileWidth})
 				checkTile(t, log, reader, ct.Tile{Kind: kind, Index: 1, Width: 100})
-				checkTile(t, log, reader, ct.Tile{Kind: kind, Index: 1, Width: 1 + i})
 			}
 		})
 	}
