@@ -1,5 +1,7 @@
 package machine
 
+import "slices"
+
 import "navarretrust.example/tilelog/internal/ct"
 
 // window maps the keys of all entries from start on, pending ones included, to
@@ -18,8 +20,8 @@ func newWindow(generationSize int, start ct.TreeSize, records []ct.KeyRecord) *w
 		older: make(map[ct.DedupKey]Result, len(records)), newer: map[ct.DedupKey]Result{},
 	}
 	// In descending order, so that the lowest index wins where a key occurs twice.
-	for i := len(records) - 1; i >= 0; i-- {
-		w.older[records[i].Key] = Result{Outcome: Unverified, Index: ct.LeafIndex(start) + ct.LeafIndex(i), Timestamp: records[i].Timestamp}
+	for i, record := range slices.Backward(records) {
+		w.older[record.Key] = Result{Outcome: Unverified, Index: ct.LeafIndex(start) + ct.LeafIndex(i), Timestamp: record.Timestamp}
 	}
 	return w
 }
