@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -215,4 +216,21 @@ func TestVerifyCatchesViolationsInFinalTree(t *testing.T) {
 	}
 	requireViolation(history.RuleChain, rewriteOnce("/tile/data/000", flipLastBit))
 	requireViolation(history.RuleIssuer, rewriteOnce("/issuer/", flipLastBit))
+}
+
+// The run crosses size 65,536, which starts tile level 2 and a partition of the checker.
+func TestVerifyCoversLargeTree(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for i := range 1<<16 - 5 {
+		f.log.AppendCertificate(fmt.Append(nil, i))
+	}
+	f.addEndpoint(waitForTailingMonitor(f.log.ServeHTTP))
+	f.options.TailingMonitors, f.options.Pollers, f.options.PollInterval = 1, 0, 20*time.Millisecond
+	f.limitLeaves(20)
+	f.runLoad()
+	f.requireValidHistory()
+	f.log.SkipDeduplication = true
+	f.log.AppendCertificate([]byte("0"))
+	f.requireViolation(history.RuleUniqueKey)
 }

@@ -51,7 +51,7 @@ type Log struct {
 	leaves  []ct.MerkleTreeLeaf
 	entries [][]byte
 	hashes  []tlog.Hash
-	indexes map[string]int
+	indexes map[[sha256.Size]byte]int
 	issuers map[string][]byte
 }
 
@@ -73,7 +73,7 @@ func New(rootsPEM []byte) *Log {
 
 // Fork returns an empty log with the same key and roots.
 func (log *Log) Fork() *Log {
-	return &Log{key: log.key, roots: log.roots, indexes: make(map[string]int), issuers: make(map[string][]byte)}
+	return &Log{key: log.key, roots: log.roots, indexes: make(map[[sha256.Size]byte]int), issuers: make(map[string][]byte)}
 }
 
 // PublicKey returns the log's SubjectPublicKeyInfo.
@@ -125,7 +125,16 @@ func (log *Log) addChain(request *http.Request) ([]byte, error) {
 	if log.OmitRoot {
 		issuers = issuers[:1]
 	}
-	logged := log.appendLeaf(*leaf, suffix, issuers)
+	return log.SignReceipt(log.appendLeaf(*leaf, suffix, issuers))
+}
+
+// AppendCertificate logs arbitrary bytes as a certificate without a chain.
+func (log *Log) AppendCertificate(der []byte) ct.MerkleTreeLeaf {
+	return log.appendLeaf(*ct.CreateX509MerkleTreeLeaf(ct.ASN1Cert{Data: der}, 0), nil, nil)
+}
+
+// SignReceipt returns the JSON response for a logged leaf.
+func (log *Log) SignReceipt(logged ct.MerkleTreeLeaf) ([]byte, error) {
 	sct := ct.SignedCertificateTimestamp{Timestamp: logged.TimestampedEntry.Timestamp, Extensions: logged.TimestampedEntry.Extensions}
 	logID := sha256.Sum256(log.PublicKey())
 	return json.Marshal(ct.AddChainResponse{
@@ -135,7 +144,7 @@ func (log *Log) addChain(request *http.Request) ([]byte, error) {
 }
 
 func (log *Log) appendLeaf(leaf ct.MerkleTreeLeaf, suffix []byte, issuers [][]byte) ct.MerkleTreeLeaf {
-	key := string(must(tls.Marshal(leaf)))
+	key := sha256.Sum256(must(tls.Marshal(leaf)))
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if index, found := log.indexes[key]; found && !log.SkipDeduplication {
