@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/roots"
@@ -110,8 +111,7 @@ func (s *Submission) findLeafIssuer() (*certificate.Certificate, error) {
 // parsed and used only after an accepted CA is known to have certified it.
 // Afterwards s.verified holds the leaf's issuers.
 func (s *Submission) verifyLinks() error {
-	for index := len(s.unverified) - 1; index >= 0; index-- {
-		current := s.unverified[index]
+	for index, current := range slices.Backward(s.unverified) {
 		verified, err := s.verifySignature(index)
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ type KeyHash [sha256.Size]byte
 // HashKey hashes the certificate's SubjectPublicKeyInfo.
 func (c *Certificate) HashKey() KeyHash { return sha256.Sum256(c.PublicKeyInfo) }
 
-// CheckKeyAlgorithm fails unless the subject's key is labelled RSA or ECDSA. It
+// CheckKeyAlgorithm fails unless the subject's key is labeled RSA or ECDSA. It
 // does not parse the key.
 func (c *Certificate) CheckKeyAlgorithm() error {
 	_, _, err := c.readKey()
