@@ -53,7 +53,9 @@ func TestWaiterOfFailedLoad(t *testing.T) {
 			if err := getValue(test.waiterTimeout, nil); !errors.Is(err, test.expected) {
 				t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 			}
-			<-loaderErr
+			if <-loaderErr == nil {
+				t.Errorf("%s: the failed load returned no error", name)
+			}
 			time.Sleep(time.Minute)
 		})
 	}

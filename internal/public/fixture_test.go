@@ -169,7 +169,10 @@ type reply struct {
 
 func (f *fixture) sendRequest(method, path, body string) reply {
 	request := must(http.NewRequestWithContext(f.test.Context(), method, f.server.URL+path, strings.NewReader(body)))
-	response := must(f.server.Client().Do(request))
+	response, err := f.server.Client().Do(request)
+	if err != nil {
+		panic(err)
+	}
 	defer response.Body.Close()
 	return reply{response, string(must(io.ReadAll(response.Body)))}
 }

@@ -46,10 +46,23 @@ func TestStaticResources(t *testing.T) {
 	}
 }
 
+func TestNamesTilesEqualRealOnes(t *testing.T) {
+	f := newFixture(t)
+	dataTile, expected := readRealData(t, "navigli2025h2/tile/data/000"), string(readRealData(t, "navigli2025h2/tile/names/000"))
+	f.AppendLeaves(must(ct.ParseLeaves(dataTile)), nil)
+	f.ModifyTile = func(_ ct.Tile, content []byte) { copy(content, dataTile) } // Restores the timestamps.
+	firstLine, _, _ := strings.Cut(expected, "\n")
+	for path, expected := range map[string]string{"000": expected, "000.p/1": firstLine + "\n"} {
+		if actual := f.expectSuccess("GET", "/2027h1/tile/names/"+path, ""); actual.body != expected || !actual.Uncompressed {
+			t.Errorf("names tile %s differs: %.200s", path, actual.body)
+		}
+	}
+}
+
 func TestAbsenceRequiresMajority(t *testing.T) {
 	f := newFixture(t)
 	f.GrowTo(300)
-	absent := []string{"tile/0/001", "tile/data/001.p/45", "tile/1/000.p/2", "tile/5/000.p/1", "issuer/" + strings.Repeat("0", 64)}
+	absent := []string{"tile/0/001", "tile/data/001.p/45", "tile/names/001", "tile/1/000.p/2", "tile/5/000.p/1", "issuer/" + strings.Repeat("0", 64)}
 	for _, path := range absent {
 		f.expectRefusal("GET", "/2027h1/"+path, "", refusal.NotFound)
 	}

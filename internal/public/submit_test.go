@@ -193,7 +193,10 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 		formatPost(1<<30, ""):      http.StatusRequestEntityTooLarge,
 		chunked:                    http.StatusRequestEntityTooLarge,
 	} {
-		response := must(http.ReadResponse(bufio.NewReader(f.sendRaw(text)), nil))
+		response, err := http.ReadResponse(bufio.NewReader(f.sendRaw(text)), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		response.Body.Close()
 		if response.StatusCode != expected {
 			t.Errorf("%.90q: status is %d, expected %d", text, response.StatusCode, expected)

@@ -15,8 +15,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/cache"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/names"
 	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/tiles"
 )
 
@@ -36,11 +39,12 @@ type Options struct {
 
 // Handler serves the monitoring API of all shards.
 type Handler struct {
-	tiles    *tiles.Reader
-	clients  admission.Identifier
-	refusals *refusal.Writer
-	shards   map[ct.ShardName]*ct.Log
-	prober   *tiles.Prober
+	tiles      *tiles.Reader
+	clients    admission.Identifier
+	refusals   *refusal.Writer
+	shards     map[ct.ShardName]*ct.Log
+	prober     *tiles.Prober
+	namesTiles *cache.Cache[namesKey, []byte]
 
 	recent, bulk, conversion *budget
 	writes                   pendingWrites
@@ -48,15 +52,23 @@ type Handler struct {
 	responses, responseBytes *prometheus.CounterVec
 }
 
+const namesCacheBytes = 8 << 20
+
+type namesKey struct {
+	shard ct.ShardName
+	tile  ct.Tile
+}
+
 // NewHandler registers the handler's metrics.
 func NewHandler(options Options) *Handler {
 	metrics := promauto.With(options.Registerer)
 	h := &Handler{
-		tiles:    options.Tiles,
-		clients:  options.Clients,
-		refusals: options.Refusals,
-		shards:   map[ct.ShardName]*ct.Log{},
-		prober:   options.Tiles.NewProber(func(ct.ShardName, ct.Checkpoint) error { return nil }),
+		tiles:      options.Tiles,
+		clients:    options.Clients,
+		refusals:   options.Refusals,
+		shards:     map[ct.ShardName]*ct.Log{},
+		namesTiles: cache.NewBytes[namesKey](namesCacheBytes),
+		prober:     options.Tiles.NewProber(func(ct.ShardName, ct.Checkpoint) error { return nil }),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tilelog_read_responses_total", Help: "Successful responses of the monitoring API.",
 		}, []string{"endpoint"}),
@@ -97,6 +109,7 @@ var (
 	checkpointHeader = newHeader("text/plain; charset=utf-8", noStore, "")
 	hashTileHeader   = newHeader("application/octet-stream", immutable, "")
 	dataTileHeader   = newHeader("application/octet-stream", immutable, "gzip")
+	namesTileHeader  = newHeader(names.ContentType, immutable, "gzip")
 	issuerHeader     = newHeader("application/pkix-cert", immutable, "")
 	// A cache that ignored the query string would serve wrong proofs.
 	jsonHeader = newHeader("application/json", noStore, "")
@@ -125,6 +138,7 @@ type route struct {
 // routes are matched in order.
 var routes = []route{
 	{"checkpoint", "checkpoint", (*Handler).getCheckpoint},
+	{namesPathPrefix, "names-tile", (*Handler).getNamesTile},
 	{dataPathPrefix, "data-tile", (*Handler).getTile},
 	{"tile/", "hash-tile", (*Handler).getTile},
 	{issuerPathPrefix, "issuer", (*Handler).getIssuer},
@@ -135,6 +149,7 @@ var routes = []route{
 }
 
 const (
+	namesPathPrefix  = "tile/names/"
 	dataPathPrefix   = "tile/data/"
 	issuerPathPrefix = "issuer/"
 )
@@ -213,6 +228,25 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 		content, err := h.tiles.ReadTile(ctx, q.shard, tile)
 		return resource{content, header}, err
 	})
+}
+
+func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
+	tile, err := h.resolveTile(ctx, q, dataPathPrefix+strings.TrimPrefix(q.path, namesPathPrefix))
+	if err != nil {
+		return resource{}, err
+	}
+	body, err := h.namesTiles.Get(ctx, namesKey{q.shard, tile}, func() ([]byte, error) {
+		result, err := h.conversion.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+			content, err := h.tiles.ReadUncompressed(ctx, q.shard, tile)
+			if err != nil {
+				return resource{}, err
+			}
+			lines, err := names.BuildTile(content)
+			return resource{body: segment.CompressTile(lines)}, err
+		})
+		return result.body, err
+	})
+	return resource{body, namesTileHeader}, err
 }
 
 // resolveTile parses path and refuses a tile that provably does not exist.
