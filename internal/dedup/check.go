@@ -1,13 +1,16 @@
 package dedup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -49,4 +52,56 @@ func (r *replica) isLogged(ctx context.Context, record segment.IndexedKey) (bool
 		return false, fmt.Errorf("the write set did not return entry %d", record.Index)
 	}
 	return entries[0] == ct.KeyRecord{Key: record.Key, Timestamp: record.Timestamp}, nil
+}
+
+// checkHistory discards a store that was derived from another tree with the same
+// log ID, such as an abandoned import. Its watermarks would turn every early
+// entry of this tree into a false miss.
+func (r *replica) checkHistory(ctx context.Context, store *keystore.Store) {
+	for ctx.Err() == nil {
+		if state, changed := r.getState(); !state.isCreated {
+			waitForChange(ctx, changed.Done(), nil)
+		} else if r.checkFirstEntry(ctx, store) == nil {
+			return
+		} else {
+			waitForChange(ctx, nil, time.After(retryInterval))
+		}
+	}
+}
+
+func (r *replica) checkFirstEntry(ctx context.Context, store *keystore.Store) error {
+	watermarks := store.Watermarks()
+	highest := slices.Max(watermarks[:])
+	sample, err := r.findEarlyEntry(ctx, keystore.Partition(slices.Index(watermarks[:], highest)), highest)
+	if sample == nil {
+		return err
+	}
+	matches, watermarks, err := store.Lookup([]ct.DedupKey{sample.Key})
+	if err == nil && !matches[0].Found && ct.TreeSize(sample.Index) < watermarks[keystore.PartitionOf(sample.Key)] {
+		store.ReportCorruption(fmt.Errorf("key %x of entry %d is missing", sample.Key, sample.Index))
+	}
+	return err
+}
+
+// findEarlyEntry waits for an entry of partition. It returns nil if there is none below size.
+func (r *replica) findEarlyEntry(ctx context.Context, partition keystore.Partition, size ct.TreeSize) (*segment.IndexedKey, error) {
+	for index := ct.LeafIndex(0); ct.TreeSize(index) < size; {
+		entries, err := r.writeSet.ReadKeys(ctx, r.log.Name, index, ct.TileWidth)
+		if errors.Is(err, writeset.ErrSealed) {
+			keys, err := r.index.options.Segments.ReadKeys(ctx, r.log.Name, 0, partition.KeyRange())
+			if len(keys) == 0 {
+				return nil, err
+			}
+			return new(slices.MinFunc(keys, func(a, b segment.IndexedKey) int { return cmp.Compare(a.Index, b.Index) })), nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if keystore.PartitionOf(entry.Key) == partition {
+				return &segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}, nil
+			}
+			index++
+		}
+	}
+	return nil, nil
 }

@@ -221,7 +221,7 @@ func (c *testCluster) lookupSample(index *Index) (isComplete bool) {
 	for i := range keys {
 		keys[i] = makeEntry(getLeafIndex(i)).Key
 	}
-	results, err := index.Lookup(c.t.Context(), testShard, append(keys, makeEntry(-1).Key))
+	results, err := index.Lookup(c.t.Context(), testShard, slices.Concat(keys, []ct.DedupKey{makeEntry(-1).Key}))
 	if err != nil {
 		return false
 	}

@@ -175,12 +175,13 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	r.updateState(func(state *replicaState) { state.held |= occupied })
 	defer r.updateState(func(state *replicaState) { state.hasCheckpoint = false })
 
-	var follower sync.WaitGroup
-	defer follower.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(store.Health(), cancel)
-	follower.Go(func() { r.followLog(ctx, store) })
+	workers.Go(func() { r.followLog(ctx, store) })
+	workers.Go(func() { r.checkHistory(ctx, store) })
 	return r.maintainPartitions(ctx, store)
 }
 

@@ -185,3 +185,18 @@ func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	_, err := os.Stat(path)
 	requireNoError(t, err)
 }
+
+func TestStoreOfAnAbandonedImportIsDiscarded(t *testing.T) {
+	c := newCluster(t, 1)
+	c.log.isAbsent, c.segments = true, syntheticSegments{}
+	c.startNodes(c.nodes...)
+	waitUntil(t, "the other tree is indexed", func() bool {
+		indexed, err := c.client.Build(t.Context(), testShard, ct.SegmentSize)
+		return err == nil && indexed == ct.SegmentSize
+	})
+	store := c.nodes[0].getReplica().store.Load()
+	c.log.update(func() { c.log.isAbsent = false })
+	c.log.appendEntries(200)
+	waitUntil(t, "the store is replaced", func() bool { return c.nodes[0].getReplica().store.Load() != store })
+	c.waitUntilFound(c.client)
+}

@@ -3,7 +3,6 @@ package dedup
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -18,12 +17,8 @@ import (
 const (
 	// demotionDuration is how long a slow, failed, stale or wrong replica is asked last.
 	demotionDuration = 2 * time.Second
-	// maxPendingLookups bounds the goroutines that one stalled replica can block.
-	maxPendingLookups = 256
-	checkTimeout      = 10 * time.Second
+	checkTimeout     = 10 * time.Second
 )
-
-var errSourceBusy = errors.New("too many lookups are pending")
 
 // answer is one replica's response to a list of keys.
 type answer struct {
@@ -42,11 +37,10 @@ type sourceID struct {
 type source struct {
 	sourceID
 	// local is nil unless the replica is on this node.
-	local        *replica
-	remote       deduppb.IndexClient
-	pendingCount atomic.Int32
-	demotedAt    atomic.Pointer[time.Time]
-	isChecking   atomic.Bool
+	local      *replica
+	remote     deduppb.IndexClient
+	demotedAt  atomic.Pointer[time.Time]
+	isChecking atomic.Bool
 }
 
 func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
@@ -75,10 +69,6 @@ func (s *source) getDemotion() time.Duration {
 }
 
 func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error) {
-	defer s.pendingCount.Add(-1)
-	if s.pendingCount.Add(1) > maxPendingLookups {
-		return answer{}, errSourceBusy
-	}
 	if s.local != nil {
 		return s.local.lookup(keys)
 	}

@@ -41,6 +41,7 @@ func BenchmarkStore(b *testing.B) {
 		{"filter=all", setLevels(func(level *pebble.LevelOptions) { level.FilterPolicy = sparseFilter{maxKeysPerPrefix: math.MaxInt32} })},
 		{"memtable=2MiB", func(tuning *pebble.Options) { tuning.MemTableSize = 2 << 20 }},
 		{"base=8MiB", func(tuning *pebble.Options) { tuning.LBaseMaxBytes = 8 << 20 }},
+		{"level0=16", func(tuning *pebble.Options) { tuning.L0CompactionThreshold = 16 }},
 		{"rows", func(tuning *pebble.Options) { tuning.Experimental.EnableColumnarBlocks = func() bool { return false } }},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
@@ -63,7 +64,7 @@ func measureAppends(b *testing.B, store *Store) {
 	keyCount, startCPU, longest := *keyCountFlag, getCPUTime(b), time.Duration(0)
 	for start := 0; start < keyCount; start += batchSize {
 		// No log grows this fast, so compactions get the time that they would have.
-		for start%(50*batchSize) == 0 && store.db.Metrics().Levels[0].Sublevels > 4 {
+		for start%(50*batchSize) == 0 && int(store.db.Metrics().Levels[0].Sublevels) > store.tuning.L0CompactionThreshold {
 			time.Sleep(time.Millisecond)
 		}
 		entries, _ := makeEntries(start, start+batchSize)

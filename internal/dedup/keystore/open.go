@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 var (
@@ -72,7 +73,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 }
 
 func openWithPebbleOptions(options Options, tuning *pebble.Options) (*Store, error) {
-	s := &Store{tuning: tuning, ingestPath: options.FS.PathJoin(options.Directory, "ingest.tmp")}
+	s := &Store{tuning: tuning, ingestPath: options.FS.PathJoin(options.Directory, "ingest.tmp"), readers: semaphore.NewWeighted(maxReaders)}
 	s.health, s.setFault = context.WithCancelCause(context.Background())
 	tuning.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportFault(info.Details) },

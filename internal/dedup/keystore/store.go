@@ -14,9 +14,21 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/ct"
 )
+
+const (
+	// A large store reads the disk once per key, so a batch is split to overlap the reads.
+	keysPerReader       = 16
+	maxReadersPerLookup = 16
+	// maxReaders bounds the threads that a stalled disk can block.
+	maxReaders = 512
+)
+
+var errBusy = errors.New("too many deduplication lookups are pending")
 
 // Store is safe for concurrent use, except that Ingest and Drop must not overlap.
 // The first fault is permanent: every later call returns it.
@@ -34,6 +46,7 @@ type Store struct {
 	// load of state and the creation of its iterator.
 	deletionMutex sync.RWMutex
 	iterators     sync.WaitGroup
+	readers       *semaphore.Weighted
 }
 
 // Match is the lowest entry with a key, if Found.
@@ -67,26 +80,44 @@ func (s *Store) readSnapshot(options *pebble.IterOptions, read func(*state, *peb
 
 // Lookup returns one Match for each key, and the watermarks that its misses hold for.
 func (s *Store) Lookup(keys []ct.DedupKey) (matches []Match, watermarks Watermarks, err error) {
+	readerCount := min(1+len(keys)/keysPerReader, maxReadersPerLookup)
+	if !s.readers.TryAcquire(int64(readerCount)) {
+		return nil, watermarks, errBusy
+	}
+	defer s.readers.Release(int64(readerCount))
 	matches = make([]Match, len(keys))
 	err = s.readSnapshot(&pebble.IterOptions{UseL6Filters: true}, func(current *state, iterator *pebble.Iterator) error {
 		watermarks = current.Watermarks
-		for i := range keys {
-			if !iterator.SeekPrefixGE(keys[i][:]) {
-				// The next seek clears the error, which would turn it into a miss.
-				if err := iterator.Error(); err != nil {
-					return err
-				}
-				continue
-			}
-			record, err := parseRecord(iterator.Key())
+		var group errgroup.Group
+		for reader := 1; reader < readerCount; reader++ {
+			clone, err := iterator.Clone(pebble.CloneOptions{})
 			if err != nil {
-				return err
+				return errors.Join(err, group.Wait())
 			}
-			matches[i] = Match{Found: true, Index: record.Index, Timestamp: record.Timestamp}
+			start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
+			group.Go(func() error { return errors.Join(seekKeys(clone, keys[start:end], matches[start:end]), clone.Close()) })
 		}
-		return nil
+		return errors.Join(seekKeys(iterator, keys[:len(keys)/readerCount], matches), group.Wait())
 	})
 	return matches, watermarks, err
+}
+
+func seekKeys(iterator *pebble.Iterator, keys []ct.DedupKey, matches []Match) error {
+	for i := range keys {
+		if !iterator.SeekPrefixGE(keys[i][:]) {
+			// The next seek clears the error, which would turn it into a miss.
+			if err := iterator.Error(); err != nil {
+				return err
+			}
+			continue
+		}
+		record, err := parseRecord(iterator.Key())
+		if err != nil {
+			return err
+		}
+		matches[i] = Match{Found: true, Index: record.Index, Timestamp: record.Timestamp}
+	}
+	return nil
 }
 
 // ComputeDigest reads the whole partition and returns the digest of its entries

@@ -18,9 +18,7 @@ import (
 
 const (
 	// minTableKeys is the shortest run for which a table and its fsyncs are cheaper than the memtable.
-	minTableKeys = 32 << 10
-	// maxIngestSublevels is the depth of level 0 at which Ingest waits for compactions.
-	maxIngestSublevels     = 8
+	minTableKeys           = 32 << 10
 	compactionPollInterval = 100 * time.Millisecond
 )
 
@@ -114,7 +112,8 @@ func writeRun(run []segment.IndexedKey, digest *Digest, writeRecord func([]byte)
 }
 
 func (s *Store) ingestTable(ctx context.Context, run []segment.IndexedKey, digest *Digest) error {
-	for s.db.Metrics().Levels[0].Sublevels >= maxIngestSublevels {
+	// Pebble compacts level 0 from half of this depth. Building must not outrun it.
+	for int(s.db.Metrics().Levels[0].Sublevels) > s.tuning.L0CompactionThreshold {
 		select {
 		case <-time.After(compactionPollInterval):
 		case <-s.health.Done():
