@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/segment/segmenttest"
 )
 
@@ -47,4 +48,33 @@ func BenchmarkCompressionLevel(b *testing.B) {
 		writer, _ := standardgzip.NewWriterLevel(nil, level)
 		measure(fmt.Sprint("standard-", level), writer)
 	}
+}
+
+type discardingFile struct{}
+
+func (discardingFile) WriteAt(content []byte, _ int64) (int, error) { return len(content), nil }
+
+func BenchmarkSegment(b *testing.B) {
+	measure := func(b *testing.B, log *segmenttest.Log) {
+		file := log.BuildSegment(b, testID)
+		b.Run("build", func(b *testing.B) {
+			for b.Loop() {
+				if _, err := segment.Build(discardingFile{}, testID, log.ReadTile); err != nil {
+					b.Fatal(err)
+				}
+			}
+			reportTimePerEntry(b, ct.SegmentSize)
+			b.ReportMetric(float64(len(file))/ct.SegmentSize, "bytes/entry")
+		})
+		b.Run("verify", func(b *testing.B) {
+			for b.Loop() {
+				if err := openSegment(b, file).VerifyEntries(nil); err != nil {
+					b.Fatal(err)
+				}
+			}
+			reportTimePerEntry(b, ct.SegmentSize)
+		})
+	}
+	b.Run("minimal", func(b *testing.B) { measure(b, &segmenttest.Log{}) })
+	b.Run("real", func(b *testing.B) { measure(b, segmenttest.NewRealisticLog(b)) })
 }

@@ -36,5 +36,9 @@ func NewRealisticLog(t testing.TB) *Log {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Log{templates: templates}
+	log := &Log{templates: templates}
+	for _, leaf := range templates {
+		log.maxLeafBytes = max(log.maxLeafBytes, len(leaf.Bytes()))
+	}
+	return log
 }

@@ -16,15 +16,16 @@ import (
 // Log is an unbounded, deterministic log. The zero value has minimal entries.
 type Log struct {
 	// templates, if not empty, are repeated as the entries.
-	templates []ct.Leaf
-	// roots maps a ct.SegmentIndex to a func() ct.Hash.
+	templates    []ct.Leaf
+	maxLeafBytes int
+	// roots maps a segment index to a func() ct.Hash.
 	roots sync.Map
 }
 
 // ReadTile returns an uncompressed tile of level 2 or lower.
 func (l *Log) ReadTile(tile ct.Tile) ([]byte, error) {
 	first := tile.Index * ct.TileWidth
-	var content []byte
+	content := make([]byte, 0, tile.Width*max(ct.HashSize, l.maxLeafBytes))
 	for index := first; index < first+uint64(tile.Width); index++ {
 		if tile.Kind == ct.DataTile {
 			_, content = l.appendLeaf(content, index)

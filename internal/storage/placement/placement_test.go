@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+func TestChooseSpansFailureDomainsAndKeepsValidPlacements(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zoneCount := rapid.IntRange(1, 4).Draw(t, "zoneCount")
+		var table Table
+		for i, host := range rapid.SliceOfN(rapid.IntRange(0, 7), 0, 12).Draw(t, "hosts") {
+			table = append(table, topology.Node{
+				Name: topology.NodeName(fmt.Sprintf("n%02d", i)), Host: fmt.Sprint(host), Zone: fmt.Sprint(host % zoneCount),
+				FreeBytes: rapid.Uint64().Draw(t, "freeBytes"),
+			})
+		}
+		id := segment.ID{Index: ct.SegmentIndex(rapid.Uint16().Draw(t, "index"))}
+		holders := table.Filter(func(topology.Node) bool { return rapid.Bool().Draw(t, "isHolder") })
+		chosen := table.Select(table.Choose(id, holders.Names()))
+		if len(chosen) != table.CountHosts() || chosen.CountHosts() != len(chosen) || chosen.CountZones() != table.CountZones() {
+			t.Fatalf("chose %v from %v", chosen, table)
+		}
+		id.Index++
+		if again := table.Select(table.Choose(id, chosen.Names())); !slices.Equal(again.Names(), chosen.Names()) {
+			t.Fatalf("valid placement %v was changed to %v", chosen.Names(), again.Names())
+		}
+	})
+}
+
+func TestCopiesAreSpreadByFreeSpace(t *testing.T) {
+	table := make(Table, 40)
+	for i := range table {
+		name := fmt.Sprintf("n%02d", i)
+		table[i] = topology.Node{Name: topology.NodeName(name), Host: name, FreeBytes: uint64(1+i%2) << 40}
+	}
+	countsByFreeBytes := make(map[uint64]float64)
+	for index := range ct.SegmentIndex(5000) {
+		for _, node := range table.Select(table.Choose(segment.ID{Index: index}, nil)) {
+			countsByFreeBytes[node.FreeBytes]++
+		}
+	}
+	if ratio := countsByFreeBytes[2<<40] / countsByFreeBytes[1<<40]; ratio < 1.8 || ratio > 2.2 {
+		t.Fatalf("nodes with twice the free space received %.2f times the copies", ratio)
+	}
+}
