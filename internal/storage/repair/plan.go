@@ -93,6 +93,12 @@ func planMoves(holders holderMap, writable placement.Table) []task {
 	compareTargets := func(a, b topology.Node) int { return cmp.Compare(getLoad(a, 1), getLoad(b, 1)) }
 	targets := slices.SortedFunc(slices.Values(writable), compareTargets)
 	targets = targets[:min(len(targets), maxMoveTargets)]
+	isImbalanced := func(source, target topology.Node) bool {
+		return getLoad(source, -1) >= imbalanceFactor*getLoad(target, 1)
+	}
+	if !slices.ContainsFunc(writable, func(source topology.Node) bool { return isImbalanced(source, targets[0]) }) {
+		return nil
+	}
 
 	// moveCopy returns current with one node replaced by a target, or nil.
 	moveCopy := func(current placement.Table) placement.Table {
@@ -101,7 +107,7 @@ func planMoves(holders holderMap, writable placement.Table) []task {
 		})
 		for _, source := range sources {
 			for _, target := range targets {
-				if getLoad(source, -1) < imbalanceFactor*getLoad(target, 1) {
+				if !isImbalanced(source, target) {
 					break
 				}
 				others := current.Filter(func(node topology.Node) bool { return node.Name != source.Name })
