@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -97,10 +96,7 @@ func (s *Store) ForgetNode(ctx context.Context, name topology.NodeName) error {
 // IsDurable reports whether f+1 hosts confirm a cataloged copy of a segment with
 // the given root. It lets an interrupted import skip what it has stored.
 func (s *Store) IsDurable(ctx context.Context, id segment.ID, root ct.Hash) bool {
-	copies := slices.DeleteFunc(s.client.FindCopies(ctx, id), func(reply remote.Copy) bool {
-		return !reply.Value.GetIsCataloged() || !bytes.Equal(reply.Value.GetRoot(), root[:])
-	})
-	return s.client.GetTable().Select(remote.ListHolders(copies)).CountHosts() >= s.GetRequiredCopies()
+	return s.client.CountDurableHosts(s.client.FindCopies(ctx, id), root) >= s.GetRequiredCopies()
 }
 
 // StoreSegment stores file, a result of segment.Build, on the nodes that
@@ -157,7 +153,7 @@ func (s *Store) VerifyCopies(ctx context.Context, id segment.ID, root ct.Hash) [
 		report := CopyReport{Node: reply.Node, Size: reply.Value.GetSize(), Err: reply.Err}
 		if status.Code(reply.Err) == codes.DataLoss {
 			report.Err = fmt.Errorf("%w: %w", segment.ErrCorrupt, reply.Err)
-		} else if reply.Err == nil && !bytes.Equal(reply.Value.GetRoot(), root[:]) {
+		} else if reply.Err == nil && !remote.HasRoot(reply, root) {
 			report.Err = fmt.Errorf("%w: %s has %x, expected %x", segment.ErrWrongRoot, id, reply.Value.GetRoot(), root[:])
 		}
 		reports = append(reports, report)

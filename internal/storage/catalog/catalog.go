@@ -8,6 +8,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -34,10 +35,13 @@ func ReadView(ctx context.Context, etcd clientv3.KV, logID ct.LogID) (View, erro
 	view := make(View, len(response.Kvs))
 	for _, record := range response.Kvs {
 		inventory, err := parseRecord(record.Value)
-		if err != nil {
+		if errors.Is(err, ErrVersion) {
 			return nil, fmt.Errorf("catalog record %s: %w", record.Key, err)
 		}
-		view[topology.NodeName(record.Key[len(prefix):])] = inventory
+		// A malformed record counts as absent until its node rewrites it.
+		if err == nil {
+			view[topology.NodeName(record.Key[len(prefix):])] = inventory
+		}
 	}
 	return view, nil
 }

@@ -34,7 +34,8 @@ func (i Inventory) Clone() Inventory { return Inventory{Held: i.Held.Clone(), Lo
 
 // Equal reports whether both inventories list the same segments.
 func (i Inventory) Equal(other Inventory) bool {
-	return i.Held.Equals(other.Held) && i.Lost.Equals(other.Lost)
+	// Bitmap.Equals iterates over the values when the container types differ.
+	return roaring.Xor(i.Held, other.Held).IsEmpty() && roaring.Xor(i.Lost, other.Lost).IsEmpty()
 }
 
 // Encode converts the inventory to its wire form.

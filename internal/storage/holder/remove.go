@@ -1,9 +1,7 @@
 package holder
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -40,13 +38,11 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 	if err != nil {
 		return nil, convertError(err)
 	}
-	table := s.options.Client.GetTable()
-	copies := s.options.Client.VerifyCopies(ctx, id, table.Select(storagepb.ParseNames(request.GetKeepers())).Names(), false)
-	verifyErr := remote.JoinErrors(copies)
-	copies = slices.DeleteFunc(copies, func(reply remote.Copy) bool { return !bytes.Equal(reply.Value.GetRoot(), root[:]) })
-	if hostCount := table.Select(remote.ListHolders(copies)).CountHosts(); hostCount < placement.CopyCount {
+	client := s.options.Client
+	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetKeepers())).Names(), false)
+	if hostCount := client.CountDurableHosts(copies, root); hostCount < placement.CopyCount {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is verified on %d other hosts, removal needs %d (errors: %v)",
-			id, hostCount, placement.CopyCount, verifyErr)
+			id, hostCount, placement.CopyCount, remote.JoinErrors(copies))
 	}
 	if err := s.options.Disk.Remove(id); err != nil {
 		return nil, err

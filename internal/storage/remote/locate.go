@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -66,7 +68,8 @@ func (c *Client) invalidateLocation(id segment.ID) {
 
 // fetchLocations returns nil if the coordinator gives no valid answer.
 func (c *Client) fetchLocations(ctx context.Context, coordinator topology.NodeName, id segment.ID) catalog.View {
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	// The outcome is cached, so it must not depend on one reader's cancellation.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), locateTimeout)
 	defer cancel()
 	response, err := storagepb.NewCoordinatorClient(c.options.Pool.Conn(coordinator, peer.Read)).Locate(ctx, storagepb.EncodeID(id))
 	if err != nil {
@@ -93,6 +96,24 @@ func ListHolders(copies []Copy) []topology.NodeName {
 		}
 	}
 	return holders
+}
+
+// CountDurableHosts returns the number of hosts, at most placement.CopyCount,
+// that confirmed a cataloged copy with the given root. This is the evidence on
+// which the WAL is trimmed and surplus copies are removed.
+func (c *Client) CountDurableHosts(copies []Copy, root ct.Hash) int {
+	var names []topology.NodeName
+	for _, reply := range copies {
+		if HasRoot(reply, root) && reply.Value.GetIsCataloged() {
+			names = append(names, reply.Node)
+		}
+	}
+	return c.GetTable().Select(names).CountHosts()
+}
+
+// HasRoot reports whether reply confirms a copy with the given root.
+func HasRoot(reply Copy, root ct.Hash) bool {
+	return reply.Err == nil && bytes.Equal(reply.Value.GetRoot(), root[:])
 }
 
 // FindCopies asks the live nodes that are likely to hold segment id, and

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/placement"
@@ -21,9 +24,8 @@ const (
 	// hedgeDelay is the wait for one replica before the next is asked as well.
 	hedgeDelay = 50 * time.Millisecond
 	// hedgesPerSecond keeps hedging from multiplying the load when all replicas are slow.
-	hedgesPerSecond    = 100
-	maxPendingAttempts = 4
-	readTimeout        = 10 * time.Second
+	hedgesPerSecond = 100
+	readTimeout     = 10 * time.Second
 	// slowNodePenalty is how long a node that lost to a hedge is asked after the others.
 	slowNodePenalty = 5 * time.Second
 	maxSlowNodes    = 64
@@ -73,74 +75,39 @@ func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.K
 	})
 }
 
-// readHedged returns the first successful read of segment id. It starts the
-// next attempt when one fails, or after hedgeDelay without an answer.
+// readHedged returns the first successful read of segment id. It lists the nodes
+// in stages, so that a read pays only for the stages that it reaches.
 func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 	readLocal func(*segment.Reader) (T, error), readRemote func(context.Context, storagepb.SegmentsClient) (T, error),
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	candidates := candidateQueue{client: c, id: id}
-	replies := make(chan Reply[T], maxPendingAttempts)
-	var pending []topology.NodeName // Oldest first.
-	startAttempt := func() {
-		name, found := candidates.pop(ctx)
-		if !found {
-			return
-		}
-		pending = append(pending, name)
-		go func() {
-			reply := Reply[T]{Node: name}
-			if name == c.options.Name && c.options.Disk != nil {
-				reply.Err = c.options.Disk.Read(id, func(reader *segment.Reader) (err error) {
-					reply.Value, err = readLocal(reader)
-					return err
-				})
-			} else {
-				reply.Value, reply.Err = readRemote(ctx, c.connect(name, peer.Read))
+	state := &search{client: c, id: id}
+	readNode := func(ctx context.Context, name topology.NodeName) (value T, err error) {
+		err = state.runAttempt(ctx, name, func() error {
+			if name != c.options.Name || c.options.Disk == nil {
+				value, err = readRemote(ctx, c.connect(name, peer.Read))
+				return err
 			}
-			replies <- reply
-		}()
+			return c.options.Disk.Read(id, func(reader *segment.Reader) error {
+				value, err = readLocal(reader)
+				return err
+			})
+		})
+		return value, err
 	}
-
-	hedgeTicker := time.NewTicker(hedgeDelay)
-	defer hedgeTicker.Stop()
-	var firstErr error
-	for startAttempt(); len(pending) > 0 && ctx.Err() == nil; {
-		select {
-		case reply := <-replies:
-			position := slices.Index(pending, reply.Node)
-			if reply.Err == nil {
-				for _, name := range pending[:position] {
-					c.slowNodes.Add(name, time.Now())
-				}
-				return reply.Value, nil
-			}
-			firstErr = cmp.Or(firstErr, fmt.Errorf("node %s: %w", reply.Node, reply.Err))
-			pending = slices.Delete(pending, position, position+1)
-			c.invalidateLocation(id)
-			startAttempt()
-		case <-hedgeTicker.C:
-			if len(pending) < maxPendingAttempts && c.hedgeLimiter.Allow() {
-				startAttempt()
-			}
-		case <-ctx.Done():
-		}
+	stages := []searchStage{localCopy, catalogedHolders, rankedNodes}
+	value, err := hedge.Read(ctx, stages, hedgeDelay, func(ctx context.Context, stage searchStage) (T, error) {
+		return hedge.Read(ctx, state.listNodes(ctx, stage), hedgeDelay, readNode)
+	})
+	if err == nil {
+		return value, nil
 	}
-	var zero T
-	return zero, fmt.Errorf("%s: %w: %w", id, ErrUnavailable, cmp.Or(ctx.Err(), firstErr, errNoNodes))
-}
-
-var errNoNodes = errors.New("no storage node is known")
-
-// candidateQueue yields the nodes to read a segment from, each once. It lists
-// them in stages, so that a read pays only for the stages that it reaches.
-type candidateQueue struct {
-	client           *Client
-	id               segment.ID
-	stage            searchStage
-	hasCatalog       bool
-	tried, remaining []topology.NodeName
+	// The errors of a whole search would name every node of the cluster.
+	if firstErr := state.firstErr.Load(); firstErr != nil {
+		err = *firstErr
+	}
+	return value, fmt.Errorf("%s: %w: %w", id, ErrUnavailable, cmp.Or(ctx.Err(), err))
 }
 
 type searchStage int
@@ -149,41 +116,73 @@ const (
 	localCopy searchStage = iota
 	catalogedHolders
 	rankedNodes
-	exhausted
 )
 
-func (q *candidateQueue) pop(ctx context.Context) (name topology.NodeName, found bool) {
-	for ; len(q.remaining) == 0; q.stage++ {
-		if q.stage == exhausted {
-			return "", false
-		}
-		q.remaining = slices.DeleteFunc(q.listStage(ctx), func(name topology.NodeName) bool { return slices.Contains(q.tried, name) })
-	}
-	name, q.remaining = q.remaining[0], q.remaining[1:]
-	q.tried = append(q.tried, name)
-	return name, true
+var errAlreadyTried = errors.New("node was tried in an earlier stage")
+
+// search is the state that the concurrent attempts of one read share.
+type search struct {
+	client       *Client
+	id           segment.ID
+	hasCatalog   atomic.Bool
+	runningCount atomic.Int64
+	firstErr     atomic.Pointer[error]
+	// tried has a key for each topology.NodeName with an attempt.
+	tried sync.Map
 }
 
-// listStage includes nodes marked down, because the table is stale while the
-// lock is down.
-func (q *candidateQueue) listStage(ctx context.Context) []topology.NodeName {
-	c := q.client
-	var names []topology.NodeName
-	switch q.stage {
-	case localCopy:
-		if c.options.Disk != nil && c.options.Disk.Holds(q.id) && !c.isSlow(c.options.Name) {
-			names = append(names, c.options.Name)
-		}
-		return names
-	case catalogedHolders:
-		names, q.hasCatalog = c.locate(ctx, q.id)
-		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	default:
-		if names = c.GetTable().Rank(q.id); q.hasCatalog {
-			names = names[:min(len(names), searchWidth)]
+// runAttempt calls read, at most once per node, and records how the node did.
+func (s *search) runAttempt(ctx context.Context, name topology.NodeName, read func() error) error {
+	if _, isTried := s.tried.LoadOrStore(name, struct{}{}); isTried {
+		return errAlreadyTried
+	}
+	for s.runningCount.Load() > 0 && !s.client.hedgeLimiter.Allow() {
+		if !Sleep(ctx, hedgeDelay) {
+			return ctx.Err()
 		}
 	}
-	return c.sortByHealth(c.GetTable(), names)
+	s.runningCount.Add(1)
+	defer s.runningCount.Add(-1)
+	startedAt := time.Now()
+	err := read()
+	switch {
+	case ctx.Err() != nil && time.Since(startedAt) >= hedgeDelay:
+		s.client.slowNodes.Add(name, time.Now())
+	case err == nil:
+		s.client.slowNodes.Remove(name)
+	case ctx.Err() == nil:
+		s.firstErr.CompareAndSwap(nil, new(fmt.Errorf("node %s: %w", name, err)))
+		s.client.invalidateLocation(s.id)
+	}
+	return err
+}
+
+// listNodes includes nodes marked down, because the table is stale while the
+// lock is down.
+func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.NodeName {
+	c := s.client
+	switch stage {
+	case localCopy:
+		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.isSlow(c.options.Name) {
+			return nil
+		}
+		return []topology.NodeName{c.options.Name}
+	case catalogedHolders:
+		names, hasCatalog := c.locate(ctx, s.id)
+		s.hasCatalog.Store(hasCatalog)
+		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		// If all holders are slow, the local copy is the cheapest.
+		if position := slices.Index(names, c.options.Name); position > 0 {
+			names[0], names[position] = names[position], names[0]
+		}
+		return c.sortByHealth(c.GetTable(), names)
+	default:
+		names := c.GetTable().Rank(s.id)
+		if s.hasCatalog.Load() {
+			names = names[:min(len(names), searchWidth)]
+		}
+		return c.sortByHealth(c.GetTable(), names)
+	}
 }
 
 // sortByHealth moves the nodes that are down or slow to the end of names.

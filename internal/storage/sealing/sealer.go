@@ -6,7 +6,6 @@
 package sealing
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"slices"
@@ -157,15 +156,13 @@ func (j *job) advance(ctx context.Context) error {
 		return err
 	}
 	members := j.rankMembers(ctx)
-	var holders, confirmed []topology.NodeName
+	copies := j.options.Client.FindCopies(ctx, j.id, members...)
+	var holders []topology.NodeName
 	isSealedElsewhere := false
-	for _, reply := range j.options.Client.FindCopies(ctx, j.id, members...) {
+	for _, reply := range copies {
 		isSealedElsewhere = isSealedElsewhere || reply.Value.GetIsSealing()
-		if reply.Err == nil && bytes.Equal(reply.Value.GetRoot(), root[:]) {
+		if remote.HasRoot(reply, root) {
 			holders = append(holders, reply.Node)
-			if reply.Value.GetIsCataloged() {
-				confirmed = append(confirmed, reply.Node)
-			}
 		}
 	}
 
@@ -175,7 +172,7 @@ func (j *job) advance(ctx context.Context) error {
 		j.sealing.Store(j.id, struct{}{})
 		defer j.sealing.Delete(j.id)
 		return j.build(ctx, root)
-	case table.Select(confirmed).CountHosts() >= requiredCopies:
+	case j.options.Client.CountDurableHosts(copies, root) >= requiredCopies:
 		// Trim is cumulative, so each segment waits for its predecessor.
 		if first, _ := getPendingRange(j.replica); first != j.id.Index {
 			return nil

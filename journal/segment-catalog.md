@@ -1,0 +1,59 @@
+# Catalog, repair and recovery of segments
+
+## Problem
+
+122,000 segments with three copies each, on 3 to 3,000 nodes. A reader must find a copy while the lock is down. A
+restarted node must learn what it lost within about a second. Somebody must notice missing copies. No node's memory or
+lock traffic may grow with the cluster, and the catalog may be rolled back or wiped at any time.
+
+## Options
+
+Only the last was built; the figures for the others are calculated.
+
+| Catalog | Keys | Why not |
+|---|---|---|
+| None: placement is a pure function of the node list | 0 | Cannot follow free space without moving data whenever a weight changes. A wiped node has no record of what it lost. |
+| One key per copy | 366,000 | A node of three reads 122,000 keys at each start, and a rebuild is 2,900 transactions in the commit path's etcd. Every lock member that restarts copies that database. |
+| A 64-bit mask per node and 64 segments, indexed by node and by group | 11,000 to 730,000 | Two views to keep consistent, and it degenerates to one key per copy in a large cluster. |
+| **One Roaring bitmap per node and log** | 24 to 24,000 | Has no index by segment, so somebody has to read all of a log's records. |
+
+That somebody is one coordinator per log, chosen by rendezvous hashing, without an election. The alternative, every
+holder watching its own segments, makes each of 200 nodes read most of the catalog after each failure.
+
+Measured at 122,072 segments (`BenchmarkCatalog`, `BenchmarkPlan`; in-process etcd client, shared machine):
+
+| Nodes | Catalog size | A node checks its records | A coordinator reads one log | It plans one log |
+|---|---|---|---|---|
+| 3 | 2.5 kB | 2.3 ms (see below) | 0.06 ms | 52 ms |
+| 9 | 0.6 MB | 0.36 ms | 0.26 ms | not measured |
+| 3,000 | 3.4 MB | 0.17 ms | 17 ms | 112 ms |
+
+Both polling intervals grow with the node count, so the lock's total load has a ceiling. The price is that a wiped
+catalog takes over a minute to rebuild at 3,000 nodes, during which repair may create surplus copies.
+
+Two surprises. The smallest catalog was the slowest to check, because `Bitmap.Equals` iterates value by value when one
+side is run-length encoded; comparing by XOR took it to 0.5 ms. And planning took 110 and 192 ms until it skipped the
+search for moves when no node is overloaded. A log whose catalog and nodes have not changed is planned once a minute.
+
+## Holes found while reasoning about restores
+
+1. **A copy that is confirmed but not yet cataloged can vanish unnoticed.** The WAL is trimmed, the node is restored,
+   its record does not list the segment, and it reports ready. So only cataloged copies count towards trimming and
+   removal. That makes trimming wait for the lock, which costs nothing: the WAL does not grow while the lock is down.
+2. **Publishing the inventory at start erases the evidence.** A second restart would find record and disk in agreement.
+   So the record has a second bitmap of lost segments, and is read before it is first written.
+3. **The catalog can be restored together with the disk.** Both then agree on the old state. In clusters of up to 16
+   storage nodes, a starting node reads its peers' inventories and takes responsibility for any segment that fewer than
+   f+1 hosts account for. Larger clusters rely on republication and ordinary repair. The first idea, "not ready while
+   any segment has fewer than f+1 live copies", was wrong: with f = 2 and one node down, no restarted node would become
+   ready before terabytes were repaired.
+4. **Two nodes can each delete a copy on the strength of the other's.** A node therefore stops confirming its copy
+   before it asks the others to verify theirs. No lock or unique coordinator is needed.
+5. **Bit flips on each node in turn outrun a slow scrubber.** A start verifies the newest segments for 300 ms, and a
+   damaged file is kept and serves its intact tiles, so three copies damaged in different tiles still give the segment.
+
+## Accepted limits
+
+- A copy is compared with the published root whenever the write set answers. Otherwise (import, halted shard) repair
+  accepts a file whose entries match its own header, because refusing would let a halted shard's data decay.
+- Readiness after a restart does not cover damage inside older files; reading 12 TB first would take days.
