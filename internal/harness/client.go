@@ -8,10 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/testca"
 )
+
+// AddChainPath is relative to a shard's prefix.
+const AddChainPath = "ct/v1/add-chain"
 
 // Response is a complete HTTP response.
 type Response struct {
@@ -73,9 +77,38 @@ func (node *Node) GetShardURL(path string) string {
 	return node.URL + "/" + node.cluster.Target.Logs[0].Name + "/" + path
 }
 
-// SubmitChain posts chain to add-chain once.
+// SubmitChain posts chain to add-chain once. VerifyHistory later checks the receipt, if any.
 func (node *Node) SubmitChain(ctx context.Context, chain [][]byte) (Response, error) {
-	return node.cluster.SendRequest(ctx, http.MethodPost, node.GetShardURL("ct/v1/add-chain"), EncodeChain(chain))
+	cluster, request := node.cluster, EncodeChain(chain)
+	response, err := cluster.SendRequest(ctx, http.MethodPost, node.GetShardURL(AddChainPath), request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		cluster.receiptsMutex.Lock()
+		defer cluster.receiptsMutex.Unlock()
+		cluster.receipts = append(cluster.receipts, receipt{request, response.Body})
+	}
+	return response, err
+}
+
+type receipt struct{ request, response []byte }
+
+// verifyReceipts resubmits every chain that SubmitChain logged. A lost entry
+// would get a new timestamp.
+func (cluster *Cluster) verifyReceipts(ctx context.Context) error {
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *Node) bool { return !node.Process().IsAlive() })
+	for index, original := range cluster.receipts {
+		var body []byte
+		err := WaitUntil(ctx, func() (err error) {
+			body, err = expectSuccess(cluster.SendRequest(ctx, http.MethodPost, nodes[index%len(nodes)].GetShardURL(AddChainPath), original.request))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("resubmit a logged chain: %w", err)
+		}
+		if !bytes.Equal(body, original.response) {
+			return fmt.Errorf("a resubmission returned %s, expected the original receipt %s", body, original.response)
+		}
+	}
+	return nil
 }
 
 // Checkpoint is a checkpoint whose signature has not been verified.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/harness/network"
@@ -33,6 +34,8 @@ const requestTimeout = 3 * time.Second
 type Cluster struct {
 	// Directory holds the configuration, data, logs and records.
 	Directory string
+	// ClusterFile is the path of cluster.json.
+	ClusterFile string
 	// Nodes excludes clones.
 	Nodes []*Node
 	// EtcdMembers is the external lock, if any.
@@ -48,6 +51,9 @@ type Cluster struct {
 	client    *http.Client
 	authority *testca.CA
 	loads     []*Load
+
+	receiptsMutex sync.Mutex
+	receipts      []receipt
 }
 
 func newCluster(directory string, binaries Binaries) (*Cluster, error) {
@@ -64,6 +70,14 @@ func newCluster(directory string, binaries Binaries) (*Cluster, error) {
 	}
 	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	return &Cluster{Directory: directory, binaries: binaries, group: group, network: network.New(), client: client}, nil
+}
+
+func (cluster *Cluster) readTarget() (err error) {
+	if cluster.Target, err = load.ReadCluster(cluster.ClusterFile); err != nil || cluster.Target.CADirectory == "" {
+		return err
+	}
+	cluster.authority, err = testca.Open(cluster.Target.CADirectory)
+	return err
 }
 
 // Close stops all load, kills every process and releases the ports. It leaves the directory.

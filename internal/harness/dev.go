@@ -10,8 +10,6 @@ import (
 	"strconv"
 
 	"navarretrust.example/tilelog/internal/harness/process"
-	"navarretrust.example/tilelog/internal/load"
-	"navarretrust.example/tilelog/internal/testca"
 )
 
 const devPortsPerNode = 10
@@ -33,9 +31,8 @@ type DevOptions struct {
 type Dev struct {
 	*Cluster
 	// Supervisor is the `tilelog dev` process.
-	Supervisor  *Node
-	ClusterFile string
-	BasePort    int
+	Supervisor *Node
+	BasePort   int
 
 	commandPrefix []string
 }
@@ -47,7 +44,8 @@ func NewDev(options DevOptions) (*Dev, error) {
 		return nil, err
 	}
 	dataDirectory := filepath.Join(cluster.Directory, "dev")
-	dev := &Dev{Cluster: cluster, ClusterFile: filepath.Join(dataDirectory, "cluster.json")}
+	cluster.ClusterFile = filepath.Join(dataDirectory, "cluster.json")
+	dev := &Dev{Cluster: cluster}
 	if dev.BasePort, err = cluster.ports.Reserve(options.NodeCount * devPortsPerNode); err != nil {
 		cluster.Close()
 		return nil, err
@@ -92,9 +90,5 @@ func (dev *Dev) Start(ctx context.Context) error {
 		node.Command = slices.Concat(dev.commandPrefix, node.Command)
 		dev.addHost(node, node.Name)
 	}
-	if dev.Target, err = load.ReadCluster(dev.ClusterFile); err != nil || dev.Target.CADirectory == "" {
-		return err
-	}
-	dev.authority, err = testca.Open(dev.Target.CADirectory)
-	return err
+	return dev.readTarget()
 }

@@ -95,5 +95,8 @@ func (cluster *Cluster) VerifyHistory(ctx context.Context, maxWriteGap time.Dura
 	if result.Unanswered > 0 {
 		return nil, fmt.Errorf("%d valid submissions received no receipt despite retries", result.Unanswered)
 	}
+	if err := cluster.verifyReceipts(ctx); err != nil {
+		return nil, err
+	}
 	return result, nil
 }

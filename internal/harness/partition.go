@@ -64,6 +64,12 @@ func (cluster *Cluster) Partition(left, right []*Node) {
 	cluster.SetLinks(right, left, network.Link{BlockPackets: true})
 }
 
+// Reconnect reverses Partition.
+func (cluster *Cluster) Reconnect(left, right []*Node) {
+	cluster.SetLinks(left, right, network.Link{})
+	cluster.SetLinks(right, left, network.Link{})
+}
+
 // IsolateNodes partitions the nodes, as one side, from every other machine.
 func (cluster *Cluster) IsolateNodes(nodes ...*Node) {
 	cluster.Partition(nodes, cluster.ListOtherHosts(nodes...))

@@ -1,0 +1,128 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/harness/disk"
+	"navarretrust.example/tilelog/internal/load"
+)
+
+// MaxFailoverGap is the limit for writes to resume after a sequencer is killed or paused.
+const MaxFailoverGap = 3 * time.Second
+
+// Options configures Run.
+type Options struct {
+	Rounds []Round
+	// Load is the traffic; see harness.NewLoadOptions.
+	Load load.Options
+	// MaxWriteGap fails the run if any write gap is longer.
+	MaxWriteGap time.Duration
+	// Progress receives one line per round.
+	Progress io.Writer
+}
+
+type runner struct {
+	cluster   *harness.Cluster
+	snapshots map[*harness.Node]*disk.Snapshot // the latest of each node
+}
+
+// Run executes the rounds under load and verifies the history. If only the
+// verification fails, it returns the report with the error.
+func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Report, error) {
+	traffic, err := cluster.StartLoad(ctx, options.Load)
+	if err != nil {
+		return nil, err
+	}
+	run := &runner{cluster: cluster, snapshots: map[*harness.Node]*disk.Snapshot{}}
+	report := new(Report)
+	// Timed rounds start just after a boundary of the load's per-second series.
+	next := time.Now().Add(time.Second + 100*time.Millisecond)
+	for index, round := range options.Rounds {
+		if err := sleepUntil(ctx, next); err != nil {
+			return nil, err
+		}
+		event := &Event{Start: time.Now()}
+		if err := run.runRound(ctx, round, event); err != nil {
+			return nil, fmt.Errorf("round %d (%v): %w", index+1, event, err)
+		}
+		fmt.Fprintf(options.Progress, "round %d/%d: %v: writes after %.2f s, ready %.2f s after the repair\n",
+			index+1, len(options.Rounds), event, event.WriteDelay.Seconds(), event.ReadyDelay.Seconds())
+		report.Events = append(report.Events, event)
+		next = event.Start.Add(round.MinDuration)
+	}
+	if err := sleepUntil(ctx, next); err != nil {
+		return nil, err
+	}
+	if report.Load, err = traffic.Stop(); err != nil {
+		return nil, err
+	}
+	report.History, err = cluster.VerifyHistory(ctx, options.MaxWriteGap)
+	return report, err
+}
+
+func (run *runner) runRound(ctx context.Context, round Round, event *Event) error {
+	if err := run.selectTargets(ctx, round, event); err != nil {
+		return err
+	}
+	var repairs []func() error
+	for index, fault := range round.Faults {
+		repair, err := injectors[fault.Kind](ctx, injection{run, event, event.Targets[index], rand.New(rand.NewPCG(fault.Seed, 0))})
+		if err != nil {
+			return fmt.Errorf("inject %s: %w", fault.Kind, err)
+		}
+		repairs = append(repairs, repair)
+	}
+	injected := time.Now()
+	if err := harness.WaitForWrites(ctx, event.Survivors...); err != nil {
+		return fmt.Errorf("writes did not resume during the fault: %w", err)
+	}
+	event.WriteDelay = time.Since(injected)
+	if err := sleepUntil(ctx, time.Now().Add(round.Hold)); err != nil {
+		return err
+	}
+	for _, repair := range repairs {
+		if err := repair(); err != nil {
+			return fmt.Errorf("repair: %w", err)
+		}
+	}
+	repaired := time.Now()
+	if err := harness.WaitUntilReady(ctx, run.cluster.Nodes...); err != nil {
+		return fmt.Errorf("the cluster did not recover after the repair: %w", err)
+	}
+	event.ReadyDelay = time.Since(repaired)
+	if err := harness.WaitForWrites(ctx, run.cluster.Nodes...); err != nil {
+		return fmt.Errorf("writes did not resume after the repair: %w", err)
+	}
+	return nil
+}
+
+func (run *runner) selectTargets(ctx context.Context, round Round, event *Event) error {
+	sequencer, err := harness.FindSequencer(ctx, run.cluster.Nodes...)
+	if err != nil {
+		return err
+	}
+	event.Sequencer, event.Survivors = sequencer, slices.Clone(run.cluster.Nodes)
+	for _, fault := range round.Faults {
+		target := sequencer
+		if fault.Target != TargetSequencer {
+			target = event.Survivors[fault.Target]
+		}
+		event.Kinds, event.Targets = append(event.Kinds, fault.Kind), append(event.Targets, target)
+		event.Survivors = run.cluster.Exclude(event.Targets...)
+	}
+	return nil
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
