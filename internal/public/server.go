@@ -50,7 +50,7 @@ type Options struct {
 func NewServer(options Options) *http.Server {
 	return &http.Server{
 		Handler:        &router{options},
-		ConnState:      (&headerTimers{refusals: options.Refusals}).observeState,
+		ConnState:      newConnectionTracker(options.Refusals, maxConnections).observeState,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,

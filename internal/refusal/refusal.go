@@ -45,6 +45,7 @@ var (
 	ClientLimit      = Kind{http.StatusTooManyRequests, "client_limit"}
 
 	MemoryLimit          = Kind{http.StatusServiceUnavailable, "memory_limit"}
+	ConnectionLimit      = Kind{http.StatusServiceUnavailable, "connection_limit"}
 	QueueDelay           = Kind{http.StatusServiceUnavailable, "queue_delay"}
 	Canceled             = Kind{http.StatusServiceUnavailable, "canceled"}
 	RoleMissing          = Kind{http.StatusServiceUnavailable, "role_missing"}

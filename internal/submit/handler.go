@@ -165,7 +165,7 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	pending := submission{
-		handler: h, shard: shard, client: client, clientContext: request.Context(), parsed: parsed,
+		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed,
 		priority: selectPriority(isPrecertificate, start.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
 	}
 	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {

@@ -33,6 +33,7 @@ type submission struct {
 	shard         *shardState
 	client        admission.Client
 	clientContext context.Context
+	reservation   *admission.Reservation
 	priority      admission.Priority
 	parsed        *chain.Submission
 
@@ -55,12 +56,12 @@ func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	if err != nil {
 		return receipt{}, err
 	}
-	priority := priorityCommitted
-	if logged.isDuplicate && !s.isVerified {
-		priority = priorityDuplicate
+	// This includes a new entry that became a duplicate through a retry.
+	if s.isVerified {
+		s.priority = priorityCommitted
 	}
 	// The queue's delay limit applies, and ctx does not: the entry is logged.
-	err = s.runOnProcessor(context.Background(), priority, func() (err error) {
+	err = s.runOnProcessor(context.Background(), s.priority, func() (err error) {
 		logged.signature, err = s.shard.Signer.SignReceipt(logged.leaf)
 		return err
 	})
@@ -153,6 +154,12 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 }
 
 func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.Result) (receipt, error) {
+	if !s.isVerified {
+		s.priority = priorityDuplicate
+		if err := s.handler.admitSubmission(s.reservation, s.priority, s.client); err != nil {
+			return receipt{}, err
+		}
+	}
 	logged, err := s.verifyDuplicate(ctx, s.parsed.Leaf(), hit.Index, hit.Timestamp)
 	if errors.Is(err, tiles.ErrNotIncluded) || errors.Is(err, tiles.ErrNotFound) {
 		s.handler.index.ReportFalseHit(s.shard.Signer.Name, key, hit)
