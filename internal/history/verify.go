@@ -77,10 +77,21 @@ func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
 }
 
 func (v *verification) checkRecords(ctx context.Context) error {
+	// All records are opened before any final checkpoint is read, so the final
+	// tree is newer than every event, even in a record that is still growing.
+	records := make([]openedRecord, len(v.options.RecordFiles))
+	for i, path := range v.options.RecordFiles {
+		reader, err := stream.Open[Event](path, recordFormat, &records[i].header)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		records[i].path, records[i].reader = path, reader
+	}
 	// The events before a truncation are still evidence, so they are checked.
 	var incomplete error
-	for _, path := range v.options.RecordFiles {
-		if err := v.scanRecord(ctx, path); errors.Is(err, stream.ErrTruncated) {
+	for _, record := range records {
+		if err := v.scanRecord(ctx, record); errors.Is(err, stream.ErrTruncated) {
 			incomplete = errors.Join(incomplete, err)
 		} else if err != nil {
 			return err
@@ -97,13 +108,14 @@ func (v *verification) checkRecords(ctx context.Context) error {
 	return incomplete
 }
 
-func (v *verification) scanRecord(ctx context.Context, path string) error {
-	var header Header
-	reader, err := stream.Open[Event](path, recordFormat, &header)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
+type openedRecord struct {
+	path   string
+	header Header
+	reader *stream.Reader[Event]
+}
+
+func (v *verification) scanRecord(ctx context.Context, record openedRecord) error {
+	header := record.header
 	scanners := make([]*scanner, len(header.Logs))
 	for i, log := range header.Logs {
 		tree, err := v.openTree(ctx, log)
@@ -115,9 +127,9 @@ func (v *verification) scanRecord(ctx context.Context, path string) error {
 			clockTolerance: cmp.Or(v.options.ClockTolerance, DefaultClockTolerance),
 		}
 	}
-	err = reader.ForEach(func(event *Event) error {
+	err := record.reader.ForEach(func(event *Event) error {
 		if !isWellFormed(event, header.Logs) {
-			return fmt.Errorf("read %s: malformed event %+v", path, *event)
+			return fmt.Errorf("read %s: malformed event %+v", record.path, *event)
 		}
 		return cmp.Or(scanners[event.Log].scanEvent(event), ctx.Err())
 	})

@@ -82,13 +82,18 @@ type Reader[Item any] struct {
 	decoder *gob.Decoder
 }
 
-// Open checks the file's format and decodes its header into header.
+// Open checks the file's format and decodes its header into header. The reader
+// does not see items that are appended later.
 func Open[Item, Header any](path string, format Format, header *Header) (*Reader[Item], error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	buffered := bufio.NewReaderSize(file, blockSize)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	buffered := bufio.NewReaderSize(io.LimitReader(file, info.Size()), blockSize)
 	decoder := gob.NewDecoder(s2.NewReader(buffered, s2.ReaderMaxBlockSize(blockSize)))
 	var actual Format
 	_, err = fmt.Fscanf(buffered, "tilelog %32s %d\n", &actual.Name, &actual.Version)

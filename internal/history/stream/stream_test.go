@@ -49,3 +49,19 @@ func TestDamageAndNewerVersionsAreDetected(t *testing.T) {
 		}
 	}
 }
+
+func TestReaderIgnoresLaterItems(t *testing.T) {
+	path, format := filepath.Join(t.TempDir(), "file"), Format{"test", 1}
+	writer, createErr := Create[string](path, format, 7)
+	reader, openErr := Open[string](path, format, new(int))
+	if err := errors.Join(createErr, openErr); err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	if err := errors.Join(writer.Write("later"), writer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if err := reader.ForEach(func(item *string) error { return errors.New(*item) }); !errors.Is(err, ErrTruncated) {
+		t.Errorf("error is %v, expected ErrTruncated", err)
+	}
+}
