@@ -19,9 +19,10 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newServeCommand(),
+		newDevCommand(),
 		newLoadCommand(),
 		newVerifyHistoryCommand(),
-	// One line per command.
 	)
 	return root
 }

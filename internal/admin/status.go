@@ -46,7 +46,7 @@ type ShardStatus struct {
 func (s Status) Problems() []string {
 	var problems []string
 	for _, reason := range s.Waiting {
-		problems = append(problems, fmt.Sprintf("node %s is waiting: %s", s.Name, reason))
+		problems = append(problems, fmt.Sprintf("node %s is waiting for %s", s.Name, reason))
 	}
 	for _, node := range s.Nodes {
 		if node.State != topology.StateReady && node.Name != s.Name {

@@ -1,0 +1,271 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/chain"
+	"navarretrust.example/tilelog/internal/cluster"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/marker"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/public"
+	"navarretrust.example/tilelog/internal/read"
+	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/replica"
+	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/submit"
+	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+// The entries of the data directory.
+const (
+	membershipFile   = "nodes.json"
+	lockDirectory    = "lock"
+	walDirectory     = "wal"
+	segmentDirectory = "segments"
+	dedupDirectory   = "dedup"
+)
+
+// components are the parts of a running node. Those of a role that it lacks are nil.
+type components struct {
+	pool         *peer.Pool
+	peerServer   *peer.Server
+	registry     *cluster.Registry
+	lock         *externalLock
+	replicas     *replica.Set
+	writeSets    *writeset.Client
+	sequencer    *sequencer.Service
+	segments     *storage.Store
+	index        *dedup.Index
+	submissions  *submit.Handler
+	publicServer *http.Server
+
+	tasks      map[string]func(context.Context) error
+	waitLists  []func() []string
+	isStopping atomic.Bool
+}
+
+// component works in the background, and lists what keeps the node from being ready.
+type component interface {
+	Run(context.Context) error
+	Waiting() []string
+}
+
+func (c *components) addComponent(name string, added component) {
+	c.tasks[name] = added.Run
+	c.waitLists = append(c.waitLists, added.Waiting)
+}
+
+func (n *node) joinDataPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+// openComponents constructs the components, each after those that it uses.
+func (n *node) openComponents(ctx context.Context) (*components, error) {
+	c := &components{
+		pool:       peer.NewPool(n.credentials),
+		peerServer: peer.NewServer(n.credentials),
+		tasks:      map[string]func(context.Context) error{},
+	}
+	n.setStartupStep("the check that this node is not running elsewhere")
+	if err := n.openMembership(ctx, c); err != nil {
+		return nil, err
+	}
+	n.setStartupStep("the data directory to be read")
+	for _, open := range []func(*components) error{
+		n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openPublicAPI,
+	} {
+		if err := open(c); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (n *node) openMembership(ctx context.Context, c *components) (err error) {
+	c.registry, err = cluster.New(cluster.Options{
+		Self:      n.config.AsSeed().AsNode(),
+		Seeds:     n.config.SeedNodes(),
+		CacheFile: n.joinDataPath(membershipFile),
+		Pool:      c.pool,
+		Server:    c.peerServer,
+		GetEtcd:   func() *clientv3.Client { return c.lock.Etcd() },
+	})
+	if err != nil {
+		return err
+	}
+	c.addComponent("membership", c.registry)
+	return c.registry.Admit(ctx)
+}
+
+// openReplicas refreshes the marker of a copied directory only after the
+// replicas have durably recorded that it is a copy.
+func (n *node) openReplicas(c *components) error {
+	if !n.config.HasRole(topology.RoleStorage) {
+		return nil
+	}
+	wasCopied, err := marker.WasCopied(n.config.DataDirectory, walDirectory)
+	if err == nil && !wasCopied {
+		err = marker.Refresh(n.config.DataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	c.replicas, err = replica.Open(replica.Options{
+		Name:      n.config.Name,
+		Logs:      n.keys.Logs,
+		FS:        n.options.FS,
+		Directory: n.joinDataPath(walDirectory),
+		WasCopied: wasCopied,
+		WallClock: n.options.Now,
+		Fail:      n.reportDiskFault,
+		Logger:    slog.Default(),
+	})
+	if err != nil {
+		return fmt.Errorf("open write-ahead logs: %w", err)
+	}
+	writeset.RegisterServer(c.peerServer, c.replicas)
+	c.tasks["copy marker"] = func(ctx context.Context) error {
+		if err := marker.Run(ctx, n.config.DataDirectory); err != nil {
+			return fmt.Errorf("%w: %w", errDiskFault, err)
+		}
+		return nil
+	}
+	return nil
+}
+
+func (n *node) openWriteSets(c *components) error {
+	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas}
+	c.writeSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes})
+	if c.replicas != nil {
+		c.addComponent("write set recovery", writeset.NewRecoveryWatcher(c.writeSets, n.config.WriteSetSize))
+	}
+	if n.config.HasRole(topology.RoleSequencer) {
+		c.sequencer = sequencer.NewService(sequencer.Options{
+			Name:         n.config.Name,
+			Signers:      n.keys.Signers,
+			WriteSetSize: n.config.WriteSetSize,
+			Lock:         c.lock,
+			Transport:    transport,
+			Nodes:        c.registry.Nodes,
+			WallClock:    n.options.Now,
+			Logger:       slog.Default(),
+		})
+		c.sequencer.Register(c.peerServer)
+		c.addComponent("sequencer", c.sequencer)
+	}
+	return nil
+}
+
+func (n *node) openSegments(c *components) (err error) {
+	options := storage.Options{
+		Name:         n.config.Name,
+		Logs:         n.keys.Logs,
+		Registry:     c.registry,
+		Pool:         c.pool,
+		Server:       c.peerServer,
+		Etcd:         c.lock.Etcd(),
+		Tiles:        c.writeSets,
+		WriteSetSize: func() int { return n.config.WriteSetSize },
+		GetReplica:   func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
+		ReadWriteSet: func(ctx context.Context, shard ct.ShardName) ([]topology.NodeName, error) {
+			description, err := c.writeSets.Describe(ctx, shard)
+			return description.WriteSet, err
+		},
+		Fail:       n.reportDiskFault,
+		Registerer: n.metrics,
+		Logger:     slog.Default(),
+	}
+	if n.config.HasRole(topology.RoleStorage) {
+		options.Directory = n.joinDataPath(segmentDirectory)
+	}
+	if c.segments, err = storage.Open(options); err != nil {
+		return fmt.Errorf("open segments: %w", err)
+	}
+	c.addComponent("segments", c.segments)
+	return nil
+}
+
+func (n *node) openIndex(c *components) (err error) {
+	options := dedup.Options{
+		Name:              n.config.Name,
+		Zone:              n.config.Zone,
+		Logs:              n.keys.Logs,
+		Registry:          c.registry,
+		Pool:              c.pool,
+		Server:            c.peerServer,
+		WriteSet:          c.writeSets,
+		Segments:          c.segments,
+		GetRequiredCopies: c.segments.GetRequiredCopies,
+		Fail:              n.reportDiskFault,
+		Registerer:        n.metrics,
+		Logger:            slog.Default(),
+	}
+	if n.config.HasRole(topology.RoleStorage) {
+		options.Directory = n.joinDataPath(dedupDirectory)
+	}
+	if c.index, err = dedup.New(options); err != nil {
+		return fmt.Errorf("open deduplication index: %w", err)
+	}
+	c.addComponent("deduplication index", c.index)
+	return nil
+}
+
+func (n *node) openPublicAPI(c *components) error {
+	if !n.config.ServesPublic() {
+		return nil
+	}
+	refusals := refusal.NewWriter(n.metrics)
+	clients := admission.Identifier{TrustedProxies: n.config.TrustedProxies}
+	tileReader := tiles.NewReader(tiles.Options{Logs: n.keys.Logs, WriteSet: c.writeSets, Segments: c.segments})
+	var reads *read.Handler
+	if n.config.HasRole(topology.RoleRead) {
+		reads = read.NewHandler(read.Options{
+			Logs:               n.keys.Logs,
+			Tiles:              tileReader,
+			Clients:            clients,
+			Refusals:           refusals,
+			Registerer:         n.metrics,
+			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
+		})
+	}
+	if n.config.HasRole(topology.RoleSubmit) {
+		c.submissions = submit.NewHandler(submit.Options{
+			Shards: n.listSubmitShards(),
+			Roots:  n.roots,
+			Index:  c.index,
+			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
+				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,
+			}),
+			Tiles:      tileReader,
+			Clients:    clients,
+			Refusals:   refusals,
+			Registerer: n.metrics,
+		})
+	}
+	c.publicServer = public.NewServer(public.Options{Submit: c.submissions, Read: reads, Refusals: refusals})
+	return nil
+}
+
+func (n *node) listSubmitShards() []submit.Shard {
+	var shards []submit.Shard
+	for i, shard := range n.config.Shards {
+		shards = append(shards, submit.Shard{Signer: n.keys.Signers[i], Policy: chain.Policy{
+			NotAfterStart:     shard.NotAfterStart,
+			NotAfterEnd:       shard.NotAfterLimit,
+			RejectExpired:     shard.RejectExpired,
+			RequireServerAuth: shard.RequireServerAuth,
+		}})
+	}
+	return shards
+}

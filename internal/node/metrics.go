@@ -1,0 +1,44 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+func (n *node) registerMetrics() {
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
+	}
+	addGauge("tilelog_node_ready", "1 if this node is ready.", nil, func() float64 {
+		return n.countNodes(func(member topology.Node) bool {
+			return member.Name == n.config.Name && member.State == topology.StateReady
+		})
+	})
+	for _, state := range []topology.State{topology.StateReady, topology.StateRecovering, topology.StateDown} {
+		addGauge("tilelog_cluster_nodes", "Nodes in the membership table.", prometheus.Labels{"state": string(state)}, func() float64 {
+			return n.countNodes(func(member topology.Node) bool { return member.State == state })
+		})
+	}
+	addGauge("tilelog_node_certificate_expiry_timestamp_seconds", "NotAfter of this node's cluster certificate.", nil, func() float64 {
+		return float64(n.credentials.Certificate().NotAfter.Unix())
+	})
+	addGauge("tilelog_disk_free_bytes", "Free space of the data directory, or 0 if it cannot be read.", nil, func() float64 {
+		usage, _ := n.options.FS.GetDiskUsage(n.config.DataDirectory)
+		return float64(usage.AvailBytes)
+	})
+}
+
+func (n *node) countNodes(matches func(topology.Node) bool) (count float64) {
+	if c := n.components.Load(); c != nil {
+		for _, member := range c.registry.Nodes() {
+			if matches(member) {
+				count++
+			}
+		}
+	}
+	return count
+}

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// bindTimeout is how long a process that was just killed may hold its ports.
+	bindTimeout     = 2 * time.Second
+	handoverTimeout = time.Second
+	// requestTimeout exceeds the longest time for which a submission is held.
+	requestTimeout = 2 * time.Second
+)
+
+// node is one boot of a node.
+type node struct {
+	options     Options
+	config      *config.Node
+	keys        config.Keys
+	credentials *peer.Credentials
+	roots       *roots.Store // nil without the submit role
+	metrics     *prometheus.Registry
+
+	// The first value sent on outcome ends the boot.
+	outcome chan error
+
+	// startupStep is what the node waits for until components is set.
+	startupStep atomic.Pointer[string]
+	components  atomic.Pointer[components]
+}
+
+// loadNode reads and checks every file outside the data directory.
+func loadNode(options Options) (n *node, err error) {
+	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error)}
+	if n.config, err = config.Load(options.ConfigFile); err != nil {
+		return nil, err
+	}
+	if n.keys, err = n.config.LoadKeys(); err != nil {
+		return nil, err
+	}
+	if n.credentials, err = peer.LoadCredentials(n.config.ClusterTLS); err != nil {
+		return nil, err
+	}
+	certificate := n.credentials.Certificate()
+	if name := pki.HolderName(certificate); name != n.config.Name {
+		return nil, fmt.Errorf("%s is for node %q, expected %q", n.credentials.CertificateFile, name, n.config.Name)
+	}
+	for _, role := range n.config.Roles {
+		if !pki.HasRole(certificate, role) {
+			return nil, fmt.Errorf("%s does not grant the configured role %q", n.credentials.CertificateFile, role)
+		}
+	}
+	if n.config.HasRole(topology.RoleSubmit) {
+		set, err := roots.Load(roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles})
+		if err != nil {
+			return nil, err
+		}
+		n.roots = roots.NewStore(set)
+	}
+	n.registerMetrics()
+	return n, nil
+}
+
+// run starts the node, serves until ctx ends, and stops it in order.
+func (n *node) run(ctx context.Context) error {
+	n.setStartupStep("the lock on the data directory")
+	adminServer := admin.NewServer(admin.Options{ReadStatus: n.readStatus, Gatherer: n.metrics})
+	if err := n.startListener("listen.admin", n.config.Listen.Admin, adminServer.Serve); err != nil {
+		return err
+	}
+	directoryLock, err := n.acquireDataDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	defer directoryLock.Close()
+
+	c, err := n.openComponents(ctx)
+	if err != nil {
+		return err
+	}
+	if err := n.startListener("listen.peer", n.config.Listen.Peer, c.peerServer.Serve); err != nil {
+		return err
+	}
+	if c.publicServer != nil {
+		if err := n.startListener("listen.public", n.config.Listen.Public, c.publicServer.Serve); err != nil {
+			return err
+		}
+	}
+
+	// The components outlive ctx, because the handover needs them.
+	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTasks()
+	var tasks sync.WaitGroup
+	for name, task := range c.tasks {
+		tasks.Go(func() {
+			if err := task(taskContext); err != nil && taskContext.Err() == nil {
+				n.outcome <- fmt.Errorf("%s: %w", name, err)
+			}
+		})
+	}
+	n.components.Store(c)
+	slog.Info("node started", "node", n.config.Name, "boot_id", c.registry.BootID(), "roles", n.config.Roles)
+	n.reportState(ctx, c)
+
+	slog.Info("node is stopping")
+	c.handOver(taskContext)
+	stopTasks()
+	tasks.Wait()
+	return nil
+}
+
+// handOver moves the node's duties to its peers while it still serves.
+func (c *components) handOver(ctx context.Context) {
+	runStep := func(name string, timeout time.Duration, step func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err := step(ctx); err != nil {
+			slog.Warn("handover step is incomplete", "step", name, "error", err)
+		}
+	}
+	c.isStopping.Store(true)
+	c.refreshState()
+	if c.submissions != nil {
+		c.submissions.Drain()
+	}
+	if c.sequencer != nil {
+		runStep("resign as sequencer", handoverTimeout, c.sequencer.Resign)
+	}
+	if c.publicServer != nil {
+		runStep("finish requests", requestTimeout, c.publicServer.Shutdown)
+	}
+}
+
+// startListener binds address, the value of the configuration's field, and serves it in the background.
+func (n *node) startListener(field, address string, serve func(net.Listener) error) error {
+	listener, err := net.Listen("tcp", address)
+	for deadline := time.Now().Add(bindTimeout); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+		listener, err = net.Listen("tcp", address)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", field, err)
+	}
+	go func() {
+		if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
+			n.outcome <- fmt.Errorf("%s: %w", field, err)
+		}
+	}()
+	return nil
+}

@@ -1,0 +1,85 @@
+// Package node assembles the components of one node according to its roles, and
+// runs them as a process.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// shutdownTimeout bounds the exit when a disk or a peer hangs. Exiting at any
+	// point is safe.
+	shutdownTimeout = 5 * time.Second
+	// minRestartInterval slows a restart loop that the disk probe does not prevent.
+	minRestartInterval = time.Second
+	// ballastBytes is never touched, so it is not resident, but it counts as live
+	// heap. A small heap is then collected at most once per this much allocation.
+	ballastBytes = 32 << 20
+)
+
+// Options configures Serve.
+type Options struct {
+	ConfigFile string
+	// Now is the wall clock. The default is time.Now.
+	Now func() time.Time
+	// FS carries the write-ahead logs and the disk probe. The default is the
+	// operating system's.
+	FS vfs.FS
+}
+
+// Serve runs a node until ctx ends, and then hands over its work. It owns the
+// process: the caller must exit when it returns, and after a disk fault it
+// re-executes the program with the same arguments.
+func Serve(ctx context.Context, options Options) error {
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	earliestRestart := time.After(minRestartInterval)
+
+	n, err := loadNode(options)
+	if err != nil {
+		return err
+	}
+	go func() { n.outcome <- n.run(ctx) }()
+	defer context.AfterFunc(ctx, func() {
+		time.Sleep(shutdownTimeout)
+		slog.Warn("exiting before every component has stopped", "timeout", shutdownTimeout)
+		n.outcome <- nil
+	})()
+
+	err = <-n.outcome
+	switch {
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		return nil
+	case !isDiskFault(err):
+		return err
+	}
+	slog.Error("restarting after a disk fault", "error", err)
+	<-earliestRestart
+	if ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("restart after %w: %w", err, restartProcess())
+}
+
+// restartProcess returns only on failure.
+func restartProcess() error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(executable, os.Args, os.Environ())
+}

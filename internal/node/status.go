@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	recoveringPollInterval = 25 * time.Millisecond
+	readyPollInterval      = 500 * time.Millisecond
+	// A wait is logged after firstWaitWarning, and then every waitWarningInterval.
+	firstWaitWarning    = 3 * time.Second
+	waitWarningInterval = 15 * time.Second
+
+	statusTimeout = 500 * time.Millisecond
+	// Up to maxProbedNodeCount nodes, status.json asks each node for its state,
+	// because the table can still describe a node's previous boot.
+	maxProbedNodeCount = 32
+)
+
+func (n *node) setStartupStep(step string) { n.startupStep.Store(&step) }
+
+// refreshState derives the node's state from what its components are waiting for.
+func (c *components) refreshState() (topology.State, []string) {
+	waiting := []string{}
+	if c.isStopping.Load() {
+		waiting = append(waiting, "its handover, to stop")
+	}
+	for _, listWaits := range c.waitLists {
+		waiting = append(waiting, listWaits()...)
+	}
+	state := topology.StateReady
+	if len(waiting) > 0 {
+		state = topology.StateRecovering
+	}
+	c.registry.SetState(state)
+	return state, waiting
+}
+
+// reportState keeps the registry and the log informed until ctx ends.
+func (n *node) reportState(ctx context.Context, c *components) {
+	lastReady, warningDelay, isReadyLogged := time.Now(), firstWaitWarning, false
+	for {
+		if usage, err := n.options.FS.GetDiskUsage(n.config.DataDirectory); err == nil {
+			c.registry.SetFreeBytes(usage.AvailBytes)
+		}
+		state, waiting := c.refreshState()
+		elapsed := time.Since(lastReady)
+		interval := min(recoveringPollInterval+elapsed/50, readyPollInterval)
+		if state == topology.StateReady {
+			if !isReadyLogged {
+				slog.Info("node is ready", "after", elapsed.Round(time.Millisecond))
+			}
+			lastReady, warningDelay, isReadyLogged, interval = time.Now(), firstWaitWarning, true, readyPollInterval
+		} else if elapsed > warningDelay {
+			slog.Warn("node is recovering", "waiting", waiting)
+			warningDelay, isReadyLogged = elapsed+waitWarningInterval, false
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (n *node) readStatus(ctx context.Context) admin.Status {
+	status := admin.Status{Name: n.config.Name, PID: os.Getpid()}
+	for _, shard := range n.config.Shards {
+		status.Shards = append(status.Shards, admin.ShardStatus{Name: shard.Name, Error: "this node is starting"})
+	}
+	c := n.components.Load()
+	if c == nil {
+		status.Waiting = []string{*n.startupStep.Load()}
+		status.Nodes = []topology.Node{n.config.AsSeed().AsNode()}
+		return status
+	}
+
+	ownState, waiting := c.refreshState()
+	status.BootID, status.Waiting, status.Nodes = string(c.registry.BootID()), waiting, slices.Clone(c.registry.Nodes())
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for i, member := range status.Nodes {
+		if member.Name == status.Name {
+			status.Nodes[i].State = ownState
+		} else if len(status.Nodes) <= maxProbedNodeCount && member.State != topology.StateDown {
+			group.Go(func() { status.Nodes[i].State = c.registry.ProbeState(ctx, member.Name) })
+		}
+	}
+	for i, shard := range n.config.Shards {
+		group.Go(func() { status.Shards[i] = c.readShardStatus(ctx, shard.Name) })
+	}
+	group.Wait()
+	return status
+}
+
+func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) admin.ShardStatus {
+	description, err := c.writeSets.Describe(ctx, name)
+	status := admin.ShardStatus{
+		Name:      name,
+		Sequencer: description.Sequencer,
+		WriteSet:  description.WriteSet,
+		Epoch:     uint64(description.Epoch),
+		Frozen:    description.Frozen,
+	}
+	if err != nil {
+		status.Error, description.Checkpoint = err.Error(), c.writeSets.LatestCheckpoint(name)
+	}
+	status.TreeSize, status.Timestamp = description.Checkpoint.Size, description.Checkpoint.Timestamp
+	return status
+}
