@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -25,12 +24,11 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/topology"
 )
-
-const defaultCacheBytes = 32 << 20
 
 // Registry is the part of *cluster.Registry that an Index uses.
 type Registry interface {
@@ -78,8 +76,6 @@ type Options struct {
 	GetRequiredCopies func() int
 	// Fail is called after an unrecoverable disk error.
 	Fail func(error)
-	// CacheBytes limits the block cache of all shards together; default 32 MiB.
-	CacheBytes int64
 }
 
 // Index is a node's access to the deduplication index. It is safe for concurrent use.
@@ -129,7 +125,7 @@ func New(options Options) (*Index, error) {
 
 // Run maintains this node's replicas until ctx ends.
 func (x *Index) Run(ctx context.Context) error {
-	cache := pebble.NewCache(cmp.Or(x.options.CacheBytes, defaultCacheBytes))
+	cache := keystore.NewCache(len(x.replicas))
 	defer cache.Unref()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, r := range x.replicas {

@@ -41,7 +41,7 @@ func BenchmarkStore(b *testing.B) {
 		{"filter=all", setLevels(func(level *pebble.LevelOptions) { level.FilterPolicy = sparseFilter{maxKeysPerPrefix: math.MaxInt32} })},
 		{"memtable=2MiB", func(tuning *pebble.Options) { tuning.MemTableSize = 2 << 20 }},
 		{"base=8MiB", func(tuning *pebble.Options) { tuning.LBaseMaxBytes = 8 << 20 }},
-		{"level0=16", func(tuning *pebble.Options) { tuning.L0CompactionThreshold = 16 }},
+		{"level0=4", func(tuning *pebble.Options) { tuning.L0CompactionThreshold = 4 }},
 		{"rows", func(tuning *pebble.Options) { tuning.Experimental.EnableColumnarBlocks = func() bool { return false } }},
 	} {
 		b.Run(variant.name, func(b *testing.B) {

@@ -14,6 +14,11 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
+const (
+	memtableBytes      = 4 << 20
+	minBlockCacheBytes = 24 << 20
+)
+
 var (
 	// ErrCorrupt reports damaged content. The store must be closed and deleted.
 	ErrCorrupt = errors.New("deduplication store is corrupt")
@@ -33,6 +38,12 @@ type Options struct {
 	Fail func(error)
 }
 
+// NewCache returns a block cache for storeCount stores. Pebble charges each
+// store's two memtables to the cache, so its size bounds them too.
+func NewCache(storeCount int) *pebble.Cache {
+	return pebble.NewCache(minBlockCacheBytes + int64(storeCount)*2*memtableBytes)
+}
+
 // Open opens or creates a store. An error wraps ErrCorrupt or ErrDisk.
 func Open(options Options) (*Store, error) {
 	return openWithPebbleOptions(options, newPebbleOptions(options))
@@ -50,8 +61,9 @@ func newPebbleOptions(options Options) *pebble.Options {
 		// The log is the WAL. Memtables are flushed in order, so a crash only lowers
 		// the watermarks, whereas a lost WAL file could leave a gap below them.
 		DisableWAL:                  true,
-		MemTableSize:                4 << 20,
+		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       1000,
 		LBaseMaxBytes:               32 << 20,
 		TargetFileSizes:             [...]int64{4 << 20, 4 << 20, 16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20},
