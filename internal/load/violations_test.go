@@ -130,6 +130,7 @@ func TestVerifyCatchesViolationsInRecord(t *testing.T) {
 
 // waitForTailingMonitor holds the first submission until a checkpoint has been
 // read and the tenth until a data tile has, so every record contains tile reads.
+// It requires one connection: a second could end the run, and the monitor, first.
 func waitForTailingMonitor(handler http.HandlerFunc) http.HandlerFunc {
 	var submissionCount, checkpointCount, tileCount, issuerCount atomic.Int64
 	counters := map[string]*atomic.Int64{"/checkpoint": &checkpointCount, "/tile/data/": &tileCount, "/issuer/": &issuerCount}
@@ -228,6 +229,7 @@ func TestVerifyCoversLargeTree(t *testing.T) {
 	f.addEndpoint(waitForTailingMonitor(f.log.ServeHTTP))
 	f.options.TailingMonitors, f.options.Pollers, f.options.PollInterval = 1, 0, 20*time.Millisecond
 	f.limitLeaves(20)
+	f.options.Connections = 1
 	f.runLoad()
 	f.requireValidHistory()
 	f.log.SkipDeduplication = true
