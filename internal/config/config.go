@@ -34,6 +34,8 @@ type Node struct {
 	RootsFiles       []string       `json:"roots_files,omitempty"`
 	BlockedKeysFiles []string       `json:"blocked_keys_files,omitempty"`
 	TrustedProxies   []netip.Prefix `json:"trusted_proxies,omitempty"`
+	// CCADBURL is off by default; see roots.Options.
+	CCADBURL string `json:"ccadb_url,omitempty"`
 	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
 	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
 

@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/read"
 	"navarretrust.example/tilelog/internal/refusal"
 	"navarretrust.example/tilelog/internal/replica"
+	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/submit"
@@ -32,6 +33,7 @@ import (
 // The entries of the data directory.
 const (
 	membershipFile   = "nodes.json"
+	rootsFile        = "roots.json"
 	lockDirectory    = "lock"
 	walDirectory     = "wal"
 	segmentDirectory = "segments"
@@ -49,6 +51,7 @@ type components struct {
 	sequencer    *sequencer.Service
 	segments     *storage.Store
 	index        *dedup.Index
+	roots        *roots.Manager
 	submissions  *submit.Handler
 	publicServer *http.Server
 
@@ -83,7 +86,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openPublicAPI,
+		n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openRoots, n.openPublicAPI,
 	} {
 		if err := open(c); err != nil {
 			return nil, err
@@ -221,6 +224,27 @@ func (n *node) openIndex(c *components) (err error) {
 	return nil
 }
 
+func (n *node) openRoots(c *components) (err error) {
+	if !n.config.HasRole(topology.RoleSubmit) {
+		return nil
+	}
+	c.roots, err = roots.NewManager(roots.Options{
+		Node:       n.config.Name,
+		Files:      roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
+		StatePath:  n.joinDataPath(rootsFile),
+		Lock:       c.lock.Etcd(),
+		Signers:    n.keys.Signers,
+		CCADBURL:   n.config.CCADBURL,
+		Registerer: n.metrics,
+		Logger:     slog.Default(),
+	})
+	if err != nil {
+		return err
+	}
+	c.addComponent("roots", c.roots)
+	return nil
+}
+
 func (n *node) openPublicAPI(c *components) error {
 	if !n.config.ServesPublic() {
 		return nil
@@ -242,7 +266,7 @@ func (n *node) openPublicAPI(c *components) error {
 	if n.config.HasRole(topology.RoleSubmit) {
 		c.submissions = submit.NewHandler(submit.Options{
 			Shards: n.listSubmitShards(),
-			Roots:  n.roots,
+			Roots:  c.roots.Store(),
 			Index:  c.index,
 			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
 				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,

@@ -19,8 +19,6 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/roots"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
@@ -37,7 +35,6 @@ type node struct {
 	config      *config.Node
 	keys        config.Keys
 	credentials *peer.Credentials
-	roots       *roots.Store // nil without the submit role
 	metrics     *prometheus.Registry
 
 	// The first value sent on outcome ends the boot.
@@ -48,7 +45,7 @@ type node struct {
 	components  atomic.Pointer[components]
 }
 
-// loadNode reads and checks every file outside the data directory.
+// loadNode reads and checks the configuration, the keys and the certificate.
 func loadNode(options Options) (n *node, err error) {
 	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error)}
 	if n.config, err = config.Load(options.ConfigFile); err != nil {
@@ -68,13 +65,6 @@ func loadNode(options Options) (n *node, err error) {
 		if !pki.HasRole(certificate, role) {
 			return nil, fmt.Errorf("%s does not grant the configured role %q", n.credentials.CertificateFile, role)
 		}
-	}
-	if n.config.HasRole(topology.RoleSubmit) {
-		set, err := roots.Load(roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles})
-		if err != nil {
-			return nil, err
-		}
-		n.roots = roots.NewStore(set)
 	}
 	n.registerMetrics()
 	return n, nil
