@@ -27,7 +27,6 @@ func BenchmarkRoundTripUnderSaturation(b *testing.B) {
 	}
 	semaphore, processors := admission.NewQueue(runtime.GOMAXPROCS(0), time.Hour), newProcessorQueue()
 	for name, runRequest := range map[string]func(context.Context) error{
-		"unbounded": func(context.Context) error { return work() },
 		"semaphore": func(ctx context.Context) error {
 			if err := semaphore.Acquire(ctx, 0, admission.Client{}); err != nil {
 				return err

@@ -1,0 +1,44 @@
+# Overload at the public API
+
+A CA gives up after 2 s, while duplicates, cross-posted certificates and monitors compete for the same processors,
+which also run heartbeats and commits. Fixed rate limits were rejected at once: one CA may legitimately send everything,
+so any default either throttles it or protects nothing. Every mechanism here is inactive while there is spare capacity.
+
+## Signature work
+
+Go has no goroutine priorities. If every handler verifies when it likes, the backlog forms in the run queues, where it
+cannot be ordered, measured or shed, and heartbeats wait behind it.
+
+`BenchmarkRoundTripUnderSaturation` in `internal/submit`: a loopback round trip while 1,000 goroutines loop over 80 µs
+of hashing and a 10 ms sleep. Three runs each, on 8 cores shared at load average 11 to 20, so throughput is rough.
+
+| Option | Median round trip, 4 processors | Work/s | Median, 2 processors |
+|---|---|---|---|
+| No bound | 10.5, 10.8, 17.9 s (one sample each) | 38,000 to 42,000 | 5.6, 55, 62 s |
+| Semaphore with one slot per processor | 2.1, 2.5, 3.0 ms | 29,000 to 32,000 | 2.7, 17.7, 18.4 ms |
+| One slot fewer (above 2 processors), and a yield per millisecond of work | 0.13, 0.14, 0.14 ms | 19,000 to 21,000 | 0.1, 17.2, 17.3 ms |
+
+The first row overstates real traffic, probably because expired timers keep refilling the local run queues while
+network events wait in the global one. It was removed from the benchmark because it runs for minutes.
+
+The third option is used. With all processors busy the runtime polls the network only every 10 ms, which the
+2-processor column shows, and a commit has several hops. The lower throughput is for pure hashing; real requests use the
+free processor for HTTP and commits. The yield, made while holding the slot, is meant to move the backlog into the
+priority queue when HTTP is the larger cost. By itself (2 processors) it changed no round trip.
+
+The queue is strict priority, then round-robin by client. A client whose oldest request has waited half of its class's
+limit is refused before the lookup, so sustained overload holds few connections. The signature of a committed entry goes
+first, since all its other costs are spent. Duplicates are classed per request and not per client: a CA's fresh
+precertificates must survive a flood of duplicates from its own address. A bad signature is known only after its cost, so
+that class is per client, in a fixed table of 16,384 counters.
+
+## Reads
+
+- A slot covers producing a response, not sending it. Otherwise 16 stalled connections would stop all downloads.
+- Stalled responses then retain memory. Refusing new reads at a limit would let stalled readers exclude healthy ones, so
+  the oldest write is aborted. Connections are bounded in the same way.
+- Sending costs CPU outside the slot, so bulk slots pause for 16 times the duration of a `runtime.Gosched`. That is
+  microseconds while a processor is idle. The pause is capped at 12 ms, which leaves 1,333 tiles/s less fetch time; 40
+  monitors at 4,500 entries/s need 703. This sees contention inside the process, and other processes only indirectly.
+- `BulkBytesPerSecond` is off by default, because a node cannot know its link speed and a wrong cap breaks the read rate
+  that Chrome requires. It has not been measured on a limited link.
