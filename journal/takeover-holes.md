@@ -63,3 +63,9 @@ None of the reasoning above had looked at placement, which "affects liveness onl
 
 A member serves a prefix once it matches a signed checkpoint, and keeps only the newest checkpoint. Under load, a
 member one round trip behind never holds the newest. It now also keeps the oldest checkpoint that it has not reached.
+
+## 8. A hint that outlived its head (simulation, seed 124,703)
+
+The head that ended a write set change reached only members that were then wiped. Every standby remembered it and
+asked only the new set, while the latest surviving head was the joint one and needed an old member too. No takeover ever
+completed. A failed fence now resets the hint to what the members reported.

@@ -99,3 +99,12 @@ func TestSeedReplaysIdentically(t *testing.T) {
 		}
 	}
 }
+
+// These seeds lie outside the default range, and each once found a fault.
+func TestRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{124703} {
+		if w := runSeed(seed); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
+}

@@ -167,6 +167,8 @@ func (t *term) fenceFollowers(followers []*follower) (protocol.Reports, error) {
 	t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 || hasQuorum() })
 	// An operator's recovery is judged by checkForRollback alone.
 	if t.err == nil && !hasQuorum() && t.cause != CauseOperatorRecovery {
+		// The head that selected the followers may have been lost with a disk.
+		t.latestHead = reports.FindLatestHead(t.record.Head)
 		return nil, newQuorumError(getMembership(), reports.Contains)
 	}
 	return slices.Clip(reports), t.err
