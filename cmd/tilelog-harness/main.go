@@ -50,7 +50,8 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.parentDirectory, "directory", os.TempDir(), "parent of the run's directory, on the disk to test")
 	flags.BoolVar(&space.keep, "keep", false, "keep data, logs and records after a successful run too")
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
-	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newBenchmarkCommand(space))
+	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
+		newColdStartsCommand(space), newBenchmarkCommand(space))
 	return root
 }
 
