@@ -15,6 +15,8 @@ import (
 	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/lock/member"
 	"navarretrust.example/tilelog/internal/marker"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/public"
@@ -45,7 +47,8 @@ type components struct {
 	pool         *peer.Pool
 	peerServer   *peer.Server
 	registry     *cluster.Registry
-	lock         *externalLock
+	lock         *lock.Client
+	lockMember   *member.Member
 	replicas     *replica.Set
 	writeSets    *writeset.Client
 	sequencer    *sequencer.Service

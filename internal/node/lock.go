@@ -1,60 +1,39 @@
 package node
 
 import (
-	"context"
-	"errors"
-	"fmt"
+	"log/slog"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
-
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/lock/member"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
 )
 
 func (n *node) openLock(c *components) error {
-	external := n.config.ExternalLock
-	if len(external.Endpoints) == 0 {
-		return errors.New("this build has no embedded lock; set external_lock")
-	}
-	credentials, err := peer.LoadCredentials(external.TLS)
-	if err != nil {
+	if external := n.config.ExternalLock; len(external.Endpoints) > 0 {
+		credentials, err := peer.LoadCredentials(external.TLS)
+		if err == nil {
+			c.lock, err = lock.NewExternalClient(external.Endpoints, credentials.ClientTLSConfig(""))
+		}
 		return err
 	}
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: external.Endpoints, TLS: credentials.ClientTLSConfig(""), Logger: zap.NewNop()})
-	c.lock = &externalLock{etcd}
-	return err
-}
-
-type externalLock struct{ etcd *clientv3.Client }
-
-func formatLockKey(id ct.LogID) string { return fmt.Sprintf("/locks/%x", id[:]) }
-
-func (l *externalLock) Etcd() *clientv3.Client { return l.etcd }
-
-func (l *externalLock) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
-	response, err := l.etcd.Get(ctx, formatLockKey(id))
-	if err != nil || len(response.Kvs) == 0 {
-		return nil, err
+	var local lock.LocalMember
+	if n.config.HasRole(topology.RoleLock) {
+		c.lockMember = member.New(member.Options{
+			Name:              n.config.Name,
+			Directory:         n.joinDataPath(lockDirectory),
+			ListenAddress:     n.config.Listen.Lock,
+			AdvertisedAddress: n.config.Advertise.Lock,
+			TLS:               n.config.ClusterTLS,
+			Pool:              c.pool,
+			Server:            c.peerServer,
+			Nodes:             c.registry.Nodes,
+			Fail:              n.reportDiskFault,
+			Logger:            slog.Default(),
+		})
+		c.addComponent("lock member", c.lockMember)
+		local = c.lockMember
 	}
-	return response.Kvs[0].Value, nil
-}
-
-func (l *externalLock) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next []byte) ([]byte, error) {
-	key := formatLockKey(id)
-	condition := clientv3.Compare(clientv3.Value(key), "=", string(expected))
-	if len(expected) == 0 {
-		condition = clientv3.Compare(clientv3.Version(key), "=", 0)
-	}
-	response, err := l.etcd.Txn(ctx).If(condition).Then(clientv3.OpPut(key, string(next))).Else(clientv3.OpGet(key)).Commit()
-	if err != nil {
-		return nil, err
-	}
-	if response.Succeeded {
-		return next, nil
-	}
-	if pairs := response.Responses[0].GetResponseRange().Kvs; len(pairs) > 0 {
-		return pairs[0].Value, nil
-	}
-	return nil, nil
+	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local)
+	return nil
 }

@@ -135,6 +135,9 @@ func (c *components) handOver(ctx context.Context) {
 	if c.sequencer != nil {
 		runStep("resign as sequencer", handoverTimeout, c.sequencer.Resign)
 	}
+	if c.lockMember != nil {
+		runStep("resign as lock leader", handoverTimeout, c.lockMember.Resign)
+	}
 	if c.publicServer != nil {
 		runStep("finish requests", requestTimeout, c.publicServer.Shutdown)
 	}

@@ -1,0 +1,164 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"navarretrust.example/tilelog/internal/lock/lockpb"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+func init() {
+	// etcd has no option for this. Small files bound what a cold start reads.
+	wal.SegmentSizeBytes = 4 << 20
+}
+
+// instance is one run of etcd, under a new member ID and in a new directory.
+type instance struct {
+	*embed.Etcd
+	// voterTime is when it became a voter.
+	voterTime      time.Time
+	rewriteTime    time.Time
+	lastLeaderTime atomic.Pointer[time.Time]
+	// isOpen is set once a majority of the lock nodes votes in the cluster. Until
+	// then a write would be on too few disks, and another founder might be at work.
+	isOpen atomic.Bool
+}
+
+func (m *Member) getPeerURL() *url.URL {
+	return &url.URL{Scheme: "https", Host: m.options.AdvertisedAddress}
+}
+
+// startInstance starts etcd with an empty directory, and makes it current once
+// initialize succeeds. The older directories stay until then.
+func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster string, initialize func(*instance) error) error {
+	directory := filepath.Join(m.options.Directory, rand.Text())
+	etcd, err := embed.StartEtcd(m.newConfig(directory, clusterState, initialCluster))
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	started := &instance{Etcd: etcd}
+	if err = initialize(started); err == nil {
+		err = started.rewriteRecords(ctx)
+	}
+	if err != nil {
+		started.stop()
+		return errors.Join(err, os.RemoveAll(directory))
+	}
+	started.voterTime = time.Now()
+	started.lastLeaderTime.Store(&started.voterTime)
+	m.current.Store(started)
+	for _, old := range m.listDirectories() {
+		if old != directory {
+			err = errors.Join(err, os.RemoveAll(old))
+		}
+	}
+	return err
+}
+
+func (m *Member) listDirectories() (directories []string) {
+	entries, _ := os.ReadDir(m.options.Directory) // An unreadable directory counts as empty.
+	for _, entry := range entries {
+		directories = append(directories, filepath.Join(m.options.Directory, entry.Name()))
+	}
+	return directories
+}
+
+func (m *Member) newConfig(directory, clusterState, initialCluster string) *embed.Config {
+	config := embed.NewConfig()
+	config.Name, config.Dir = string(m.options.Name), directory
+	config.ClusterState, config.InitialCluster, config.InitialClusterToken = clusterState, initialCluster, rand.Text()
+	config.ListenPeerUrls = []url.URL{{Scheme: "https", Host: m.options.ListenAddress}}
+	config.AdvertisePeerUrls = []url.URL{*m.getPeerURL()}
+	// Clients come through kvServer, which checks their roles.
+	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil
+	lockName := pki.RoleDNSName(topology.RoleLock)
+	config.PeerTLSInfo = transport.TLSInfo{
+		CertFile: m.options.TLS.CertificateFile, KeyFile: m.options.TLS.KeyFile, TrustedCAFile: m.options.TLS.CAFile,
+		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: lockName, AllowedHostnames: []string{lockName},
+	}
+	config.TlsMinVersion = "TLS1.3"
+	config.TickMs, config.ElectionMs = 40, 400
+	// The strict check refuses a rejoin unless all members were connected for 5 s.
+	config.StrictReconfigCheck = false
+	// A dead learner must not block the other nodes.
+	config.MaxLearners = 16
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
+	config.SnapshotCount, config.SnapshotCatchUpEntries = 5000, 1000
+	config.BackendBatchInterval = time.Second
+	hook := failureHook(m.options.Fail)
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop().WithOptions(zap.WithFatalHook(hook), zap.WithPanicHook(hook)))
+	return config
+}
+
+// failureHook replaces the exit or panic with which etcd answers a disk fault.
+type failureHook func(error)
+
+func (fail failureHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	details := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(details)
+	}
+	fail(fmt.Errorf("etcd: %s %v", entry.Message, details.Fields))
+	select {} // The caller must not continue.
+}
+
+func (i *instance) stop() {
+	i.Server.HardStop() // Close alone would wait for a leadership transfer.
+	i.Close()
+}
+
+func (i *instance) hasLeader() bool {
+	select {
+	case <-i.Server.StoppingNotify():
+		return false
+	default:
+		return i.Server.Lead() != 0
+	}
+}
+
+func (i *instance) isLeader() bool { return i.hasLeader() && i.Server.Leader() == i.Server.MemberID() }
+
+func (i *instance) listVoters() []*membership.Member {
+	return slices.DeleteFunc(i.Server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner })
+}
+
+func (i *instance) refreshState(majority int) {
+	if i.hasLeader() {
+		i.lastLeaderTime.Store(new(time.Now()))
+	}
+	if len(i.listVoters()) >= majority {
+		i.isOpen.Store(true)
+	}
+}
+
+func (i *instance) describeCluster() *lockpb.Status {
+	status := &lockpb.Status{ClusterId: uint64(i.Server.Cluster().ID()), VoterCount: uint32(len(i.listVoters()))}
+	for _, member := range i.Server.Cluster().Members() {
+		status.MemberIds = append(status.MemberIds, uint64(member.ID))
+	}
+	return status
+}
+
+// isOutrankedBy reports whether the member must give up its state to join leader:
+// it was removed, or its own cluster has no leader or is the smaller of two.
+func (i *instance) isOutrankedBy(leader *peerView) bool {
+	return leader.statusTime.After(i.voterTime) && !slices.Contains(leader.status.MemberIds, uint64(i.Server.MemberID())) &&
+		(!i.hasLeader() || compareClusters(leader.status, i.describeCluster()) > 0)
+}

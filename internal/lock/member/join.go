@@ -1,0 +1,121 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/lock/lockpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// proposalTimeout bounds a membership change, which Raft may drop silently.
+	proposalTimeout = time.Second
+	// rewriteInterval is far shorter than the time for which etcd retains its WAL.
+	rewriteInterval = 5 * time.Second
+)
+
+// joinCluster discards the current member, joins leader's cluster as an empty
+// learner, and returns once it votes.
+func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) error {
+	startTime := time.Now()
+	m.stopInstance()
+	response, err := m.peers.newClient(leader).Join(ctx, &lockpb.JoinRequest{BootId: m.bootID, PeerUrl: m.getPeerURL().String()})
+	if err == nil {
+		err = m.startInstance(ctx, embed.ClusterStateFlagExisting, response.InitialCluster, func(learner *instance) error {
+			return learner.awaitPromotion(ctx)
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("joining through %s: %w", leader, err)
+	}
+	m.options.Logger.Info("joined the lock", "leader", leader, "duration", time.Since(startTime))
+	return nil
+}
+
+// awaitPromotion asks for promotion until the leader finds the learner caught up.
+func (i *instance) awaitPromotion(ctx context.Context) (err error) {
+	id := i.Server.MemberID()
+	for lastLeaderTime := time.Now(); ctx.Err() == nil && time.Since(lastLeaderTime) < 2*leaderlessTimeout; time.Sleep(stepInterval) {
+		if i.hasLeader() {
+			lastLeaderTime = time.Now()
+			attemptCtx, cancel := context.WithTimeout(ctx, proposalTimeout)
+			_, err = i.Server.PromoteMember(attemptCtx, uint64(id))
+			cancel()
+			if err == nil || errors.Is(err, membership.ErrMemberNotLearner) {
+				return nil
+			}
+		}
+	}
+	return errors.Join(errors.New("the learner was not promoted"), err)
+}
+
+// admitLearner runs on the leader, and returns the learner's initial cluster. It
+// also removes unreachable members, whose timeouts would delay the learner's start.
+func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerURL string) (string, error) {
+	m.membershipMutex.Lock()
+	defer m.membershipMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	urls, err := types.NewURLs([]string{peerURL})
+	current := m.current.Load()
+	if err != nil || current == nil || !current.isLeader() {
+		return "", errors.Join(fmt.Errorf("%s cannot admit a learner", m.options.Name), err)
+	}
+	if err := current.removeMembers(ctx, 0, func(member *membership.Member) bool {
+		return member.Name == string(name) || member.PeerURLs[0] == peerURL
+	}); err != nil {
+		return "", err
+	}
+	if err := current.removeMembers(ctx, len(lock.ListNodes(m.options.Nodes()))/2+1, func(member *membership.Member) bool {
+		return !m.peers.isReachable(topology.NodeName(member.Name))
+	}); err != nil {
+		return "", err
+	}
+	members, err := current.Server.AddMember(ctx, *membership.NewMemberAsLearner(string(name), urls, rand.Text(), nil))
+	var entries []string
+	for _, member := range members {
+		entries = append(entries, member.Name+"="+member.PeerURLs[0])
+	}
+	return strings.Join(entries, ","), err
+}
+
+// removeMembers removes the other members that match, but leaves minVoterCount voters.
+func (i *instance) removeMembers(ctx context.Context, minVoterCount int, matches func(*membership.Member) bool) error {
+	for _, member := range i.Server.Cluster().Members() {
+		if member.ID != i.Server.MemberID() && matches(member) && (member.IsLearner || len(i.listVoters()) > minVoterCount) {
+			if _, err := i.Server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return fmt.Errorf("remove lock member %s: %w", member.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// maintainCluster is the leader's periodic work. Removing a member that has left or
+// is down for long lets the rest survive a further failure.
+func (m *Member) maintainCluster(ctx context.Context, current *instance, views []peerView, majority int) {
+	m.membershipMutex.Lock()
+	defer m.membershipMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	err := current.removeMembers(ctx, majority, func(member *membership.Member) bool {
+		return !slices.ContainsFunc(views, func(view peerView) bool { return string(view.name) == member.Name && !view.hasFailedFor(outageTimeout) })
+	})
+	if time.Since(current.rewriteTime) > rewriteInterval {
+		err = errors.Join(err, current.rewriteRecords(ctx))
+	}
+	if err != nil {
+		m.options.Logger.Warn("lock maintenance failed", "error", err)
+	}
+}

@@ -1,0 +1,192 @@
+// Package member runs the embedded etcd member of a node with the lock role.
+//
+// A member never resumes from its own disk, which may have been rolled back. It
+// joins the running cluster empty, as a learner. If no cluster has a leader, the
+// nodes found a new one from the latest lock records on their disks.
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/lock/lockpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	stepInterval = 25 * time.Millisecond
+	// stepTimeout bounds one join or founding.
+	stepTimeout = 10 * time.Second
+	// leaderlessTimeout exceeds two elections. A member then offers a cold start.
+	leaderlessTimeout = 1500 * time.Millisecond
+	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
+	absenceTimeout = 3 * time.Second
+	// outageTimeout is how long a member may be unreachable before it is removed.
+	outageTimeout = 10 * time.Second
+)
+
+// Options configures a Member.
+type Options struct {
+	Name topology.NodeName
+	// Directory receives one subdirectory each time that etcd starts.
+	Directory                        string
+	ListenAddress, AdvertisedAddress string
+	TLS                              pki.Files
+	Pool                             *peer.Pool
+	Server                           grpc.ServiceRegistrar
+	Nodes                            func() []topology.Node
+	// Fail is called when etcd cannot continue, and must lead to a restart of the process.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Member is safe for concurrent use.
+type Member struct {
+	options Options
+	bootID  uint64
+	peers   peerTable
+	// lifecycleMutex is held while etcd starts or stops.
+	lifecycleMutex sync.Mutex
+	// membershipMutex serializes membership changes, of which Raft allows one at a time.
+	membershipMutex sync.Mutex
+	// current is nil unless the node is a voter.
+	current atomic.Pointer[instance]
+	problem atomic.Pointer[error]
+}
+
+// New registers the member's services. Run starts etcd.
+func New(options Options) *Member {
+	m := &Member{options: options, bootID: rand.Uint64(), peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
+	m.problem.Store(new(errors.New("contacting the other lock nodes")))
+	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})
+	etcdserverpb.RegisterKVServer(options.Server, &kvServer{member: m})
+	etcdserverpb.RegisterWatchServer(options.Server, &kvServer{member: m})
+	return m
+}
+
+// Run keeps the node a voter until ctx ends.
+func (m *Member) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		problem := m.runStep(ctx)
+		m.problem.Store(&problem)
+		if time.Sleep(stepInterval); problem == nil {
+			time.Sleep(3 * stepInterval)
+		}
+	}
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+	m.stopInstance()
+	return nil
+}
+
+// runStep takes the next action, and returns what keeps the node from serving.
+func (m *Member) runStep(ctx context.Context) error {
+	names := lock.ListNodes(m.options.Nodes())
+	views := m.peers.refresh(ctx, slices.DeleteFunc(slices.Clone(names), func(name topology.NodeName) bool { return name == m.options.Name }), m.IsServing())
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+
+	current, majority := m.current.Load(), len(names)/2+1
+	if current != nil {
+		current.refreshState(majority)
+	}
+	leader := findLeader(views)
+	switch {
+	case leader != nil && (current == nil || current.isOutrankedBy(leader)):
+		return m.joinCluster(ctx, leader.name)
+	case leader == nil && m.isIdle():
+		if err := checkColdStart(m.options.Name, views, majority); err != nil {
+			return err
+		}
+		return m.foundCluster(ctx, views)
+	case !current.hasLeader():
+		return errors.New("electing a leader")
+	case !current.isOpen.Load():
+		return fmt.Errorf("admitting members until %d vote", majority)
+	case current.isLeader():
+		m.maintainCluster(ctx, current, views, majority)
+	}
+	return nil
+}
+
+// findLeader returns the leader of the largest cluster, or nil.
+func findLeader(views []peerView) (leader *peerView) {
+	for i, view := range views {
+		if view.status.GetClusterId() != 0 && (leader == nil || compareClusters(view.status, leader.status) > 0) {
+			leader = &views[i]
+		}
+	}
+	return leader
+}
+
+// compareClusters decides which cluster survives overlapping cold starts.
+func compareClusters(x, y *lockpb.Status) int {
+	return cmp.Or(cmp.Compare(x.VoterCount, y.VoterCount), cmp.Compare(x.ClusterId, y.ClusterId))
+}
+
+func (m *Member) isIdle() bool {
+	current := m.current.Load()
+	return current == nil || !current.hasLeader() && time.Since(*current.lastLeaderTime.Load()) > leaderlessTimeout
+}
+
+// stopInstance needs lifecycleMutex.
+func (m *Member) stopInstance() {
+	if current := m.current.Swap(nil); current != nil {
+		current.stop()
+	}
+}
+
+// IsServing reports whether the member votes in an open cluster, and has or
+// recently had a leader.
+func (m *Member) IsServing() bool { return m.getServingInstance() != nil }
+
+func (m *Member) getServingInstance() *instance {
+	if current := m.current.Load(); current != nil && current.isOpen.Load() && !m.isIdle() {
+		return current
+	}
+	return nil
+}
+
+// IsLeader reports whether the member is etcd's leader.
+func (m *Member) IsLeader() bool {
+	current := m.current.Load()
+	return current != nil && current.isLeader()
+}
+
+// Waiting says why the member is not serving.
+func (m *Member) Waiting() []string {
+	if problem := *m.problem.Load(); problem != nil {
+		return []string{"the lock: " + problem.Error()}
+	}
+	return nil
+}
+
+// Resign transfers etcd's leadership, if this member has it.
+func (m *Member) Resign(ctx context.Context) error {
+	current := m.current.Load()
+	if current == nil || !current.isLeader() {
+		return nil
+	}
+	for _, voter := range current.listVoters() {
+		if m.peers.isReachable(topology.NodeName(voter.Name)) {
+			return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/protocol"
+)
+
+// recordSet holds the latest lock record for each key.
+//
+// It need not know which swaps succeeded. A sequencer proposes only a head that is
+// durable on a majority of its write set, and every later takeover adopts such a
+// head, so the latest proposal covers every commit and contradicts none.
+type recordSet map[string][]byte
+
+func (s recordSet) add(key string, value []byte) {
+	added, err := protocol.ParseLockRecord(value)
+	known, _ := protocol.ParseLockRecord(s[key])
+	if err == nil && (added.Head.IsAfter(known.Head) || !known.Head.IsAfter(added.Head) && added.Epoch.Counter > known.Epoch.Counter) {
+		s[key] = value
+	}
+}
+
+// readRecords adds the records proposed in etcd's WAL files, which are
+// checksummed. etcd must be stopped.
+func (m *Member) readRecords(records recordSet) {
+	for _, directory := range m.listDirectories() {
+		walDirectory := datadir.ToWALDir(directory)
+		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
+		for _, name := range names {
+			if err := readWALFile(filepath.Join(walDirectory, name), records); !errors.Is(err, io.EOF) {
+				m.options.Logger.Warn("ignoring the rest of a lock WAL file", "directory", walDirectory, "file", name, "error", err)
+			}
+		}
+	}
+}
+
+func readWALFile(path string, records recordSet) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for decoder := wal.NewDecoder(fileutil.NewFileReader(file)); ; {
+		var record walpb.Record
+		var entry raftpb.Entry
+		var request etcdserverpb.InternalRaftRequest
+		if err := decoder.Decode(&record); err != nil {
+			return err
+		}
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
+		}
+		if record.GetType() != wal.EntryType || proto.Unmarshal(record.Data, &entry) != nil ||
+			entry.GetType() != raftpb.EntryNormal || proto.Unmarshal(entry.Data, &request) != nil {
+			continue
+		}
+		for _, operation := range listOperations(request.Txn) {
+			if put := operation.GetRequestPut(); strings.HasPrefix(string(put.GetKey()), lock.RecordPrefix) {
+				records.add(string(put.Key), put.Value)
+			}
+		}
+	}
+}
+
+// rewriteRecords swaps each record for itself, so that it is in every member's
+// recent WAL even if its shard has no sequencer.
+func (i *instance) rewriteRecords(ctx context.Context) error {
+	i.rewriteTime = time.Now()
+	read := &etcdserverpb.RangeRequest{Key: []byte(lock.RecordPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(lock.RecordPrefix))}
+	response, err := i.runTransaction(ctx, newTransaction(&etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: read}}))
+	if err != nil {
+		return err
+	}
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		if _, err := i.runTransaction(ctx, lock.NewSwap(pair.Key, pair.Value, pair.Value)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

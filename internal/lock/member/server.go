@@ -1,0 +1,56 @@
+package member
+
+import (
+	"context"
+	"fmt"
+
+	"navarretrust.example/tilelog/internal/lock/lockpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+type memberServer struct {
+	lockpb.UnimplementedMemberServer
+	member *Member
+}
+
+func (s *memberServer) GetStatus(ctx context.Context, _ *lockpb.StatusRequest) (*lockpb.Status, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	status := &lockpb.Status{}
+	if current := s.member.current.Load(); current != nil && current.isLeader() {
+		status = current.describeCluster()
+	}
+	status.BootId, status.IsIdle = s.member.bootID, s.member.isIdle()
+	return status, nil
+}
+
+func (s *memberServer) Join(ctx context.Context, request *lockpb.JoinRequest) (*lockpb.JoinResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	// A clone cannot evict its original, which answers at the registered address.
+	name := peer.CallerName(ctx)
+	if status := s.member.peers.pollPeer(ctx, name); status.GetBootId() != request.BootId {
+		return nil, fmt.Errorf("the caller does not answer at the registered address of %s", name)
+	}
+	initialCluster, err := s.member.admitLearner(ctx, name, request.PeerUrl)
+	return &lockpb.JoinResponse{InitialCluster: initialCluster}, err
+}
+
+func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*lockpb.Records, error) {
+	m := s.member
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+	if ctx.Err() != nil || !m.isIdle() {
+		return nil, fmt.Errorf("%s has found a leader", m.options.Name)
+	}
+	m.stopInstance()
+	records := recordSet{}
+	m.readRecords(records)
+	return &lockpb.Records{Values: records}, nil
+}

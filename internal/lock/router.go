@@ -1,0 +1,65 @@
+package lock
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// firstAttemptTimeout bounds the wait for a silent member. It doubles with each
+	// timeout, so that a slow call still completes.
+	firstAttemptTimeout = 400 * time.Millisecond
+	maxRetryDelay       = 100 * time.Millisecond
+)
+
+// router sends calls to one member until it fails, and then to the next.
+type router struct {
+	getConnection func(index int) grpc.ClientConnInterface
+	index         atomic.Int64
+}
+
+// Invoke retries until ctx ends.
+func (r *router) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	for timeout, delay := firstAttemptTimeout, time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
+		index := r.index.Load()
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		err := r.getConnection(int(index)).Invoke(attemptCtx, method, request, response, options...)
+		cancel()
+		switch status.Code(err) {
+		case codes.DeadlineExceeded:
+			timeout *= 2
+		case codes.Unavailable:
+		default:
+			return err
+		}
+		r.index.CompareAndSwap(index, index+1)
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(delay):
+		}
+	}
+}
+
+// NewStream opens a watch stream. Its errors are final: etcd's client would
+// otherwise resume at a revision that means nothing after a cold start.
+func (r *router) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := r.getConnection(int(r.index.Load())).NewStream(ctx, description, method, options...)
+	return finalStream{stream}, makeFinal(err)
+}
+
+type finalStream struct{ grpc.ClientStream }
+
+func (s finalStream) RecvMsg(message any) error { return makeFinal(s.ClientStream.RecvMsg(message)) }
+
+func makeFinal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Error(codes.Aborted, err.Error())
+}
