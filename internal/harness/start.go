@@ -70,6 +70,10 @@ func (cluster *Cluster) startProcesses(ctx context.Context, options Options) err
 	if err := StartNodes(cluster.hosts...); err != nil {
 		return err
 	}
+	// Unlike shard creation, this wait ends at once if a node exits.
+	if err := WaitForStatus(ctx, cluster.Nodes, "any status", func(Status) bool { return true }); err != nil {
+		return err
+	}
 	createContext, cancel := context.WithTimeout(ctx, RecoveryTimeout)
 	defer cancel()
 	if err := dev.CreateShards(createContext, cluster.GetBundles(), plan.Nodes[0].Name); err != nil {

@@ -4,6 +4,7 @@ package inject
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"sync/atomic"
 	"time"
@@ -60,10 +61,12 @@ type Injector struct {
 	faults atomic.Pointer[Faults]
 }
 
-// Watch follows the control file at path for the life of the process.
+// Watch follows the control file at path for the life of the process. A missing
+// file means no faults.
 func Watch(path string) (*Injector, error) {
 	injector := new(Injector)
-	if err := injector.loadFile(path); err != nil {
+	injector.faults.Store(new(Faults))
+	if err := injector.loadFile(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	go func() {
