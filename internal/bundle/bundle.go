@@ -4,7 +4,7 @@
 // The layout under the output directory is:
 //
 //	ca/          the cluster CA and its key
-//	operator/    a certificate for administrative calls
+//	operator/    operator.yaml, public keys and a certificate for administrative calls
 //	log-keys/    SHARD.key.pem and SHARD.pub.pem
 //	nodes/NAME/  config.yaml and every file that it names
 package bundle
@@ -51,7 +51,7 @@ func (d Directory) ConfigFile(name topology.NodeName) string {
 func (d Directory) PublicKeyFile(shard ct.ShardName) string { return d.join(publicKeyPath(shard)) }
 
 // OperatorFiles returns the paths of the operator's credentials.
-func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.join("operator")) }
+func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.OperatorDirectory()) }
 
 func (d Directory) join(elements ...string) string {
 	return filepath.Join(string(d), filepath.Join(elements...))
@@ -70,9 +70,6 @@ func (d Directory) Generate(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	if _, err := authority.Issue(d.join("operator"), "operator", pki.RoleOperator); err != nil {
-		return err
-	}
 	for _, shard := range plan.Shards {
 		if err := d.createLogKey(shard.Name); err != nil {
 			return fmt.Errorf("create key of shard %s: %w", shard.Name, err)
@@ -80,7 +77,9 @@ func (d Directory) Generate(plan Plan) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(16)
-	for _, node := range completeNodes(plan.Nodes) {
+	plan.Nodes = completeNodes(plan.Nodes)
+	group.Go(func() error { return d.writeOperatorDirectory(authority, plan) })
+	for _, node := range plan.Nodes {
 		group.Go(func() error { return d.writeBundle(authority, plan, node) })
 	}
 	return group.Wait()

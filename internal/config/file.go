@@ -21,21 +21,10 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := readTextFile(path)
+	node := new(Node)
+	content, err := DecodeFile(path, node)
 	if err != nil {
 		return nil, err
-	}
-	// The version is checked first, because a newer format may have unknown fields.
-	var header struct {
-		Version int `json:"version"`
-	}
-	if yaml.Unmarshal(content, &header) == nil && header.Version > Version {
-		return nil, fmt.Errorf("%s: configuration format version %d is newer than the supported version %d", path, header.Version, Version)
-	}
-	node := new(Node)
-	if err := yaml.UnmarshalWithOptions(content, node, yaml.Strict()); err != nil {
-		// The source excerpt is left out: path may be a key file given by mistake.
-		return nil, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
 	}
 	node.ApplyDefaults()
 	node.resolvePaths(filepath.Dir(path))
@@ -47,6 +36,26 @@ func Load(path string) (*Node, error) {
 		return nil, errors.Join(errs...)
 	}
 	return node, nil
+}
+
+// DecodeFile decodes a versioned YAML file strictly, and returns its content.
+func DecodeFile[T any](path string, destination *T) ([]byte, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	// The version is checked first, because a newer format may have unknown fields.
+	var header struct {
+		Version int `json:"version"`
+	}
+	if yaml.Unmarshal(content, &header) == nil && header.Version > Version {
+		return nil, fmt.Errorf("%s: configuration format version %d is newer than the supported version %d", path, header.Version, Version)
+	}
+	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict()); err != nil {
+		// The source excerpt is left out: path may be a key file given by mistake.
+		return nil, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
+	}
+	return content, nil
 }
 
 // Save atomically writes the configuration to path.

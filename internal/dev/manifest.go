@@ -11,10 +11,11 @@ import (
 
 // Manifest is the content of cluster.json. Scripts rely on its field names.
 type Manifest struct {
-	Nodes           []ManifestNode  `json:"nodes"`
-	Shards          []ManifestShard `json:"shards"`
-	OperatorTLS     pki.Files       `json:"operator_tls"`
-	TestCADirectory string          `json:"test_ca_directory,omitempty"`
+	Nodes             []ManifestNode  `json:"nodes"`
+	Shards            []ManifestShard `json:"shards"`
+	OperatorTLS       pki.Files       `json:"operator_tls"`
+	OperatorDirectory string          `json:"operator_directory"`
+	TestCADirectory   string          `json:"test_ca_directory,omitempty"`
 }
 
 // ManifestNode describes one node's process.
@@ -41,7 +42,7 @@ type ManifestShard struct {
 // buildManifest leaves the PIDs zero.
 func (l *layout) buildManifest(plan bundle.Plan, executable string) Manifest {
 	bundles := l.getBundles()
-	manifest := Manifest{OperatorTLS: bundles.OperatorFiles()}
+	manifest := Manifest{OperatorTLS: bundles.OperatorFiles(), OperatorDirectory: bundles.OperatorDirectory()}
 	if l.RootsFile == "" {
 		manifest.TestCADirectory = l.join("test-ca")
 	}

@@ -90,6 +90,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.openOperatorService,
 	} {
 		if err := open(c); err != nil {
 			return nil, err

@@ -1,0 +1,49 @@
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/goccy/go-yaml"
+	"github.com/google/renameio/v2"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// OperatorFile is the name of an operator directory's configuration.
+const OperatorFile = "operator.yaml"
+
+// Operator is what an operator's commands know about a cluster. It names no private log key.
+type Operator struct {
+	Version      int          `json:"version"`
+	Seeds        []Seed       `json:"seeds"`
+	ExternalLock ExternalLock `json:"external_lock,omitzero"`
+	WriteSetSize int          `json:"write_set_size"`
+	Shards       []Shard      `json:"shards"`
+}
+
+// LoadOperator reads the OperatorFile in directory and the shards' public keys.
+func LoadOperator(directory string) (*Operator, []*ct.Log, error) {
+	operator := new(Operator)
+	if _, err := DecodeFile(filepath.Join(directory, OperatorFile), operator); err != nil {
+		return nil, nil, err
+	}
+	var keys Keys
+	for i := range operator.Shards {
+		shard := &operator.Shards[i]
+		shard.PublicKeyFile = filepath.Join(directory, shard.PublicKeyFile)
+		if err := keys.addShard(*shard); err != nil {
+			return nil, nil, fmt.Errorf("shard %s: %w", shard.Name, err)
+		}
+	}
+	return operator, keys.Logs, nil
+}
+
+// Save atomically writes the OperatorFile in directory.
+func (o *Operator) Save(directory string) error {
+	content, err := yaml.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, OperatorFile), content, 0o644)
+}

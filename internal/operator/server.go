@@ -1,0 +1,76 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/cluster"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// ServerOptions configures a node's side of the operator's calls.
+type ServerOptions struct {
+	Registry   *cluster.Registry
+	ReadStatus func(context.Context) admin.Status
+	// Roots is nil on a node without the submit role.
+	Roots *roots.Manager
+}
+
+// RegisterServer serves the Operator service.
+func RegisterServer(registrar grpc.ServiceRegistrar, options ServerOptions) {
+	operatorpb.RegisterOperatorServer(registrar, &server{options: options})
+}
+
+type server struct {
+	operatorpb.UnimplementedOperatorServer
+	options ServerOptions
+}
+
+func encodeDocument[T any](ctx context.Context, read func(context.Context) T) (*operatorpb.Document, error) {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(read(ctx))
+	return &operatorpb.Document{Json: content}, err
+}
+
+func (s *server) ListNodes(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
+	return encodeDocument(ctx, func(context.Context) []topology.Node { return s.options.Registry.Nodes() })
+}
+
+func (s *server) GetStatus(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
+	return encodeDocument(ctx, s.options.ReadStatus)
+}
+
+func (s *server) SetDraining(ctx context.Context, request *operatorpb.SetDrainingRequest) (*operatorpb.Empty, error) {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	return &operatorpb.Empty{}, s.options.Registry.SetDraining(ctx, topology.NodeName(request.Node), request.Draining)
+}
+
+// RemoveNode drops the membership record last, so that a failed call can be repeated.
+func (s *server) RemoveNode(ctx context.Context, request *operatorpb.RemoveNodeRequest) (*operatorpb.Empty, error) {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	name := topology.NodeName(request.Node)
+	node, isKnown := s.options.Registry.FindNode(name)
+	if !isKnown || node.State != topology.StateDown {
+		return nil, fmt.Errorf("node %q is unknown or is not down", name)
+	}
+	if s.options.Roots != nil && node.HasRole(topology.RoleSubmit) {
+		if err := s.options.Roots.RemoveNode(ctx, name); err != nil {
+			return nil, fmt.Errorf("withdraw the roots of node %s: %w", name, err)
+		}
+	}
+	return &operatorpb.Empty{}, s.options.Registry.Remove(ctx, name)
+}

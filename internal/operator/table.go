@@ -1,0 +1,155 @@
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	refreshInterval = time.Second
+	// readTimeout bounds one call that changes nothing.
+	readTimeout = 3 * time.Second
+	// settleTimeout is how long a recovering seed's answer waits for a ready seed's.
+	settleTimeout = 200 * time.Millisecond
+)
+
+// Table is a copy of the membership table, which it polls from the seeds.
+type Table struct {
+	pool  *peer.Pool
+	seeds []config.Seed
+
+	mutex   sync.Mutex
+	nodes   []topology.Node
+	changed chan struct{}
+}
+
+func newTable(pool *peer.Pool, seeds []config.Seed) *Table {
+	for _, seed := range seeds {
+		pool.SetAddress(seed.Name, seed.Address)
+	}
+	return &Table{pool: pool, seeds: seeds, changed: make(chan struct{})}
+}
+
+// Nodes returns an immutable snapshot sorted by name, down nodes included.
+func (t *Table) Nodes() []topology.Node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.nodes
+}
+
+// Changed returns a channel that is closed when Nodes next changes.
+func (t *Table) Changed() <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.changed
+}
+
+// Synced is always true, because Connect fails without a table.
+func (t *Table) Synced() bool { return true }
+
+// FindNode returns the named element of Nodes.
+func (t *Table) FindNode(name topology.NodeName) (topology.Node, error) {
+	nodes := t.Nodes()
+	if index := slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Name == name }); index >= 0 {
+		return nodes[index], nil
+	}
+	return topology.Node{}, fmt.Errorf("node %q is not a member of the cluster; `tilelog status` lists the members", name)
+}
+
+// Refresh reads the table again.
+func (t *Table) Refresh(ctx context.Context) error {
+	nodes, err := t.fetchNodes(ctx)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !reflect.DeepEqual(nodes, t.nodes) {
+		for _, node := range nodes {
+			t.pool.SetAddress(node.Name, node.Address)
+		}
+		close(t.changed)
+		t.nodes, t.changed = nodes, make(chan struct{})
+	}
+	return nil
+}
+
+// fetchNodes prefers a ready seed, because one that has not read the lock has an old table.
+func (t *Table) fetchNodes(ctx context.Context) ([]topology.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var best []topology.Node
+	var group sync.WaitGroup
+	errs := make([]error, len(t.seeds))
+	for i, seed := range t.seeds {
+		group.Go(func() {
+			document, err := connectNode(t.pool, seed.Name).ListNodes(ctx, &operatorpb.Empty{})
+			var nodes []topology.Node
+			if nodes, errs[i] = decodeDocument[[]topology.Node](seed.Name, document, err); errs[i] != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Name == seed.Name && node.State == topology.StateReady }) {
+				best = nodes
+				cancel()
+			} else if best == nil {
+				best = nodes
+				time.AfterFunc(settleTimeout, cancel)
+			}
+		})
+	}
+	group.Wait()
+	if best == nil {
+		return nil, fmt.Errorf("no seed node answers:\n%w", errors.Join(errs...))
+	}
+	return best, nil
+}
+
+func (t *Table) keepCurrent(ctx context.Context) {
+	for sleep(ctx, refreshInterval) == nil {
+		_ = t.Refresh(ctx) // The previous table stays in use; calls to its nodes report their own errors.
+	}
+}
+
+func connectNode(pool *peer.Pool, name topology.NodeName) operatorpb.OperatorClient {
+	return operatorpb.NewOperatorClient(pool.Conn(name, peer.Commit))
+}
+
+func decodeDocument[T any](source topology.NodeName, document *operatorpb.Document, err error) (value T, _ error) {
+	if err == nil {
+		err = json.Unmarshal(document.GetJson(), &value)
+	}
+	return value, describeCallError(source, err)
+}
+
+// describeCallError names the node and drops gRPC's prefix. It returns nil for nil.
+func describeCallError(name topology.NodeName, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("node %s: %s", name, status.Convert(err).Message())
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
