@@ -51,6 +51,22 @@ search for moves when no node is overloaded. A log whose catalog and nodes have 
    before it asks the others to verify theirs. No lock or unique coordinator is needed.
 5. **Bit flips on each node in turn outrun a slow scrubber.** A start verifies the newest segments for 300 ms, and a
    damaged file is kept and serves its intact tiles, so three copies damaged in different tiles still give the segment.
+6. **A cold start of the lock empties the catalog, and nodes return at different times.** The check of hole 3 then took
+   every segment of a late peer for lost, and would have verified them all before reporting ready. A node now waits up
+   to 10 s for peers without a record. A dead node's record is gone too, so its removal looked harmless; it is now
+   presumed to hold every copy that is missing.
+
+## Repair speed
+
+`BenchmarkRepair`: 24 copies of 4.8 MB, limited to 8 MiB/s per node, one run each on a busy shared machine, including
+node start and two catalog polls.
+
+| Surviving nodes | 3 | 6 | 12 | 24 |
+|---|---|---|---|---|
+| Time to full redundancy | 6.6 s | 3.7 s | 2.4 s | 2.0 s |
+
+The first run never ended at 12 nodes. Placement used binary search on a table that it assumed sorted, and the test
+listed n10 after n9. Placement now sorts its own table.
 
 ## Accepted limits
 

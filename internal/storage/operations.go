@@ -65,6 +65,11 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (Redund
 		own, found := s.client.ReadInventories(ctx, log.ID, []topology.NodeName{name})[name]
 		if !found {
 			if own, found = view[name]; !found {
+				// The lock may have lost the record, so any missing copy may be here.
+				redundancy := repair.MeasureRedundancy(view.ListHolders(), others)
+				for copyCount := range s.GetRequiredCopies() {
+					total[copyCount] += redundancy[copyCount]
+				}
 				continue
 			}
 		}

@@ -21,9 +21,11 @@ const CopyCount = 3
 // Table is an immutable list of storage nodes, sorted by name.
 type Table []topology.Node
 
-// NewTable selects the storage nodes of a membership table sorted by name.
+// NewTable selects the storage nodes of a membership table.
 func NewTable(nodes []topology.Node) Table {
-	return Table(nodes).Filter(func(node topology.Node) bool { return node.HasRole(topology.RoleStorage) })
+	table := Table(nodes).Filter(func(node topology.Node) bool { return node.HasRole(topology.RoleStorage) })
+	slices.SortFunc(table, func(a, b topology.Node) int { return cmp.Compare(a.Name, b.Name) })
+	return table
 }
 
 // IsLive reports whether node is expected to answer.

@@ -18,10 +18,11 @@ func TestChooseSpansFailureDomainsAndKeepsValidPlacements(t *testing.T) {
 		var table Table
 		for i, host := range rapid.SliceOfN(rapid.IntRange(0, 7), 0, 12).Draw(t, "hosts") {
 			table = append(table, topology.Node{
-				Name: topology.NodeName(fmt.Sprintf("n%02d", i)), Host: fmt.Sprint(host), Zone: fmt.Sprint(host % zoneCount),
-				FreeBytes: rapid.Uint64().Draw(t, "freeBytes"),
+				Name: topology.NodeName(fmt.Sprint("n", i)), Host: fmt.Sprint(host), Zone: fmt.Sprint(host % zoneCount),
+				FreeBytes: rapid.Uint64().Draw(t, "freeBytes"), Roles: []topology.Role{topology.RoleStorage},
 			})
 		}
+		table = NewTable(table)
 		id := segment.ID{Index: ct.SegmentIndex(rapid.Uint16().Draw(t, "index"))}
 		holders := table.Filter(func(topology.Node) bool { return rapid.Bool().Draw(t, "isHolder") })
 		chosen := table.Select(table.Choose(id, holders.Names()))

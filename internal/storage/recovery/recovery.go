@@ -38,6 +38,9 @@ const (
 	// maxCrossCheckNodes is the size of the largest cluster in which a starting
 	// node reads the inventories of all others.
 	maxCrossCheckNodes = 16
+	// silentPeerTimeout is how long a starting node waits for a peer without a
+	// catalog record before it presumes that the peer holds nothing.
+	silentPeerTimeout = 10 * time.Second
 )
 
 // Options configures a Recovery.
@@ -62,6 +65,8 @@ type Options struct {
 // Recovery keeps one node's disk, catalog records and readiness consistent.
 type Recovery struct {
 	options Options
+	// publishedAt is when the first Publish succeeded. Only the assessment uses it.
+	publishedAt time.Time
 	// isAssessed is set once the inventory lists everything lost before this boot.
 	isAssessed atomic.Bool
 	// lastFailure is the latest error of the current phase, for Waiting.
@@ -117,6 +122,9 @@ func (r *Recovery) assessLosses(ctx context.Context) error {
 	if err := r.options.Publisher.Publish(ctx); err != nil {
 		return err
 	}
+	if r.publishedAt.IsZero() {
+		r.publishedAt = time.Now()
+	}
 	table := r.options.Client.GetTable()
 	if len(table) > maxCrossCheckNodes {
 		return nil
@@ -136,8 +144,14 @@ func (r *Recovery) crossCheck(ctx context.Context, logID ct.LogID, table placeme
 	if err != nil {
 		return err
 	}
-	peers := table.Filter(func(node topology.Node) bool { return placement.IsLive(node) && node.Name != r.options.Name })
-	maps.Copy(view, r.options.Client.ReadInventories(ctx, logID, peers.Names()))
+	peers := table.Filter(func(node topology.Node) bool { return node.Name != r.options.Name })
+	isUnaccounted := func(node topology.Node) bool {
+		_, found := view[node.Name]
+		return !found
+	}
+	// After a cold start the catalog is empty and running peers may be marked down.
+	asked := peers.Filter(func(node topology.Node) bool { return placement.IsLive(node) || isUnaccounted(node) })
+	maps.Copy(view, r.options.Client.ReadInventories(ctx, logID, asked.Names()))
 	held := r.options.Disk.GetInventory(logID).Held
 	for name, inventory := range view {
 		view[name] = catalog.Inventory{Held: roaring.AndNot(inventory.Held, held), Lost: inventory.Lost}
@@ -149,10 +163,14 @@ func (r *Recovery) crossCheck(ctx context.Context, logID ct.LogID, table placeme
 			suspects.Lost.Add(uint32(index))
 		}
 	}
+	suspects.Lost.AndNot(held)
 	for name, inventory := range view {
 		if _, isMember := table.Find(name); isMember {
 			suspects.Lost.AndNot(inventory.Lost) // That node knows, and is not ready.
 		}
+	}
+	if silent := peers.Filter(isUnaccounted); len(silent) > 0 && !suspects.Lost.IsEmpty() && time.Since(r.publishedAt) < silentPeerTimeout {
+		return fmt.Errorf("nodes %v have not reported their segments", silent.Names())
 	}
 	r.options.Disk.Expect(logID, suspects)
 	return nil

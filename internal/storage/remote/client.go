@@ -27,7 +27,7 @@ var ErrUnavailable = errors.New("no intact copy is reachable")
 
 // Registry is the membership table.
 type Registry interface {
-	// Nodes returns an immutable snapshot sorted by name, including down nodes.
+	// Nodes returns an immutable snapshot, including down nodes.
 	Nodes() []topology.Node
 }
 

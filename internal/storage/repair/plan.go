@@ -36,11 +36,15 @@ type task struct {
 type Redundancy [placement.CopyCount + 1]uint64
 
 // MeasureRedundancy counts the segments in holders, with live as the only nodes.
+// An index that is absent below the highest one is a segment without copies.
 func MeasureRedundancy(holders holderMap, live placement.Table) Redundancy {
 	var redundancy Redundancy
-	for _, names := range holders {
+	var segmentCount uint64
+	for index, names := range holders {
 		redundancy[live.Select(names).CountHosts()]++
+		segmentCount = max(segmentCount, uint64(index)+1)
 	}
+	redundancy[0] += segmentCount - uint64(len(holders))
 	return redundancy
 }
 

@@ -220,7 +220,7 @@ func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeNam
 	}
 	keepers, failures := j.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {
-		replication.Holders = append(holders, keepers...)
+		replication.Holders = slices.Concat(holders, keepers)
 		replication.Candidates = writable.Filter(func(node topology.Node) bool { return !remote.HasReply(failures, node.Name) })
 		keepers, _ = j.options.Client.Replicate(ctx, replication)
 	}

@@ -1,0 +1,344 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/peer/peertest"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/etcdtest"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	testShard   ct.ShardName = "2027h1"
+	repairDelay              = 800 * time.Millisecond
+	// observationPeriod spans several polls of sealing, recovery and repair.
+	observationPeriod = time.Second
+)
+
+var (
+	testLog     = &ct.Log{Name: testShard, ID: ct.LogID{1}}
+	testContent segmenttest.Log
+	// builtSegments maps a ct.SegmentIndex to a func() []byte.
+	builtSegments sync.Map
+)
+
+func getID(index ct.SegmentIndex) segment.ID { return segment.ID{Log: testLog.ID, Index: index} }
+
+func getSegmentFile(t testing.TB, index ct.SegmentIndex) []byte {
+	build, _ := builtSegments.LoadOrStore(index, sync.OnceValue(func() []byte { return testContent.BuildSegment(t, getID(index)) }))
+	return build.(func() []byte)()
+}
+
+func getRoot(t testing.TB, index ct.SegmentIndex) ct.Hash {
+	root, err := getID(index).ReadRoot(testContent.ReadTile)
+	requireNoError(t, err)
+	return root
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// testCluster is a set of storage nodes with real disks, gRPC and etcd, and
+// with a fake membership table and fake WALs.
+type testCluster struct {
+	t         testing.TB
+	peers     *peertest.Cluster
+	nodes     []*testNode
+	etcd      *faultyKV
+	content   *segmenttest.Log
+	table     atomic.Pointer[[]topology.Node]
+	configure func(*storage.Options)
+}
+
+type testNode struct {
+	*peertest.Peer
+	cluster   *testCluster
+	directory string
+	replica   *fakeReplica
+	store     *storage.Store
+	metrics   *prometheus.Registry
+	// stopProcess is nil while the node is stopped.
+	stopProcess func()
+}
+
+// newTestCluster returns stopped nodes, of which the first three are the write set.
+func newTestCluster(t testing.TB, nodeCount int) *testCluster {
+	c := &testCluster{
+		t: t, peers: peertest.New(t, nodeCount), etcd: &faultyKV{KV: etcdtest.Start(t)},
+		content: &testContent, configure: func(*storage.Options) {},
+	}
+	c.table.Store(new(c.peers.Nodes()))
+	for _, member := range c.peers.Peers {
+		node := &testNode{Peer: member, cluster: c, directory: t.TempDir(), replica: &fakeReplica{cluster: c}}
+		c.nodes = append(c.nodes, node)
+		node.stop()
+		t.Cleanup(node.stop)
+	}
+	return c
+}
+
+func (c *testCluster) Nodes() []topology.Node { return *c.table.Load() }
+func (c *testCluster) Synced() bool           { return true }
+
+func (c *testCluster) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]byte, error) {
+	return c.content.ReadTile(tile)
+}
+
+func (c *testCluster) startAll() {
+	for _, node := range c.nodes {
+		node.start()
+	}
+	for _, node := range c.nodes {
+		node.waitUntilReady()
+	}
+}
+
+func (c *testCluster) getClientOptions(pool *peer.Pool) storage.Options {
+	return storage.Options{Logs: []*ct.Log{testLog}, Registry: c, Pool: pool, WriteSetSize: func() int { return 3 }, Etcd: c.etcd}
+}
+
+// openClient returns the store of a peer that has only role, and no disk.
+func (c *testCluster) openClient(role topology.Role) *storage.Store {
+	store, err := storage.Open(c.getClientOptions(c.peers.Add(topology.NodeName(role), role).Pool))
+	requireNoError(c.t, err)
+	return store
+}
+
+func (c *testCluster) publish(size ct.TreeSize) {
+	for _, node := range c.nodes[:3] {
+		node.replica.published.Store(uint64(size))
+	}
+}
+
+// listHolders returns the running nodes whose file of a segment is intact.
+func (c *testCluster) listHolders(index ct.SegmentIndex) []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.stopProcess == nil || !node.holds(index) })
+}
+
+func (c *testCluster) waitForCopies(index ct.SegmentIndex, expected int) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("segment %d has %d copies", index, expected), func() bool {
+		time.Sleep(50 * time.Millisecond)
+		return len(c.listHolders(index)) == expected
+	})
+}
+
+func (c *testCluster) wipeCatalog() {
+	_, err := c.etcd.Delete(c.t.Context(), "/segments/", clientv3.WithPrefix())
+	requireNoError(c.t, err)
+}
+
+func (n *testNode) updateRow(modify func(*topology.Node)) {
+	table := slices.Clone(n.cluster.Nodes())
+	modify(&table[slices.Index(n.cluster.nodes, n)])
+	n.cluster.table.Store(&table)
+}
+
+func (n *testNode) start() {
+	c := n.cluster
+	// Another test may have taken the previous port.
+	n.Peer = c.peers.Add(n.Name, n.Roles...)
+	n.metrics = prometheus.NewRegistry()
+	options := c.getClientOptions(n.Pool)
+	options.Name, options.Directory, options.Server, options.Tiles = n.Name, n.directory, n.Server, c
+	options.Registerer, options.RepairDelay = n.metrics, repairDelay
+	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)
+	options.Fail = func(err error) { c.t.Errorf("node %s failed: %v", n.Name, err) }
+	options.GetReplica = func(ct.ShardName) storage.Replica { return n.replica }
+	options.ReadWriteSet = func(context.Context, ct.ShardName) ([]topology.NodeName, error) {
+		return []topology.NodeName{"n1", "n2", "n3"}, nil
+	}
+	c.configure(&options)
+	store, err := storage.Open(options)
+	requireNoError(c.t, err)
+	n.Start()
+	n.updateRow(func(row *topology.Node) { row.State = topology.StateReady })
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { _ = store.Run(ctx) })
+	n.store, n.stopProcess = store, func() {
+		cancel()
+		n.Server.GracefulStop()
+		group.Wait()
+	}
+}
+
+func (n *testNode) stop() {
+	if n.stopProcess != nil {
+		n.stopProcess()
+		n.stopProcess = nil
+	}
+	n.Stop()
+	n.updateRow(func(row *topology.Node) { row.State = topology.StateDown })
+}
+
+// wipe stops the node and empties its disk.
+func (n *testNode) wipe() {
+	n.stop()
+	requireNoError(n.cluster.t, os.RemoveAll(n.directory))
+	n.replica = &fakeReplica{cluster: n.cluster}
+}
+
+func (n *testNode) waitUntilReady() {
+	n.cluster.t.Helper()
+	waitUntil(n.cluster.t, fmt.Sprintf("node %s is ready", n.Name), func() bool { return len(n.store.Waiting()) == 0 })
+}
+
+func (n *testNode) waitUntilTrimmed(size ct.TreeSize) {
+	n.cluster.t.Helper()
+	waitUntil(n.cluster.t, fmt.Sprintf("node %s has trimmed to %d", n.Name, size), func() bool { return n.replica.base.Load() == uint64(size) })
+}
+
+func (n *testNode) getPath(id segment.ID) string {
+	return fmt.Sprintf("%s/%x/%08d.seg", n.directory, id.Log[:], id.Index)
+}
+
+func (n *testNode) holds(index ct.SegmentIndex) bool {
+	content, err := os.ReadFile(n.getPath(getID(index)))
+	return err == nil && bytes.Equal(content, getSegmentFile(n.cluster.t, index))
+}
+
+func (n *testNode) writeFile(id segment.ID, content []byte) {
+	requireNoError(n.cluster.t, os.MkdirAll(filepath.Dir(n.getPath(id)), 0o700))
+	requireNoError(n.cluster.t, os.WriteFile(n.getPath(id), content, 0o600))
+}
+
+// writeCopies puts a segment on the disks of stopped nodes.
+func writeCopies(index ct.SegmentIndex, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.writeFile(getID(index), getSegmentFile(node.cluster.t, index))
+	}
+}
+
+// corruptTile flips one bit of a data tile in the node's file, in place.
+func (n *testNode) corruptTile(tile ct.Tile) {
+	t, index := n.cluster.t, tile.Start().Segment()
+	content, _ := testContent.ReadTile(tile)
+	original := getSegmentFile(t, index)
+	offset := bytes.Index(original, segment.CompressTile(content)) + 100
+	file, err := os.OpenFile(n.getPath(getID(index)), os.O_WRONLY, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{original[offset] ^ 1}, int64(offset))
+	requireNoError(t, err)
+}
+
+// checkTile reads tile from store and compares it with the log's content.
+func checkTile(t *testing.T, store *storage.Store, tile ct.Tile) {
+	t.Helper()
+	actual, err := store.ReadTile(t.Context(), testShard, tile)
+	if err == nil && tile.Kind == ct.DataTile {
+		actual, err = segment.DecompressTile(actual)
+	}
+	requireNoError(t, err)
+	if expected, _ := testContent.ReadTile(tile); !bytes.Equal(actual, expected) {
+		t.Fatalf("%s differs from the log's content", tile.Path())
+	}
+}
+
+type fakeReplica struct {
+	cluster         *testCluster
+	base, published atomic.Uint64
+	// readCount is the number of data tiles read.
+	readCount atomic.Int64
+	// isCorrupt flips a bit in the first timestamp of each data tile.
+	isCorrupt bool
+}
+
+func (r *fakeReplica) Bounds() (base, published ct.TreeSize) {
+	return ct.TreeSize(r.base.Load()), ct.TreeSize(r.published.Load())
+}
+
+func (r *fakeReplica) ReadTile(tile ct.Tile) ([]byte, error) {
+	if base, published := r.Bounds(); tile.End() > published || tile.Kind == ct.DataTile && tile.End() <= base {
+		return nil, fmt.Errorf("%s is outside [%d, %d)", tile.Path(), base, published)
+	}
+	content, err := r.cluster.content.ReadTile(tile)
+	if tile.Kind != ct.DataTile {
+		return content, err
+	}
+	if r.readCount.Add(1); r.isCorrupt {
+		content[7] ^= 1
+	}
+	return content, err
+}
+
+func (r *fakeReplica) Trim(size ct.TreeSize) error {
+	r.base.Store(uint64(size))
+	return nil
+}
+
+// faultyKV fails reads and transactions while isDown is set.
+type faultyKV struct {
+	clientv3.KV
+	isDown atomic.Bool
+}
+
+func (kv *faultyKV) wrapContext(ctx context.Context) context.Context {
+	if !kv.isDown.Load() {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return ctx
+}
+
+func (kv *faultyKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return kv.KV.Get(kv.wrapContext(ctx), key, options...)
+}
+
+func (kv *faultyKV) Txn(ctx context.Context) clientv3.Txn { return kv.KV.Txn(kv.wrapContext(ctx)) }
+
+// stallingPool never answers the streams to one node, and counts them.
+type stallingPool struct {
+	*peer.Pool
+	grpc.ClientConnInterface
+	stalledNode  topology.NodeName
+	stalledCount atomic.Int64
+}
+
+func (p *stallingPool) Conn(name topology.NodeName, class peer.Class) grpc.ClientConnInterface {
+	if name == p.stalledNode {
+		return p
+	}
+	return p.Pool.Conn(name, class)
+}
+
+func (p *stallingPool) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	p.stalledCount.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}

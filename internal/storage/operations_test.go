@@ -1,0 +1,112 @@
+package storage_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+type uncreatedShard struct{}
+
+func (uncreatedShard) ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error) {
+	return nil, errors.New("shard has not been created")
+}
+
+// buildForeignSegment returns a well-formed segment 0 with other timestamps.
+func buildForeignSegment(t *testing.T) []byte {
+	file, err := os.CreateTemp(t.TempDir(), "")
+	requireNoError(t, err)
+	defer file.Close()
+	_, err = segment.Build(file, getID(0), func(tile ct.Tile) ([]byte, error) {
+		content, err := testContent.ReadTile(tile)
+		content[7] ^= 1
+		return content, err
+	})
+	requireNoError(t, err)
+	content, err := os.ReadFile(file.Name())
+	requireNoError(t, err)
+	return content
+}
+
+func TestStoreSegmentBeforeShardIsCreated(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.configure = func(options *storage.Options) { options.Tiles = uncreatedShard{} }
+	cluster.startAll()
+	ctx, id, file, root := t.Context(), getID(0), getSegmentFile(t, 0), getRoot(t, 0)
+	operator := cluster.openClient(pki.RoleOperator)
+
+	if err := cluster.openClient(topology.RoleRead).StoreSegment(ctx, id, bytes.NewReader(file)); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("StoreSegment from a read node returned %v, expected PermissionDenied", err)
+	}
+	if err := operator.StoreSegment(ctx, id, bytes.NewReader(file[:len(file)/8])); err == nil || operator.IsDurable(ctx, id, root) {
+		t.Fatal("a truncated file was stored")
+	}
+	requireNoError(t, operator.StoreSegment(ctx, id, bytes.NewReader(file)))
+	if err := operator.StoreSegment(ctx, id, bytes.NewReader(buildForeignSegment(t))); status.Code(err) != codes.AlreadyExists {
+		t.Fatalf("StoreSegment with other entries returned %v, expected AlreadyExists", err)
+	}
+	reports := operator.VerifyCopies(ctx, id, root)
+	for _, report := range reports {
+		if report.Err != nil || report.Size != int64(len(file)) {
+			t.Errorf("report is %+v, expected an intact copy of %d bytes", report, len(file))
+		}
+	}
+	if len(reports) != 3 || len(cluster.listHolders(0)) != 3 {
+		t.Fatalf("%d reports for %d copies, expected 3", len(reports), len(cluster.listHolders(0)))
+	}
+}
+
+func TestVerifyCopiesNamesCopyWithWrongRoot(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1)
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	reports := cluster.openClient(pki.RoleOperator).VerifyCopies(t.Context(), getID(0), ct.Hash{1})
+	if len(reports) != 1 || reports[0].Node != "n1" || !errors.Is(reports[0].Err, segment.ErrCorrupt) {
+		t.Fatalf("reports are %+v, expected ErrCorrupt for n1", reports)
+	}
+}
+
+func TestScrubbingReplacesCopyFromAnotherTree(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	cluster.nodes[0].writeFile(getID(0), buildForeignSegment(t))
+	writeCopies(0, cluster.nodes[1:]...)
+	cluster.startAll()
+	cluster.waitForCopies(0, 3)
+}
+
+func TestDeleteLogRequiresItsRemovalFromTheConfiguration(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	operator := cluster.openClient(pki.RoleOperator)
+	if err := operator.DeleteLog(t.Context(), testLog.ID); err == nil || len(cluster.listHolders(0)) != 3 {
+		t.Fatalf("DeleteLog of a configured log returned %v and left %d copies", err, len(cluster.listHolders(0)))
+	}
+	for _, node := range cluster.nodes {
+		node.stop()
+	}
+	cluster.configure = func(options *storage.Options) { options.Logs = nil }
+	cluster.startAll()
+	waitUntil(t, "DeleteLog succeeds", func() bool { return operator.DeleteLog(t.Context(), testLog.ID) == nil })
+	view, err := catalog.ReadView(t.Context(), cluster.etcd, testLog.ID)
+	requireNoError(t, err)
+	if len(view) > 0 || len(cluster.listHolders(0)) > 0 {
+		t.Fatalf("%d catalog records and %d copies remain", len(view), len(cluster.listHolders(0)))
+	}
+}

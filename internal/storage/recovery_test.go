@@ -1,0 +1,158 @@
+package storage_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/storage"
+)
+
+// disableRepair leaves the work to recovery: the coordinator acts at its second
+// poll, which then never comes.
+func disableRepair(options *storage.Options) { options.RepairDelay = 24 * time.Hour }
+
+// Snapshot all nodes, seal a segment and trim the WAL. Restore the nodes in
+// turn, each as soon as the previous one is ready.
+func TestSchedule07RestoringNodesInTurnKeepsSealedSegment(t *testing.T) {
+	t.Parallel()
+	for name, restoresCatalog := range map[string]bool{"current catalog": false, "catalog restored with each node": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t, 3)
+			cluster.configure = disableRepair
+			cluster.startAll()
+			snapshots := make([]string, len(cluster.nodes))
+			for i, node := range cluster.nodes {
+				snapshots[i] = t.TempDir()
+				requireNoError(t, os.CopyFS(snapshots[i], os.DirFS(node.directory)))
+			}
+			cluster.publish(ct.SegmentSize)
+			for _, node := range cluster.nodes {
+				node.waitUntilTrimmed(ct.SegmentSize)
+			}
+			for i, node := range cluster.nodes {
+				node.wipe()
+				requireNoError(t, os.CopyFS(node.directory, os.DirFS(snapshots[i])))
+				if restoresCatalog {
+					cluster.wipeCatalog()
+				}
+				node.start()
+				node.waitUntilReady()
+				if copyCount := len(cluster.listHolders(0)); copyCount < 2 {
+					t.Fatalf("node %s is ready while the segment has %d copies", node.Name, copyCount)
+				}
+			}
+			checkTile(t, cluster.nodes[0].store, getID(0).GetDataTile(7))
+		})
+	}
+}
+
+func TestLossSurvivesRestartsUntilEnoughCopiesAreVerified(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	cluster.configure = disableRepair
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	wiped := cluster.nodes[0]
+	cluster.nodes[1].stop()
+	cluster.nodes[2].stop()
+	for range 2 {
+		wiped.wipe()
+		wiped.start()
+		waitUntil(t, "the node reports its loss", func() bool {
+			waiting := wiped.store.Waiting()
+			if len(waiting) == 0 {
+				t.Fatal("node is ready although no copy of its lost segment is reachable")
+			}
+			return strings.Contains(waiting[0], storage.ErrUnavailable.Error())
+		})
+	}
+	cluster.nodes[1].start()
+	wiped.waitUntilReady()
+	if !wiped.holds(0) {
+		t.Fatal("node is ready with a single copy in the cluster")
+	}
+}
+
+// A cold start empties the catalog, and the nodes return at different times.
+func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.configure = disableRepair
+	writeCopies(1, cluster.nodes[1:]...)
+	first := cluster.nodes[0]
+	cluster.nodes[1].start()
+	first.start()
+	waitUntil(t, "the node names its silent peers", func() bool {
+		return strings.Contains(strings.Join(first.store.Waiting(), ""), "[n3 n4]")
+	})
+	// Segment 0 has no known copy and segment 1 has one, so n3 may hold the others.
+	waitUntil(t, "removing a silent node is reported as unsafe", func() bool {
+		remaining, err := first.store.InspectNode(t.Context(), "n3")
+		return err == nil && remaining == storage.Redundancy{1, 1}
+	})
+	cluster.nodes[2].start()
+	first.waitUntilReady()
+	if first.holds(1) {
+		t.Fatal("node copied a segment that it never lost")
+	}
+}
+
+func TestCorruptCopyIsNotServedAndIsReplaced(t *testing.T) {
+	t.Parallel()
+	tile := getID(0).GetDataTile(200)
+	for name, damage := range map[string]func(*testNode){
+		"bit flip":  func(node *testNode) { node.corruptTile(tile) },
+		"truncated": func(node *testNode) { requireNoError(node.cluster.t, os.Truncate(node.getPath(getID(0)), 10_000)) },
+		"deleted":   func(node *testNode) { requireNoError(node.cluster.t, os.Remove(node.getPath(getID(0)))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t, 3)
+			writeCopies(0, cluster.nodes...)
+			cluster.startAll()
+			cluster.etcd.isDown.Store(true)
+			damage(cluster.nodes[0])
+			checkTile(t, cluster.nodes[0].store, tile)
+			cluster.waitForCopies(0, 3)
+			cluster.nodes[0].waitUntilReady()
+		})
+	}
+}
+
+func TestSegmentIsSalvagedFromThreeDamagedCopies(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	writeCopies(0, cluster.nodes...)
+	for position, node := range cluster.nodes {
+		node.corruptTile(getID(0).GetDataTile(position))
+	}
+	cluster.startAll()
+	cluster.waitForCopies(0, 3)
+}
+
+func TestFileOfNewerVersionIsLeftUntouched(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	newer := appendChecksum([]byte("TLOGSEG\n\x00\x00\x00\x02"))
+	node := cluster.nodes[0]
+	node.writeFile(getID(0), newer)
+	writeCopies(0, cluster.nodes[1])
+	cluster.startAll()
+	cluster.publish(ct.SegmentSize)
+	node.waitUntilTrimmed(ct.SegmentSize)
+	checkTile(t, node.store, getID(0).GetDataTile(0))
+	if actual, err := os.ReadFile(node.getPath(getID(0))); !bytes.Equal(actual, newer) {
+		t.Fatalf("file of version 2 now has %d bytes (error %v)", len(actual), err)
+	}
+}
+
+func appendChecksum(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)))
+}

@@ -1,0 +1,123 @@
+package storage_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+func (c *testCluster) waitForRedundancy(store *storage.Store, expected storage.Redundancy) {
+	c.t.Helper()
+	waitUntil(c.t, "the coordinator reports the expected redundancy", func() bool {
+		actual, err := store.ReadRedundancy(c.t.Context())
+		return err == nil && actual[testShard] == expected
+	})
+}
+
+func TestCopiesOfDestroyedNodeAreReplacedAfterCatalogIsWiped(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	writeCopies(0, cluster.nodes[:3]...)
+	cluster.startAll()
+	cluster.nodes[0].wipe()
+	cluster.wipeCatalog()
+	cluster.waitForCopies(0, 3)
+	waitUntil(t, "the catalog lists the new holders", func() bool {
+		view, err := catalog.ReadView(t.Context(), cluster.etcd, testLog.ID)
+		return err == nil && slices.Equal(slices.Sorted(slices.Values(view.FindHolders(0))), []topology.NodeName{"n2", "n3", "n4"})
+	})
+	cluster.waitForRedundancy(cluster.nodes[1].store, storage.Redundancy{3: 1})
+	cluster.nodes[3].stop()
+	cluster.waitForRedundancy(cluster.nodes[1].store, storage.Redundancy{2: 1})
+
+	var exported []float64
+	for _, node := range cluster.nodes[1:3] {
+		families, err := node.metrics.Gather()
+		requireNoError(t, err)
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				if family.GetName() == "tilelog_segments" {
+					exported = append(exported, metric.GetGauge().GetValue())
+				}
+			}
+		}
+	}
+	if expected := []float64{0, 0, 1, 0}; !slices.Equal(exported, expected) {
+		t.Fatalf("tilelog_segments is %v over all nodes, expected %v", exported, expected)
+	}
+}
+
+func TestDrainMovesCopiesAway(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	draining, observer, spare := cluster.nodes[0], cluster.nodes[1], cluster.nodes[3]
+	writeCopies(0, cluster.nodes[:3]...)
+	cluster.startAll()
+	inspect := func() storage.Redundancy {
+		remaining, err := observer.store.InspectNode(t.Context(), draining.Name)
+		requireNoError(t, err)
+		return remaining
+	}
+	spare.stop()
+	cluster.nodes[2].stop()
+	draining.updateRow(func(row *topology.Node) { row.Draining = true })
+	waitUntil(t, "removal is reported to leave one copy", func() bool { return inspect() == storage.Redundancy{1: 1} })
+
+	cluster.nodes[2].start()
+	spare.start()
+	waitUntil(t, "the drain is complete", func() bool { return inspect().CountSegments() == 0 && !draining.holds(0) })
+	if holders := cluster.listHolders(0); !slices.Equal(holders, cluster.nodes[1:]) {
+		t.Fatalf("segment has %d holders after the drain, expected the three other nodes", len(holders))
+	}
+}
+
+func TestNewNodeReceivesItsShare(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	const segmentCount = 3
+	for index := range ct.SegmentIndex(segmentCount) {
+		writeCopies(index, cluster.nodes[:3]...)
+	}
+	cluster.startAll()
+	waitUntil(t, "the empty node has a copy", func() bool { return cluster.nodes[3].holds(0) })
+	for index := range ct.SegmentIndex(segmentCount) {
+		cluster.waitForCopies(index, 3)
+	}
+}
+
+func TestRemovalNeverLeavesFewerThanThreeCopies(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.configure = disableRepair
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	remove := func(pool *peer.Pool, name topology.NodeName) error {
+		request := &storagepb.RemoveRequest{Segment: storagepb.EncodeID(getID(0)), Keepers: []string{"n1", "n2", "n3", "n4"}}
+		_, err := storagepb.NewSegmentsClient(pool.Conn(name, peer.Repair)).Remove(t.Context(), request)
+		return err
+	}
+	if err := remove(cluster.peers.Add("reader", topology.RoleRead).Pool, "n1"); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("Remove from a read node returned %v, expected PermissionDenied", err)
+	}
+	var group sync.WaitGroup
+	for _, node := range cluster.nodes {
+		group.Go(func() { _ = remove(node.Pool, node.Name) })
+	}
+	group.Wait()
+	for _, node := range cluster.nodes {
+		_ = remove(node.Pool, node.Name)
+	}
+	if copyCount := len(cluster.listHolders(0)); copyCount != 3 {
+		t.Fatalf("%d copies remain after every node was told to remove its own, expected 3", copyCount)
+	}
+}
