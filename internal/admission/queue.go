@@ -137,6 +137,14 @@ func (q *Queue) checkLimits(level *priorityLevel, client Client) error {
 
 // Release returns a slot.
 func (q *Queue) Release() {
+	// Waking a goroutine can be a system call, so it happens outside the mutex.
+	if next := q.reassignSlot(); next != nil {
+		close(next.granted)
+	}
+}
+
+// reassignSlot returns the waiter that now owns a released slot, or nil.
+func (q *Queue) reassignSlot() *waiter {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for i := range q.levels {
@@ -145,11 +153,11 @@ func (q *Queue) Release() {
 			level.rotation.MoveToBack(front)
 			next := front.Value.(*flow).getOldestWaiter()
 			q.removeWaiter(level, next)
-			close(next.granted)
-			return
+			return next
 		}
 	}
 	q.freeSlots++
+	return nil
 }
 
 // CountWaiters returns the queue length.

@@ -47,7 +47,8 @@ func (t *connectionTracker) observeState(connection net.Conn, state http.ConnSta
 	defer t.mutex.Unlock()
 	switch isTracked := t.removeConnection(connection); {
 	case state == http.StateNew:
-		timer := time.AfterFunc(headerTimeout, func() { t.refuseLateHeader(connection) })
+		deadline := time.Now().Add(headerTimeout)
+		timer := time.AfterFunc(headerTimeout, func() { t.refuseLateHeader(connection, deadline) })
 		t.connections[connection] = trackedConnection{t.waiting.PushBack(connection), timer}
 		if len(t.connections) > t.limit {
 			oldest := t.waiting.Front().Value.(net.Conn)
@@ -75,15 +76,15 @@ func (t *connectionTracker) removeConnection(connection net.Conn) (isTracked boo
 }
 
 // refuseLateHeader answers 408 where net/http would close a new connection silently.
-func (t *connectionTracker) refuseLateHeader(connection net.Conn) {
+func (t *connectionTracker) refuseLateHeader(connection net.Conn, deadline time.Time) {
 	defer connection.Close()
-	kind, message := t.refusals.Count(refusal.OtherEndpoint,
-		refusal.RequestTimeout.Errorf("the request header did not arrive within %s", headerTimeout))
+	kind, message := t.refusals.Count(refusal.OtherEndpoint, refusal.NewTimeout("header", deadline))
 	response := http.Response{
 		StatusCode: kind.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
-		Header: http.Header{"Content-Type": {"text/plain; charset=utf-8"}, "Cache-Control": {"no-store"}},
+		Header: http.Header{"Content-Type": {"text/plain; charset=utf-8"}},
 		Body:   io.NopCloser(strings.NewReader(message + "\n")),
 	}
+	kind.SetHeader(response.Header)
 	// A write error means that the client has gone.
 	_ = response.Write(connection)
 }

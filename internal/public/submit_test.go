@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -197,7 +198,12 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		// On a busy machine the server can notice a timeout late; see refusal.NewTimeout.
+		wasStalled := strings.Contains(string(must(io.ReadAll(response.Body))), "the node stalled")
 		response.Body.Close()
+		if wasStalled && expected == http.StatusRequestTimeout {
+			expected = http.StatusServiceUnavailable
+		}
 		if response.StatusCode != expected {
 			t.Errorf("%.90q: status is %d, expected %d", text, response.StatusCode, expected)
 		}

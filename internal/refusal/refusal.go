@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -57,6 +58,14 @@ var (
 	Unavailable          = Kind{http.StatusServiceUnavailable, "unavailable"}
 )
 
+// SetHeader adds the caching and retry fields of this kind to header.
+func (k Kind) SetHeader(header http.Header) {
+	header.Set("Cache-Control", "no-store")
+	if k.Status == http.StatusServiceUnavailable || k.Status == http.StatusTooManyRequests {
+		header.Set("Retry-After", "1")
+	}
+}
+
 // Error is an error that determines its HTTP response.
 type Error struct {
 	Kind
@@ -77,6 +86,16 @@ func (e *Error) Unwrap() error { return e.detail }
 // NewUnknownShard refuses a shard that is not configured.
 func NewUnknownShard(shard ct.ShardName) error {
 	return UnknownShard.Errorf("this log has no shard %.200q", shard)
+}
+
+// NewTimeout refuses a request of which part did not arrive by deadline. A deadline
+// that is noticed late implicates the node, which may have been paused.
+func NewTimeout(part string, deadline time.Time) error {
+	const maxTimerDelay = 250 * time.Millisecond
+	if time.Since(deadline) > maxTimerDelay {
+		return Unavailable.Errorf("the node stalled while reading the request %s", part)
+	}
+	return RequestTimeout.Errorf("the request %s did not arrive in time", part)
 }
 
 // RequireMethod refuses any method but allowed. GET implies HEAD.
@@ -116,9 +135,6 @@ func (w *Writer) Count(endpoint Endpoint, err error) (kind Kind, message string)
 // Write counts a refusal and sends its message as plain text.
 func (w *Writer) Write(response http.ResponseWriter, endpoint Endpoint, err error) {
 	kind, message := w.Count(endpoint, err)
-	response.Header().Set("Cache-Control", "no-store")
-	if kind.Status == http.StatusServiceUnavailable || kind.Status == http.StatusTooManyRequests {
-		response.Header().Set("Retry-After", "1")
-	}
+	kind.SetHeader(response.Header())
 	http.Error(response, message, kind.Status)
 }

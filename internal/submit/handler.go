@@ -156,7 +156,7 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	client := h.clients.IdentifyClient(request)
 	reservation := h.memory.NewReservation(client)
 	defer reservation.Release()
-	certificates, err := readChain(request, &reservation)
+	certificates, err := readChain(request, deadline, &reservation)
 	if err != nil {
 		return err
 	}

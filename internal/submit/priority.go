@@ -26,8 +26,10 @@ const (
 
 	maxSigningDelay = 400 * time.Millisecond
 	memoryBytes     = 256 << 20
-	// yieldPeriod is the amount of signature work between yields.
-	yieldPeriod = time.Millisecond
+	// yieldPeriod is the amount of signature work between yields. The two highest
+	// priorities use urgentYieldPeriod, or refusing other requests would starve them.
+	yieldPeriod       = time.Millisecond
+	urgentYieldPeriod = 10 * time.Millisecond
 )
 
 var (
@@ -92,7 +94,11 @@ func (q *processorQueue) runWork(ctx context.Context, priority admission.Priorit
 	defer q.Release()
 	start := time.Now()
 	err := work()
-	if q.workSinceYield.Add(int64(time.Since(start))) >= int64(yieldPeriod) {
+	period := yieldPeriod
+	if priority <= priorityPrecertificate {
+		period = urgentYieldPeriod
+	}
+	if q.workSinceYield.Add(int64(time.Since(start))) >= int64(period) {
 		q.workSinceYield.Store(0)
 		// The slot stays taken until the goroutines that are now runnable have run.
 		runtime.Gosched()

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
@@ -29,11 +30,10 @@ var (
 	buffers = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 
 	errBodyTooLarge = refusal.BodyTooLarge.Errorf("the request body exceeds %d bytes", maxBodyBytes)
-	errBodyTimeout  = refusal.RequestTimeout.Errorf("the request body did not arrive within %s", holdTimeout)
 )
 
 // readChain returns the DER certificates of an add-chain or add-pre-chain request.
-func readChain(request *http.Request, reservation *admission.Reservation) ([][]byte, error) {
+func readChain(request *http.Request, deadline time.Time, reservation *admission.Reservation) ([][]byte, error) {
 	if request.ContentLength > maxBodyBytes {
 		return nil, errBodyTooLarge
 	}
@@ -43,6 +43,9 @@ func readChain(request *http.Request, reservation *admission.Reservation) ([][]b
 	buffer := buffers.Get().(*[pooledBufferBytes]byte)
 	defer buffers.Put(buffer)
 	body, err := readBody(request.Body, buffer[:0], reservation)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, refusal.NewTimeout("body", deadline)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -60,8 +63,6 @@ func readBody(source io.Reader, body []byte, reservation *admission.Reservation)
 			return nil, errBodyTooLarge
 		case errors.Is(err, io.EOF):
 			return body, nil
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return nil, errBodyTimeout
 		case err != nil:
 			return nil, refusal.MalformedRequest.Errorf("read request body: %w", err)
 		case len(body) == cap(body):
