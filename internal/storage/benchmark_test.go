@@ -26,13 +26,7 @@ func getCPUTime(b *testing.B) time.Duration {
 // BenchmarkSealing measures one segment of real entries from its publication
 // until three nodes hold it and have trimmed, with the CPU time of all nodes.
 func BenchmarkSealing(b *testing.B) {
-	b.Run("copy", func(b *testing.B) { measureSealing(b, false) })
-	b.Run("everywhere", func(b *testing.B) { measureSealing(b, true) })
-}
-
-func measureSealing(b *testing.B, sealEverywhere bool) {
 	cluster := newTestCluster(b, 3)
-	cluster.configure = func(options *storage.Options) { options.SealEverywhere = sealEverywhere }
 	cluster.content = segmenttest.NewRealisticLog(b)
 	cluster.startAll()
 	_, err := getID(ct.SegmentIndex(b.N - 1)).ReadRoot(cluster.content.ReadTile) // Fills the cache of roots.

@@ -94,8 +94,6 @@ type Options struct {
 	RepairDelay time.Duration
 	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
 	ReserveBytes uint64
-	// SealEverywhere is for comparison only; see journal/sealing.md.
-	SealEverywhere bool
 }
 
 // Store is a node's access to sealed segments. It is safe for concurrent use.
@@ -138,7 +136,6 @@ func Open(options Options) (*Store, error) {
 	s.sealer = sealing.New(sealing.Options{
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
 		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Logger: logger,
-		SealEverywhere: options.SealEverywhere,
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing,

@@ -60,8 +60,6 @@ type Options struct {
 	Disk              *disk.Disk
 	Client            *remote.Client
 	Logger            *slog.Logger
-	// SealEverywhere makes every member build the segment instead of copying it.
-	SealEverywhere bool
 }
 
 // Sealer seals the logs of one node.
@@ -168,10 +166,6 @@ func (j *job) advance(ctx context.Context) error {
 
 	table, requiredCopies, elapsed := j.options.Client.GetTable(), j.options.GetRequiredCopies(), time.Since(j.startedAt)
 	switch {
-	case j.options.SealEverywhere && !slices.Contains(holders, j.options.Name):
-		j.sealing.Store(j.id, struct{}{})
-		defer j.sealing.Delete(j.id)
-		return j.build(ctx, root)
 	case j.options.Client.CountDurableHosts(copies, root) >= requiredCopies:
 		// Trim is cumulative, so each segment waits for its predecessor.
 		if first, _ := getPendingRange(j.replica); first != j.id.Index {
