@@ -1,0 +1,26 @@
+// Package e2e tests the tilelog binary from outside, on clusters of real processes.
+package e2e
+
+import (
+	"context"
+	"log"
+	"os"
+	"testing"
+
+	"navarretrust.example/tilelog/internal/harness"
+)
+
+// binaries is read-only once the tests run.
+var binaries = harness.Binaries{}
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "tilelog-e2e-")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer os.RemoveAll(directory)
+	if err := binaries.Build(context.Background(), directory, harness.Tilelog, harness.FaultNode, harness.Etcd); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
