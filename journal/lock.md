@@ -1,0 +1,59 @@
+# The lock
+
+## Problem
+
+etcd is safe only while its disks are. A member that was restored votes with its old log, and one such member can make
+the cluster forget an acknowledged compare-and-swap (CAS). The lock must also come back unaided after every node has
+lost power.
+
+## Which lock
+
+| Option | Verdict |
+|---|---|
+| A cloud store with conditional writes | Another service to run, and tens of milliseconds per commit. |
+| Our own Raft on etcd's library | More code to get wrong, and no watch or catalog. |
+| External etcd | Supported. It is the operator's to restore, so storage must detect its rollbacks anyway. |
+| **Embedded etcd** | The default: one binary, and a CAS from a member's own process is a function call. |
+
+## Restart
+
+A member never opens its old directory. The leader removes its old ID and adds an empty learner, which promotes itself.
+Measured on three local processes: 62 and 67 ms from the request to voting.
+
+## Cold start
+
+The first design: all members report their last (term, index), the freshest restarts with `ForceNewCluster`, and attempt
+IDs keep two cold starts apart. Reading etcd's `bootstrap.go` showed three problems, so it was never built:
+
+- `ForceNewCluster` discards entries above the persisted commit index. Keeping them means editing etcd's WAL.
+- It opens the bbolt file, which has no checksums. A flipped bit gives a wrong value or a panic on every start.
+- "Freshest" compares terms across cluster generations and membership changes, so it needs more durable state, which can
+  roll back too.
+
+**Chosen: recover the records, not the cluster.** The founder collects every lock record that appears in any member's
+etcd WAL, which is checksummed, and writes the latest of each into a new, empty cluster. It does not matter whether that
+CAS succeeded: a head is proposed only once it is durable on a majority of the write set, and every later takeover adopts
+such a head. The leader swaps each record for itself every 5 s, so that it is in the recent WAL of every member.
+
+That removed the need for attempt IDs and stored member lists:
+
+- A cluster serves only once a majority of the lock nodes votes in it, and a member of a smaller cluster joins the larger.
+- A cold start waits 3 s for all lock nodes, and then proceeds with a majority. If one of those has a stale disk, the
+  lock may have gone back. That is the case that storage has to handle for an external etcd anyway, and storage still waits for all of
+  *its* members. So the lock needs no manual recovery.
+
+The cost: every other key (membership, catalog, roots) is lost in a cold start and is published again by its writers.
+They needed that for a wiped external etcd in any case.
+
+Every node with the lock role votes; a "spare" is just a further voter. The leader removes a member that has been
+unreachable for 10 s, as long as a majority of the lock nodes remains.
+
+## Facts about etcd that the code relies on
+
+- A proposal forwarded to a leader that has died is dropped, and its caller waits for 5 s or more. Transactions are
+  therefore repeated on `LeaderChangedNotify`.
+- A joining member asks every listed member for its version and member list, with timeouts of 5 to 10 s. The leader
+  therefore removes unreachable members before it admits a learner.
+- `clientv3` resumes a broken watch at its last revision. After a cold start that revision is in the future, and the
+  watch would be silent. Stream errors are therefore made final.
+- `embed.Etcd.Close` waits for a leadership transfer, also to a dead member, so `HardStop` comes first.
