@@ -21,6 +21,9 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newServeCommand(),
 		newDevCommand(),
+		newStatusCommand(),
+		newNodeCommand(),
+		newRecoverCommand(),
 		newLoadCommand(),
 		newVerifyHistoryCommand(),
 	)

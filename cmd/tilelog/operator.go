@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/operator"
 )
 
@@ -29,4 +32,33 @@ func runAsOperator(command *cobra.Command, run func(command *cobra.Command, conn
 		return run(command, connection, arguments)
 	}
 	return command
+}
+
+// newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// findLogs resolves shard names before any of them is acted on.
+func findLogs(connection *operator.Connection, names []string) (logs []*ct.Log, _ error) {
+	for _, name := range names {
+		log, err := connection.FindLog(ct.ShardName(name))
+		if err != nil {
+			return nil, err
+		}
+		logs = append(logs, log)
+	}
+	return logs, nil
+}
+
+func printTextOrJSON(command *cobra.Command, value fmt.Stringer, isJSON bool) error {
+	if !isJSON {
+		_, err := fmt.Fprintln(command.OutOrStdout(), value)
+		return err
+	}
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
 }

@@ -40,7 +40,7 @@ func Load(path string) (*Node, error) {
 
 // DecodeFile decodes a versioned YAML file strictly, and returns its content.
 func DecodeFile[T any](path string, destination *T) ([]byte, error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +122,8 @@ func findLine(content []byte, field string) int {
 	return 1
 }
 
-// readTextFile reads a file without its byte order mark and carriage returns.
-func readTextFile(path string) ([]byte, error) {
+// ReadTextFile reads a file without its byte order mark and carriage returns.
+func ReadTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	return bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\r\n"), []byte("\n")), err
 }

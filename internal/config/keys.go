@@ -63,7 +63,7 @@ func ReadPrivateKey(path string) (*ecdsa.PrivateKey, error) { return readKey[*ec
 
 // readKey returns the first key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
 func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}

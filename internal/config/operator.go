@@ -28,6 +28,9 @@ func LoadOperator(directory string) (*Operator, []*ct.Log, error) {
 	if _, err := DecodeFile(filepath.Join(directory, OperatorFile), operator); err != nil {
 		return nil, nil, err
 	}
+	if operator.Version != Version || len(operator.Seeds) == 0 || len(operator.Shards) == 0 || operator.WriteSetSize < 1 {
+		return nil, nil, fmt.Errorf("%s lacks version, seeds, shards or write_set_size", filepath.Join(directory, OperatorFile))
+	}
 	var keys Keys
 	for i := range operator.Shards {
 		shard := &operator.Shards[i]

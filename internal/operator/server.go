@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"navarretrust.example/tilelog/internal/admin"
 	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/peer"
@@ -18,8 +17,8 @@ import (
 
 // ServerOptions configures a node's side of the operator's calls.
 type ServerOptions struct {
-	Registry   *cluster.Registry
-	ReadStatus func(context.Context) admin.Status
+	Registry     *cluster.Registry
+	DescribeNode func() NodeDescription
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
 }
@@ -34,20 +33,20 @@ type server struct {
 	options ServerOptions
 }
 
-func encodeDocument[T any](ctx context.Context, read func(context.Context) T) (*operatorpb.Document, error) {
+func encodeDocument[T any](ctx context.Context, read func() T) (*operatorpb.Document, error) {
 	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
 		return nil, err
 	}
-	content, err := json.Marshal(read(ctx))
+	content, err := json.Marshal(read())
 	return &operatorpb.Document{Json: content}, err
 }
 
 func (s *server) ListNodes(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
-	return encodeDocument(ctx, func(context.Context) []topology.Node { return s.options.Registry.Nodes() })
+	return encodeDocument(ctx, s.options.Registry.Nodes)
 }
 
-func (s *server) GetStatus(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
-	return encodeDocument(ctx, s.options.ReadStatus)
+func (s *server) DescribeNode(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
+	return encodeDocument(ctx, s.options.DescribeNode)
 }
 
 func (s *server) SetDraining(ctx context.Context, request *operatorpb.SetDrainingRequest) (*operatorpb.Empty, error) {

@@ -209,10 +209,10 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node2\xc0\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node2\xc3\x02\n" +
 	"\bOperator\x12F\n" +
-	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12F\n" +
-	"\tGetStatus\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +
+	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12I\n" +
+	"\fDescribeNode\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +
 	"\vSetDraining\x12'.tilelog.operator.v1.SetDrainingRequest\x1a\x1a.tilelog.operator.v1.Empty\x12P\n" +
 	"\n" +
 	"RemoveNode\x12&.tilelog.operator.v1.RemoveNodeRequest\x1a\x1a.tilelog.operator.v1.EmptyB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
@@ -238,11 +238,11 @@ var file_internal_operator_operatorpb_operator_proto_goTypes = []any{
 }
 var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	0, // 0: tilelog.operator.v1.Operator.ListNodes:input_type -> tilelog.operator.v1.Empty
-	0, // 1: tilelog.operator.v1.Operator.GetStatus:input_type -> tilelog.operator.v1.Empty
+	0, // 1: tilelog.operator.v1.Operator.DescribeNode:input_type -> tilelog.operator.v1.Empty
 	2, // 2: tilelog.operator.v1.Operator.SetDraining:input_type -> tilelog.operator.v1.SetDrainingRequest
 	3, // 3: tilelog.operator.v1.Operator.RemoveNode:input_type -> tilelog.operator.v1.RemoveNodeRequest
 	1, // 4: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
-	1, // 5: tilelog.operator.v1.Operator.GetStatus:output_type -> tilelog.operator.v1.Document
+	1, // 5: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
 	0, // 6: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
 	0, // 7: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
 	4, // [4:8] is the sub-list for method output_type

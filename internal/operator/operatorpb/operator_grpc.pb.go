@@ -19,10 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_ListNodes_FullMethodName   = "/tilelog.operator.v1.Operator/ListNodes"
-	Operator_GetStatus_FullMethodName   = "/tilelog.operator.v1.Operator/GetStatus"
-	Operator_SetDraining_FullMethodName = "/tilelog.operator.v1.Operator/SetDraining"
-	Operator_RemoveNode_FullMethodName  = "/tilelog.operator.v1.Operator/RemoveNode"
+	Operator_ListNodes_FullMethodName    = "/tilelog.operator.v1.Operator/ListNodes"
+	Operator_DescribeNode_FullMethodName = "/tilelog.operator.v1.Operator/DescribeNode"
+	Operator_SetDraining_FullMethodName  = "/tilelog.operator.v1.Operator/SetDraining"
+	Operator_RemoveNode_FullMethodName   = "/tilelog.operator.v1.Operator/RemoveNode"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -33,8 +33,8 @@ const (
 type OperatorClient interface {
 	// ListNodes returns the node's membership table, a JSON array of topology.Node.
 	ListNodes(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Document, error)
-	// GetStatus returns the node's status.json.
-	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Document, error)
+	// DescribeNode returns the node's own state, a JSON operator.NodeDescription.
+	DescribeNode(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Document, error)
 	SetDraining(ctx context.Context, in *SetDrainingRequest, opts ...grpc.CallOption) (*Empty, error)
 	// RemoveNode drops a down node from the membership table. A submit node also
 	// withdraws the roots that only the dropped node listed.
@@ -59,10 +59,10 @@ func (c *operatorClient) ListNodes(ctx context.Context, in *Empty, opts ...grpc.
 	return out, nil
 }
 
-func (c *operatorClient) GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Document, error) {
+func (c *operatorClient) DescribeNode(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Document, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Document)
-	err := c.cc.Invoke(ctx, Operator_GetStatus_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Operator_DescribeNode_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +97,8 @@ func (c *operatorClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, 
 type OperatorServer interface {
 	// ListNodes returns the node's membership table, a JSON array of topology.Node.
 	ListNodes(context.Context, *Empty) (*Document, error)
-	// GetStatus returns the node's status.json.
-	GetStatus(context.Context, *Empty) (*Document, error)
+	// DescribeNode returns the node's own state, a JSON operator.NodeDescription.
+	DescribeNode(context.Context, *Empty) (*Document, error)
 	SetDraining(context.Context, *SetDrainingRequest) (*Empty, error)
 	// RemoveNode drops a down node from the membership table. A submit node also
 	// withdraws the roots that only the dropped node listed.
@@ -116,8 +116,8 @@ type UnimplementedOperatorServer struct{}
 func (UnimplementedOperatorServer) ListNodes(context.Context, *Empty) (*Document, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListNodes not implemented")
 }
-func (UnimplementedOperatorServer) GetStatus(context.Context, *Empty) (*Document, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+func (UnimplementedOperatorServer) DescribeNode(context.Context, *Empty) (*Document, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeNode not implemented")
 }
 func (UnimplementedOperatorServer) SetDraining(context.Context, *SetDrainingRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetDraining not implemented")
@@ -164,20 +164,20 @@ func _Operator_ListNodes_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Operator_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Operator_DescribeNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(OperatorServer).GetStatus(ctx, in)
+		return srv.(OperatorServer).DescribeNode(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Operator_GetStatus_FullMethodName,
+		FullMethod: Operator_DescribeNode_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OperatorServer).GetStatus(ctx, req.(*Empty))
+		return srv.(OperatorServer).DescribeNode(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -230,8 +230,8 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Operator_ListNodes_Handler,
 		},
 		{
-			MethodName: "GetStatus",
-			Handler:    _Operator_GetStatus_Handler,
+			MethodName: "DescribeNode",
+			Handler:    _Operator_DescribeNode_Handler,
 		},
 		{
 			MethodName: "SetDraining",

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/operator"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var checkpointFiles []string
+	var isDryRun bool
+	command := &cobra.Command{
+		Use:   "recover [SHARD...]",
+		Short: "Resume shards that wait for a lost machine or a wiped lock",
+		Long: `Show what the lock and each storage node hold of each shard (default: all), and
+resume it if the intact data directories prove that no receipt is lost. Otherwise
+the shard signs nothing. A shard that is serving is left alone.`,
+	}
+	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal (repeatable)")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence")
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		logs, err := findLogs(connection, arguments)
+		if err != nil {
+			return err
+		}
+		if len(logs) == 0 {
+			logs = connection.Logs
+		}
+		checkpoints, err := readNewestCheckpoints(connection, logs, checkpointFiles)
+		if err != nil {
+			return err
+		}
+		for _, log := range logs {
+			connection.WriteEvidence(command.Context(), command.OutOrStdout(), log)
+			if !isDryRun {
+				err = errors.Join(err, connection.RecoverShard(command.Context(), command.OutOrStdout(), log, checkpoints[log]))
+			}
+		}
+		return err
+	})
+}
+
+func readNewestCheckpoints(connection *operator.Connection, logs []*ct.Log, paths []string) (map[*ct.Log]ct.Checkpoint, error) {
+	newest := map[*ct.Log]ct.Checkpoint{}
+	for _, path := range paths {
+		content, err := config.ReadTextFile(path)
+		if err != nil {
+			return nil, err
+		}
+		log, checkpoint, err := connection.VerifyCheckpoint(content)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		case !slices.Contains(logs, log):
+			return nil, fmt.Errorf("%s is a checkpoint of shard %s, which is not among the arguments", path, log.Name)
+		case checkpoint.Timestamp > newest[log].Timestamp:
+			newest[log] = checkpoint
+		}
+	}
+	return newest, nil
+}

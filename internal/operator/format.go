@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+)
+
+// formatTable aligns tab-separated header and rows. Empty cells become "-".
+func formatTable(header string, rows [][]string) string {
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(writer, header)
+	for _, row := range rows {
+		for i, cell := range row {
+			row[i] = cmp.Or(replaceControls(cell), "-")
+		}
+		fmt.Fprintln(writer, strings.Join(row, "\t"))
+	}
+	_ = writer.Flush() // A strings.Builder does not fail.
+	return text.String()
+}
+
+// replaceControls keeps text from other machines from controlling the terminal.
+func replaceControls(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}
+
+func joinNames[Name ~string](names []Name) string {
+	texts := make([]string, len(names))
+	for i, name := range names {
+		texts[i] = string(name)
+	}
+	return strings.Join(texts, ",")
+}
+
+func formatTime(instant time.Time, layout string) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(layout)
+}
+
+// String returns a table of the nodes, a table of the shards, and the problems.
+func (s Status) String() string {
+	var nodeRows, shardRows [][]string
+	for _, node := range s.Nodes {
+		state := string(node.State)
+		if node.Draining {
+			state += ",draining"
+		}
+		nodeRows = append(nodeRows, []string{string(node.Name), state, node.Host, node.Zone, joinNames(node.Roles),
+			humanize.IBytes(node.FreeBytes), formatTime(node.CertificateExpiry, time.DateOnly)})
+	}
+	for _, shard := range s.Shards {
+		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), fmt.Sprint(shard.Segments.CountSegments()),
+			string(shard.Sequencer), joinNames(shard.WriteSet), formatTime(shard.CheckpointTime, time.RFC3339)})
+	}
+	text := formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY", nodeRows) + "\n" +
+		formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT", shardRows) + "\n"
+	if len(s.Problems) == 0 {
+		return text + "The cluster is healthy."
+	}
+	return text + "Problems:" + formatList(s.Problems)
+}
+
+// formatTreeSize returns "" if the size is unknown.
+func (s ShardStatus) formatTreeSize() string {
+	if s.CheckpointTime.IsZero() {
+		return ""
+	}
+	return fmt.Sprint(s.TreeSize)
+}
+
+// formatList starts a new, indented line for each item.
+func formatList(items []string) string {
+	var text strings.Builder
+	for _, item := range items {
+		text.WriteString("\n  " + replaceControls(item))
+	}
+	return text.String()
+}

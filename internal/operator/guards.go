@@ -1,0 +1,104 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+var errNotMember = errors.New("it is not a member of the cluster; `tilelog status` lists the members")
+
+// splitNodes returns the named node, or the zero value, and the others that are up.
+func splitNodes(nodes []NodeStatus, name topology.NodeName) (named NodeStatus, others []NodeStatus) {
+	for _, node := range nodes {
+		if node.Name == name {
+			named = node
+		} else if node.State != topology.StateDown {
+			others = append(others, node)
+		}
+	}
+	return named, others
+}
+
+// countHosts returns the number of hosts with a node that has role and is not draining.
+func countHosts(nodes []NodeStatus, role topology.Role) int {
+	hosts := map[string]bool{}
+	for _, node := range nodes {
+		if node.HasRole(role) && !node.Draining {
+			hosts[node.Host] = true
+		}
+	}
+	return len(hosts)
+}
+
+func countLockNodes(nodes []NodeStatus) (count int) {
+	for _, node := range nodes {
+		if node.HasRole(topology.RoleLock) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkDrain returns an error unless the other nodes can take over every role of
+// the named one. A drain is voluntary, so the lock and the sequencers must also
+// survive one further failure.
+func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) error {
+	node, others := splitNodes(nodes, name)
+	if node.Name == "" {
+		return errNotMember
+	}
+	if node.State == topology.StateDown {
+		return errors.New("the node does not answer; start it, or use `tilelog node remove` if it is lost")
+	}
+	size := c.Config.WriteSetSize
+	requiredHosts := map[topology.Role]int{
+		topology.RoleStorage:   size,
+		topology.RoleLock:      max(min(size, 3), countLockNodes(nodes)/2+1),
+		topology.RoleSequencer: min(size, 2),
+		topology.RoleSubmit:    1,
+		topology.RoleRead:      1,
+	}
+	for _, role := range node.Roles {
+		if count := countHosts(others, role); count < requiredHosts[role] {
+			return fmt.Errorf("%d other running hosts have the %s role, and %d are required; add a node first", count, role, requiredHosts[role])
+		}
+	}
+	return nil
+}
+
+// checkRemoval returns an error if the named node is running, or if a quorum
+// needs it and waiting cannot change that.
+func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name topology.NodeName) error {
+	node, others := splitNodes(nodes, name)
+	switch lockMajority := countLockNodes(nodes)/2 + 1; {
+	case node.Name == "":
+		return errNotMember
+	case node.State != topology.StateDown:
+		return errors.New("it is running; run `tilelog node drain`, then stop it")
+	case node.HasRole(topology.RoleLock) && countLockNodes(others) < lockMajority:
+		return fmt.Errorf("the lock's quorum is %d nodes, but %d are running; start the lock nodes that are down", lockMajority, countLockNodes(others))
+	case node.HasRole(topology.RoleSubmit) && countHosts(others, topology.RoleSubmit) == 0:
+		return errors.New("no other node with the submit role is running")
+	}
+	isRunning := func(member topology.NodeName) bool {
+		return slices.ContainsFunc(others, func(other NodeStatus) bool { return other.Name == member })
+	}
+	// A write set of three shrinks to two; a larger one needs a spare.
+	requiredHosts := c.Config.WriteSetSize
+	if requiredHosts == 3 {
+		requiredHosts = 2
+	}
+	for _, shard := range shards {
+		switch hostCount := countHosts(others, topology.RoleStorage); {
+		case !slices.Contains(shard.WriteSet, name):
+		case shard.WriteSet.Count(isRunning) < shard.WriteSet.Majority():
+			return fmt.Errorf("the write set %v of shard %s has no running majority without it", shard.WriteSet, shard.Name)
+		case hostCount < requiredHosts:
+			return fmt.Errorf("the write set of shard %s needs %d storage hosts, and %d others are running; add a node first", shard.Name, requiredHosts, hostCount)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// changeTimeout bounds one node's attempt to change the membership table.
+const changeTimeout = 10 * time.Second
+
+// WaitForNode returns once the named node is a member and is ready.
+func (c *Connection) WaitForNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	return waitUntilDone(ctx, progress, func() ([]string, error) {
+		if node, err := c.Table.FindNode(name); err == nil {
+			return c.describeNode(ctx, node).listWaits(), nil
+		}
+		return []string{fmt.Sprintf("node %s has not joined; start it with the bundle that `tilelog init` wrote", name)}, nil
+	})
+}
+
+// AddNode puts a new or drained node into service. It returns once the node is
+// ready, has the cluster's configuration, and every shard has full redundancy.
+func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	if err := c.WaitForNode(ctx, progress, name); err != nil {
+		return err
+	}
+	if err := c.setDraining(ctx, name, false); err != nil {
+		return err
+	}
+	return waitUntilDone(ctx, progress, func() (pending []string, _ error) {
+		now, status := time.Now(), c.ReadStatus(ctx)
+		node, others := splitNodes(status.Nodes, name)
+		pending = c.listNodeProblems(node)
+		// With too few hosts, full redundancy is left to a later addition.
+		if node.HasRole(topology.RoleStorage) && countHosts(append(others, node), topology.RoleStorage) >= c.Config.WriteSetSize {
+			for _, shard := range status.Shards {
+				if shard.State != ShardNotCreated {
+					pending = append(pending, c.listShardProblems(shard, now)...)
+				}
+			}
+		}
+		return pending, nil
+	})
+}
+
+// DrainNode moves a running node's duties and data to the others, and returns once
+// stopping it costs no redundancy. The drain continues if ctx ends.
+func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {
+		return fmt.Errorf("refusing to drain node %s: %w", name, err)
+	}
+	if err := c.setDraining(ctx, name, true); err != nil {
+		return err
+	}
+	return waitUntilDone(ctx, progress, func() ([]string, error) {
+		pending := listDuties(c.describeShards(ctx), name)
+		// Another node may have failed, or begun to drain, since the first check.
+		if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {
+			pending = append(pending, err.Error())
+		}
+		inspectCtx, cancel := context.WithTimeout(ctx, commandTimeout)
+		defer cancel()
+		segments, err := c.Segments.InspectNode(inspectCtx, name)
+		partitions := c.Index.InspectNode(inspectCtx, name)
+		pending.addIf(err != nil, "the segment catalog is unreadable: %v", err)
+		pending.addIf(segments.CountSegments() > 0, "%d segments remain on the node", segments.CountSegments())
+		pending.addIf(sumCounts(partitions[:]) > 0, "%d index partitions remain on the node", sumCounts(partitions[:]))
+		return pending, nil
+	})
+}
+
+// RemoveNode drops a stopped or dead node from the cluster, once no write set
+// needs it and its data has f+1 copies elsewhere.
+func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	var remaining []NodeStatus
+	err := waitUntilDone(ctx, progress, func() ([]string, error) {
+		nodes, shards := c.describeNodes(ctx), c.describeShards(ctx)
+		if err := c.checkRemoval(nodes, shards, name); err != nil {
+			return nil, err
+		}
+		_, remaining = splitNodes(nodes, name)
+		pending, err := c.listMissingCopies(ctx, name)
+		row, _ := c.Table.FindNode(name) // checkRemoval reports an unknown node.
+		pending.addIf(row.State != topology.StateDown, "the cluster has not yet marked the node down")
+		return append(pending, listDuties(shards, name)...), err
+	})
+	if err != nil {
+		return fmt.Errorf("node %s is not removed: %w", name, err)
+	}
+	// Only a submit node can withdraw the roots of another.
+	if countHosts(remaining, topology.RoleSubmit) > 0 {
+		remaining = slices.DeleteFunc(remaining, func(node NodeStatus) bool { return !node.HasRole(topology.RoleSubmit) })
+	}
+	err = c.callAnyNode(ctx, remaining, func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {
+		return client.RemoveNode(ctx, &operatorpb.RemoveNodeRequest{Node: string(name)})
+	})
+	if err != nil {
+		return err
+	}
+	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Segments.ForgetNode(ctx, name) })
+}
+
+// listMissingCopies ignores index partitions, which are rebuilt from the segments.
+func (c *Connection) listMissingCopies(ctx context.Context, name topology.NodeName) (pending problemList, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	segments, err := c.Segments.InspectNode(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("read the segment catalog: %w", err)
+	}
+	if count := segments.CountBelow(1); count > 0 {
+		return nil, fmt.Errorf("no other running node has a copy of %d of its segments; start it, or the other nodes that are down", count)
+	}
+	required := c.Segments.GetRequiredCopies()
+	pending.addIf(segments.CountBelow(required) > 0, "%d segments have fewer than %d other copies", segments.CountBelow(required), required)
+	return pending, nil
+}
+
+func (c *Connection) setDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {
+	err := c.callAnyNode(ctx, c.describeNodes(ctx), func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {
+		return client.SetDraining(ctx, &operatorpb.SetDrainingRequest{Node: string(name), Draining: isDraining})
+	})
+	if err != nil {
+		return err
+	}
+	// Placement is computed from the table, so later checks need the new flag.
+	return retryCommand(ctx, io.Discard, func(ctx context.Context) error {
+		err := c.Table.Refresh(ctx)
+		if node, _ := c.Table.FindNode(name); err == nil && node.Draining != isDraining {
+			return errors.New("the seeds have not seen the change of the draining flag")
+		}
+		return err
+	})
+}
+
+// callAnyNode tries call on a few of the nodes that are up, until it succeeds.
+func (c *Connection) callAnyNode(ctx context.Context, nodes []NodeStatus, call func(context.Context, operatorpb.OperatorClient) (*operatorpb.Empty, error)) error {
+	const maxAttempts = 3
+	errs := []error{errors.New("no node could change the membership table")}
+	for _, node := range nodes {
+		if node.State == topology.StateDown || len(errs) > maxAttempts {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, changeTimeout)
+		_, err := call(callCtx, connectNode(c.Pool, node.Name))
+		cancel()
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, describeCallError(node.Name, err))
+	}
+	return errors.Join(errs...)
+}
+
+// listDuties lists the shards that depend on the named node, or may do so.
+func listDuties(shards []ShardStatus, name topology.NodeName) (duties problemList) {
+	for _, shard := range shards {
+		duties.addIf(shard.State == ShardUnavailable, "%s", shard.Error)
+		duties.addIf(shard.Sequencer == name, "the node is the sequencer of shard %s", shard.Name)
+		duties.addIf(slices.Contains(shard.WriteSet, name), "the node is in the write set of shard %s", shard.Name)
+	}
+	return duties
+}

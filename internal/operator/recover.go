@@ -1,0 +1,115 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+// commandTimeout bounds the attempts at one sequencer command.
+const commandTimeout = 30 * time.Second
+
+// retryCommand repeats command until it succeeds, fails with one of permanent, or times out.
+func retryCommand(ctx context.Context, progress io.Writer, command func(context.Context) error, permanent ...error) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	return waitUntilDone(ctx, progress, func() ([]string, error) {
+		err := command(ctx)
+		if err == nil || slices.ContainsFunc(permanent, func(target error) bool { return errors.Is(err, target) }) {
+			return nil, err
+		}
+		return []string{err.Error()}, nil
+	})
+}
+
+// VerifyCheckpoint returns the shard that signed a checkpoint, and its content.
+func (c *Connection) VerifyCheckpoint(signedNote []byte) (*ct.Log, ct.Checkpoint, error) {
+	for _, log := range c.Logs {
+		if checkpoint, err := log.VerifyCheckpoint(signedNote); err == nil {
+			return log, checkpoint, nil
+		}
+	}
+	return nil, ct.Checkpoint{}, fmt.Errorf("not a checkpoint signed by one of the shards %v", c.ListShardNames())
+}
+
+// WriteEvidence writes what the lock and the storage nodes hold of a shard.
+func (c *Connection) WriteEvidence(ctx context.Context, output io.Writer, log *ct.Log) {
+	describeHead := func(head protocol.Head) string {
+		return fmt.Sprintf("root %x, written %s, write set %s", head.Root[:8], formatTime(convertTimestamp(head.Timestamp), time.RFC3339), joinNames(head.Membership.Members()))
+	}
+	record, err := c.readLockRecord(ctx, log)
+	var lines problemList
+	lines.addIf(err != nil, "%v", err)
+	lines.addIf(err == nil && !record.Exists(), "the lock has no record")
+	lines.addIf(record.Exists(), "the lock has %d entries from epoch %d: %s", record.Head.Size, record.Head.Epoch.Counter, describeHead(record.Head))
+
+	reports := c.queryStorageNodes(ctx, log)
+	members := reports.FindLatestHead(record.Head).Membership.Members()
+	for _, report := range reports {
+		if report.Head.Exists() {
+			members = members.Union(protocol.WriteSet{report.Member})
+		}
+	}
+	for _, member := range members {
+		line := reports.DescribeMember(member)
+		if head := reports.Get(member).Head; head.Exists() {
+			line += ": " + describeHead(head)
+		}
+		lines = append(lines, line)
+	}
+	fmt.Fprintf(output, "Evidence for shard %s:%s\n", log.Name, formatList(lines))
+}
+
+// queryStorageNodes omits the nodes that do not answer.
+func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protocol.Reports {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(c.Table.Nodes()), func(node topology.Node) bool { return !node.HasRole(topology.RoleStorage) })
+	request := &protocolpb.Request{Shard: string(log.Name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}}
+	reports := mapConcurrently(nodes, func(_ int, node topology.Node) protocol.Report {
+		// Either error gives the zero Report.
+		response, _ := writeset.Transport{Pool: c.Pool}.Call(ctx, node.Name, request)
+		report, _ := protocol.ParseReport(node.Name, response, 0)
+		return report
+	})
+	return slices.DeleteFunc(reports, func(report protocol.Report) bool { return report.Member == "" })
+}
+
+// RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
+// evidence. known is a checkpoint from outside the cluster, or zero.
+func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known ct.Checkpoint) error {
+	var published ct.Checkpoint
+	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
+		if err = c.Sequencer.Recover(ctx, log.Name, known.Note); err == nil {
+			published, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
+		}
+		if err != nil {
+			return err
+		}
+		// A sequencer that has not yet noticed the loss of its record reports success.
+		record, err := c.readLockRecord(ctx, log)
+		if err == nil && !record.Exists() {
+			return errors.New("the lock has no record")
+		}
+		return err
+	}, sequencer.ErrHalted)
+	if err != nil {
+		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
+	}
+	if !(protocol.Head{TreeHead: published.TreeHead}).Covers(known.TreeHead) {
+		return fmt.Errorf("shard %s is serving a tree of size %d that does not extend the supplied checkpoint of size %d; "+
+			"stop every node now, and see \"Every machine was rolled back\" in the runbook", log.Name, published.Size, known.Size)
+	}
+	fmt.Fprintf(output, "Shard %s is serving, with %d entries.\n", log.Name, published.Size)
+	return nil
+}

@@ -1,0 +1,263 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+const (
+	maxConcurrentCalls = 128
+	// maxCheckpointAge allows for skew between the operator's clock and the cluster's.
+	maxCheckpointAge = 10 * time.Second
+	// minCertificateLifetime is the remaining validity below which a certificate is a problem.
+	minCertificateLifetime = 30 * 24 * time.Hour
+)
+
+// NodeDescription is what a node says about itself.
+type NodeDescription struct {
+	// Waiting is empty exactly when the node is ready.
+	Waiting           []string  `json:"waiting,omitempty"`
+	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	// LogIDs and WriteSetSize are from the configuration that the node started with.
+	LogIDs       [][]byte `json:"log_ids,omitempty"`
+	WriteSetSize int      `json:"write_set_size,omitempty"`
+}
+
+func (d NodeDescription) hasLog(log *ct.Log) bool {
+	return slices.ContainsFunc(d.LogIDs, func(id []byte) bool { return bytes.Equal(id, log.ID[:]) })
+}
+
+// NodeStatus is a row of the membership table, with the State that the node itself
+// reports. A node that does not answer is down, and has no description.
+type NodeStatus struct {
+	topology.Node
+	NodeDescription
+	Error string `json:"error,omitempty"`
+}
+
+// ShardState is a shard's stage in its lifecycle.
+type ShardState string
+
+// The shard states.
+const (
+	ShardNotCreated ShardState = "not-created"
+	ShardActive     ShardState = "active"
+	ShardFrozen     ShardState = "frozen"
+	ShardRetired    ShardState = "retired"
+	// ShardUnavailable means that no majority of the write set answers.
+	ShardUnavailable ShardState = "unavailable"
+)
+
+// ShardStatus is a shard's identity, and its state according to its write set.
+type ShardStatus struct {
+	Name          ct.ShardName `json:"name"`
+	Origin        string       `json:"origin"`
+	LogID         []byte       `json:"log_id"`
+	NotAfterStart time.Time    `json:"not_after_start"`
+	NotAfterLimit time.Time    `json:"not_after_limit"`
+
+	State          ShardState        `json:"state"`
+	Error          string            `json:"error,omitempty"`
+	Sequencer      topology.NodeName `json:"sequencer,omitempty"`
+	WriteSet       protocol.WriteSet `json:"write_set,omitempty"`
+	TreeSize       ct.TreeSize       `json:"tree_size"`
+	CheckpointTime time.Time         `json:"checkpoint_time,omitzero"`
+	// Element i of Segments and of Partitions counts those with i copies. Only ReadStatus sets them.
+	Segments   storage.Redundancy `json:"segments_by_copy_count,omitzero"`
+	Partitions dedup.Redundancy   `json:"index_partitions_by_copy_count,omitzero"`
+}
+
+// Status describes the whole cluster.
+type Status struct {
+	Nodes  []NodeStatus  `json:"nodes"`
+	Shards []ShardStatus `json:"shards"`
+	// Problems is empty exactly when the cluster is healthy.
+	Problems []string `json:"problems"`
+}
+
+// mapConcurrently returns the result of convert for each input, in order.
+func mapConcurrently[Input, Output any](inputs []Input, convert func(int, Input) Output) []Output {
+	outputs := make([]Output, len(inputs))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCalls)
+	for i, input := range inputs {
+		group.Go(func() error {
+			outputs[i] = convert(i, input)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+	return outputs
+}
+
+func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	document, err := connectNode(c.Pool, node.Name).DescribeNode(ctx, &operatorpb.Empty{})
+	status := NodeStatus{Node: node}
+	switch status.NodeDescription, err = decodeDocument[NodeDescription](node.Name, document, err); {
+	case err != nil:
+		status.State, status.Error = topology.StateDown, err.Error()
+	case len(status.Waiting) > 0:
+		status.State = topology.StateRecovering
+	default:
+		status.State = topology.StateReady
+	}
+	return status
+}
+
+func (c *Connection) describeNodes(ctx context.Context) []NodeStatus {
+	return mapConcurrently(c.Table.Nodes(), func(_ int, node topology.Node) NodeStatus { return c.describeNode(ctx, node) })
+}
+
+func newShardStatus(shard config.Shard, log *ct.Log) ShardStatus {
+	return ShardStatus{Name: shard.Name, Origin: shard.Origin, LogID: log.ID[:], NotAfterStart: shard.NotAfterStart, NotAfterLimit: shard.NotAfterLimit}
+}
+
+func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
+	return mapConcurrently(c.Logs, func(i int, log *ct.Log) ShardStatus {
+		description, err := c.WriteSets.Describe(ctx, log.Name)
+		status := newShardStatus(c.Config.Shards[i], log)
+		status.WriteSet = description.WriteSet.Union(description.NextWriteSet)
+		switch {
+		case errors.Is(err, writeset.ErrNotCreated):
+			status.State = ShardNotCreated
+		case err != nil:
+			status.State, status.Error = ShardUnavailable, err.Error()
+		default:
+			status.State, status.Sequencer = ShardActive, description.Sequencer
+			if description.Frozen {
+				status.State = ShardFrozen
+			}
+			status.TreeSize, status.CheckpointTime = description.Checkpoint.Size, convertTimestamp(description.Checkpoint.Timestamp)
+		}
+		return status
+	})
+}
+
+func convertTimestamp(timestamp ct.Timestamp) time.Time {
+	return time.UnixMilli(int64(timestamp)).UTC()
+}
+
+// readLockRecord returns the record unauthenticated, because an operator has no log key.
+func (c *Connection) readLockRecord(ctx context.Context, log *ct.Log) (protocol.LockRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	encoded, err := c.Lock.Get(ctx, log.ID)
+	if err != nil {
+		return protocol.LockRecord{}, fmt.Errorf("the lock does not answer: %w", err)
+	}
+	return protocol.ParseLockRecord(encoded)
+}
+
+// ReadStatus asks every node and every write set for its state.
+func (c *Connection) ReadStatus(ctx context.Context) Status {
+	var (
+		status              = Status{Problems: []string{}}
+		segments            map[ct.ShardName]storage.Redundancy
+		partitions          []dedup.Redundancy
+		segmentErr, lockErr error
+		group               sync.WaitGroup
+	)
+	startTime := time.Now()
+	group.Go(func() { status.Nodes = c.describeNodes(ctx) })
+	group.Go(func() { status.Shards = c.describeShards(ctx) })
+	group.Go(func() { segments, segmentErr = c.Segments.ReadRedundancy(ctx) })
+	group.Go(func() { _, lockErr = c.readLockRecord(ctx, c.Logs[0]) })
+	group.Go(func() {
+		partitions = mapConcurrently(c.Logs, func(_ int, log *ct.Log) dedup.Redundancy {
+			redundancy, _ := c.Index.ReadRedundancy(ctx, log.Name) // It fails only for an unknown shard.
+			return redundancy
+		})
+	})
+	group.Wait()
+	if lockErr != nil {
+		status.Problems = append(status.Problems, lockErr.Error())
+	}
+	for _, node := range status.Nodes {
+		status.Problems = append(status.Problems, c.listNodeProblems(node)...)
+	}
+	for i := range status.Shards {
+		shard := &status.Shards[i]
+		shard.Segments, shard.Partitions = segments[shard.Name], partitions[i]
+		status.Problems = append(status.Problems, c.listShardProblems(*shard, startTime)...)
+	}
+	if segmentErr != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf("the segment redundancy of %d shards is unknown", len(c.Logs)-len(segments)))
+	}
+	return status
+}
+
+// problemList collects the messages of the conditions that hold.
+type problemList []string
+
+func (p *problemList) addIf(condition bool, format string, arguments ...any) {
+	if condition {
+		*p = append(*p, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (node NodeStatus) listWaits() (problems problemList) {
+	problems.addIf(node.State == topology.StateDown, "node %s does not answer at %s", node.Name, node.Address)
+	for _, reason := range node.Waiting {
+		problems = append(problems, fmt.Sprintf("node %s is waiting: %s", node.Name, reason))
+	}
+	return problems
+}
+
+func (c *Connection) listNodeProblems(node NodeStatus) []string {
+	problems := node.listWaits()
+	if node.State == topology.StateDown {
+		return problems
+	}
+	problems.addIf(time.Until(node.CertificateExpiry) < minCertificateLifetime,
+		"the certificate of node %s expires on %s", node.Name, node.CertificateExpiry.Format(time.DateOnly))
+	problems.addIf(node.WriteSetSize != c.Config.WriteSetSize,
+		"node %s has write_set_size %d, expected %d; install its current bundle and restart it", node.Name, node.WriteSetSize, c.Config.WriteSetSize)
+	for _, log := range c.Logs {
+		problems.addIf(!node.hasLog(log), "node %s lacks shard %s; install its current bundle and restart it", node.Name, log.Name)
+	}
+	return problems
+}
+
+func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) (problems problemList) {
+	switch shard.State {
+	case ShardNotCreated:
+		return problemList{fmt.Sprintf("shard %s is not created", shard.Name)}
+	case ShardUnavailable:
+		return problemList{shard.Error}
+	default:
+	}
+	age, copyCount := now.Sub(shard.CheckpointTime), min(c.Config.WriteSetSize, placement.CopyCount)
+	problems.addIf(age > maxCheckpointAge, "the checkpoint of shard %s is %s old", shard.Name, age.Round(time.Second))
+	problems.addIf(len(shard.WriteSet) < c.Config.WriteSetSize,
+		"the write set of shard %s has %d members, expected %d", shard.Name, len(shard.WriteSet), c.Config.WriteSetSize)
+	segmentCount, partitionCount := shard.Segments.CountBelow(copyCount), sumCounts(shard.Partitions[:copyCount])
+	problems.addIf(segmentCount > 0, "%d segments of shard %s have fewer than %d copies", segmentCount, shard.Name, copyCount)
+	problems.addIf(partitionCount > 0, "%d index partitions of shard %s have fewer than %d current copies", partitionCount, shard.Name, copyCount)
+	return problems
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}

@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+const (
+	pollInterval     = 200 * time.Millisecond
+	progressInterval = 2 * time.Second
+	// maxProgressItems bounds one progress report.
+	maxProgressItems = 6
+)
+
+// waitUntilDone polls listPending until it returns nothing or an error, and writes
+// what is pending to progress when that changes. Polling slows as the wait grows.
+func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() ([]string, error)) error {
+	var latest, reported []string
+	var reportTime time.Time
+	for startTime := time.Now(); ; {
+		pending, err := listPending()
+		if ctx.Err() != nil {
+			return fmt.Errorf("stopped waiting (%w); the command can be repeated%s", context.Cause(ctx), formatList(latest))
+		}
+		if err != nil || len(pending) == 0 {
+			return err
+		}
+		if latest = pending; len(pending) > maxProgressItems {
+			latest = append(pending[:maxProgressItems:maxProgressItems], fmt.Sprintf("and %d more", len(pending)-maxProgressItems))
+		}
+		elapsed := time.Since(startTime)
+		if !slices.Equal(latest, reported) && time.Since(reportTime) > progressInterval {
+			fmt.Fprintf(progress, "Waiting (%s):%s\n", elapsed.Round(time.Second), formatList(latest))
+			reported, reportTime = latest, time.Now()
+		}
+		_ = sleep(ctx, min(pollInterval+elapsed/50, progressInterval)) // The next iteration reports the end of ctx.
+	}
+}
+
+// WaitUntilHealthy returns the first status without problems, or the current
+// status once ctx ends.
+func (c *Connection) WaitUntilHealthy(ctx context.Context, progress io.Writer) (status Status) {
+	_ = waitUntilDone(ctx, progress, func() ([]string, error) { // status.Problems describes a timeout.
+		status = c.ReadStatus(context.WithoutCancel(ctx))
+		return status.Problems, nil
+	})
+	return status
+}
