@@ -22,6 +22,8 @@ type Status struct {
 	Name   topology.NodeName `json:"name"`
 	BootID string            `json:"boot_id"`
 	PID    int               `json:"pid"`
+	// LockLeader is true on the node whose embedded etcd member is the leader.
+	LockLeader bool `json:"lock_leader"`
 	// Waiting is empty exactly when the node is ready.
 	Waiting []string        `json:"waiting"`
 	Nodes   []topology.Node `json:"nodes"`

@@ -93,6 +93,7 @@ func New(options Options) (*Registry, error) {
 		return nil, err
 	}
 	for _, node := range known {
+		node.State = topology.StateRecovering // A cached state may be of any age.
 		r.table.applyRecord(record{Node: node})
 	}
 	r.snapshot.Store(&snapshot{changed: make(chan struct{})})

@@ -30,7 +30,7 @@ type row struct {
 // resolve returns the node as consumers see it, and its boot ID.
 func (r row) resolve(now time.Time) (topology.Node, BootID) {
 	node := r.Node
-	if r.revision == 0 {
+	if r.revision == 0 && node.State != topology.StateDown {
 		node.State = topology.StateRecovering
 		if !r.registerBy.IsZero() && now.After(r.registerBy) {
 			node.State = topology.StateDown

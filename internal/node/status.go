@@ -86,6 +86,7 @@ func (n *node) readStatus(ctx context.Context) admin.Status {
 
 	ownState, waiting := c.refreshState()
 	status.BootID, status.Waiting, status.Nodes = string(c.registry.BootID()), waiting, slices.Clone(c.registry.Nodes())
+	status.LockLeader = c.lockMember != nil && c.lockMember.IsLeader()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var group sync.WaitGroup
