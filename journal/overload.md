@@ -32,6 +32,22 @@ first, since all its other costs are spent. Duplicates are classed per request a
 precertificates must survive a flood of duplicates from its own address. A bad signature is known only after its cost, so
 that class is per client, in a fixed table of 16,384 counters.
 
+### Shedding on three real nodes
+
+Three nodes pinned to one shared core, offered 5,000 submissions/s for 8 s without retries (about 5 times what they
+served): receipts went to 78% of precertificates, 16% of certificates and 1.4% of old certificates, and 13 were issued
+as duplicates. There was no final error. The order holds, but precertificates, at 630/s, should all have fitted. The suspected
+cause was the yield, which also put them behind the HTTP work of refusals. Precertificates and committed entries now
+yield every 10 ms; the table above predates that. Alternating 6 s runs at 4,000/s, share of precertificates served:
+
+| Yield period | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 1 ms | 59% | 66% | 28% |
+| 10 ms | 88% | 71% | 20% |
+
+The machine had 37 to 91 runnable threads, so this is inconclusive and needs repeating on a quiet one. A refusal costs
+a parse, and a refused duplicate a lookup too, so a large enough flood takes the CPU whatever the order.
+
 ## Reads
 
 - A slot covers producing a response, not sending it. Otherwise 16 stalled connections would stop all downloads.

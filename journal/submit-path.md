@@ -17,6 +17,10 @@ The library recurses, so brackets are counted first; a differential fuzz test co
 177, 203 and 206 µs, including the benchmark's request and recorder, against 160, 162 and 162 µs for validation and
 signing alone.
 
+In one profile of three nodes at 3,000/s (P-256), as shares of all their CPU: verification 19%, signing 9%, the rest of
+the handler 11%, `net/http` 12%. Stack growth was 3% over the whole process, so a pool of signing workers with large
+stacks was not built. The batch intervals below are reasoned and not yet tuned.
+
 ## Batching
 
 A request runs as sequential code in its HTTP goroutine and waits twice: for a lookup batch and for a sequencer batch.
