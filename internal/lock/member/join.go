@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/lockpb"
@@ -72,6 +74,12 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 	if err != nil || current == nil || !current.isLeader() {
 		return "", errors.Join(fmt.Errorf("%s cannot admit a learner", m.options.Name), err)
 	}
+	// A learner fails to start if the member list changes after its admission.
+	if time.Since(m.admissionTime) < proposalTimeout && slices.ContainsFunc(current.Server.Cluster().Members(), func(member *membership.Member) bool {
+		return member.IsLearner && member.Name != string(name)
+	}) {
+		return "", status.Error(codes.Unavailable, "another learner is starting")
+	}
 	if err := current.removeMembers(ctx, 0, func(member *membership.Member) bool {
 		return member.Name == string(name) || member.PeerURLs[0] == peerURL
 	}); err != nil {
@@ -83,6 +91,7 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 		return "", err
 	}
 	members, err := current.Server.AddMember(ctx, *membership.NewMemberAsLearner(string(name), urls, rand.Text(), nil))
+	m.admissionTime = time.Now()
 	var entries []string
 	for _, member := range members {
 		entries = append(entries, member.Name+"="+member.PeerURLs[0])

@@ -41,7 +41,7 @@ func (i *instance) runTransaction(ctx context.Context, request *etcdserverpb.Txn
 		}(i.Server.LeaderChangedNotify())
 		response, err := v3rpc.NewKVServer(i.Server).Txn(attemptCtx, request)
 		cancel()
-		if code := status.Code(err); ctx.Err() != nil || code != codes.Unknown && code != codes.Unavailable {
+		if code := status.Code(err); ctx.Err() != nil || code != codes.Canceled && code != codes.Unknown && code != codes.Unavailable {
 			return response, err
 		}
 		select {

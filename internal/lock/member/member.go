@@ -19,6 +19,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/lockpb"
@@ -63,6 +65,7 @@ type Member struct {
 	lifecycleMutex sync.Mutex
 	// membershipMutex serializes membership changes, of which Raft allows one at a time.
 	membershipMutex sync.Mutex
+	admissionTime   time.Time
 	// current is nil unless the node is a voter.
 	current atomic.Pointer[instance]
 	problem atomic.Pointer[error]
@@ -109,12 +112,12 @@ func (m *Member) runStep(ctx context.Context) error {
 	leader := findLeader(views)
 	switch {
 	case leader != nil && (current == nil || current.isOutrankedBy(leader)):
-		return m.joinCluster(ctx, leader.name)
+		return m.logFailure(m.joinCluster(ctx, leader.name))
 	case leader == nil && m.isIdle():
 		if err := checkColdStart(m.options.Name, views, majority); err != nil {
 			return err
 		}
-		return m.foundCluster(ctx, views)
+		return m.logFailure(m.foundCluster(ctx, views))
 	case !current.hasLeader():
 		return errors.New("electing a leader")
 	case !current.isOpen.Load():
@@ -123,6 +126,14 @@ func (m *Member) runStep(ctx context.Context) error {
 		m.maintainCluster(ctx, current, views, majority)
 	}
 	return nil
+}
+
+// logFailure logs err unless it is transient or repeats the previous step's.
+func (m *Member) logFailure(err error) error {
+	if err != nil && status.Code(err) != codes.Unavailable && err.Error() != fmt.Sprint(*m.problem.Load()) {
+		m.options.Logger.Warn("lock member did not start", "error", err)
+	}
+	return err
 }
 
 // findLeader returns the leader of the largest cluster, or nil.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"navarretrust.example/tilelog/internal/lock/lockpb"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
@@ -32,8 +35,8 @@ func (s *memberServer) Join(ctx context.Context, request *lockpb.JoinRequest) (*
 	}
 	// A clone cannot evict its original, which answers at the registered address.
 	name := peer.CallerName(ctx)
-	if status := s.member.peers.pollPeer(ctx, name); status.GetBootId() != request.BootId {
-		return nil, fmt.Errorf("the caller does not answer at the registered address of %s", name)
+	if s.member.peers.pollPeer(ctx, name).GetBootId() != request.BootId {
+		return nil, status.Errorf(codes.Unavailable, "the caller does not answer at the registered address of %s", name)
 	}
 	initialCluster, err := s.member.admitLearner(ctx, name, request.PeerUrl)
 	return &lockpb.JoinResponse{InitialCluster: initialCluster}, err
