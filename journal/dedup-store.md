@@ -1,0 +1,77 @@
+# The deduplication store
+
+## Problem
+
+Up to 8 × 10^9 random keys per node, at most 50 bytes each, in bounded memory. Nearly every lookup is a miss, and a
+false miss logs a certificate twice. Each receipt costs one lookup and three insertions.
+
+All figures are from 2 cores of a shared machine with a load average between 5 and 23, without cgo. They are single
+runs unless two are given. The same setting varied by 40% between runs, so only large differences mean anything.
+
+## Record layout
+
+The whole record is the Pebble key: key, index, timestamp. The lowest index sorts first, so insertion needs neither a
+read nor a merge operator, and replay is idempotent. Each entry has exactly one record, so a count and a sum of hashes,
+kept beside the watermark, let a replica be verified by one sequential scan.
+
+A shortened key would save about 20 bytes, but a collision would make a failed verification normal and need a list of
+candidates through the whole submit path. The full key fits the budget, so it was not built.
+
+## No write-ahead log
+
+With a WAL, a copy of a live directory or a lost file can keep a later watermark without earlier keys. Without one, the
+state is a manifest and its tables, memtables are flushed in order, and a crash only lowers the watermark.
+`TestDamagedFilesNeverCauseAWrongAnswer` removes each file, and truncates and flips every manifest offset and a sample of
+table offsets: the result is an older state or a corruption error. Pebble clears an iterator's error at the next seek,
+so it is checked after every key; otherwise a bad block reads as a miss.
+
+## Filters
+
+Pebble has one filter per table and reads it whole. Filters for 8 × 10^9 keys take 10 GB, so they cannot stay cached.
+
+| Bloom filter on | Miss CPU, 10^7 appended keys | Miss p50 through `Lookup`, 10^8 built keys | Bytes per key at 10^8 |
+|---|---|---|---|
+| no table | 53 µs | not run; equals the last row by construction | |
+| every table | not run | 292 µs | 47.7 |
+| tables of levels under 8.4 million keys (chosen) | 13.5, 9.0 µs | 44, 46 µs | 46.4 |
+
+A setting per level number does not work, because a level's size depends on the size of the store. Keys are uniform, so
+the filter writer infers the level's size from the density of the keys that it is given.
+
+The aim was a few microseconds per miss. That holds at 10^6 keys (4.9 µs in the store, 14 µs through `Lookup`, whose
+goroutine and timer are paid once per batch). Beyond it, each unfiltered level costs a data block and an index block
+from the page cache. A live store of 10^9 keys has two or three such levels; that was not measured.
+
+## Compaction
+
+`BenchmarkStore`, one change at a time from a level 0 threshold of 4:
+
+| Change | Keys | Append CPU per key | Write amplification | Miss CPU | Bytes per key |
+|---|---|---|---|---|---|
+| none | 10^6 | 6.2 µs | 4.7 | 6.0 µs | 49.7 |
+| 2 MiB memtable | 10^6 | 7.6 µs | 5.7 | 8.6 µs | 48.8 |
+| row blocks instead of columnar | 10^6 | 4.9 µs | 4.8 | 8.5 µs | 55.1, over budget |
+| none | 10^7 | 10.0, 7.0 µs | 8.0, 7.8 | 13.5, 9.0 µs | 48.8 |
+| base level of 8 MiB instead of 32 | 10^7 | 8.0 µs | 7.4 | 15.3 µs | 47.3 |
+| level 0 threshold 16 (chosen) | 10^7 | 6.1, 5.5 µs | 5.7, 5.6 | 12.8, 10.8 µs | 48.6 |
+
+Compaction was 54% of the profile, and the memtable's skip list 15%. Level 0 tables have filters, so more of them cost
+little. With the chosen setting the longest append of 1,000 keys took 37 ms; the benchmark pauses while level 0 is over
+its threshold, since it appends at about 200,000 keys/s.
+
+A wrong guess: a 32 MiB block cache seemed enough. Pebble charges memtables to the cache, so eight active shards would
+have reserved all of it. The cache is now 24 MiB plus 8 MiB per shard.
+
+## Bulk building
+
+Appending in log order runs at 170,000 keys per CPU-second at 10^7 keys and slows as the store grows. The builder instead
+reads one key range from every segment, sorts it, and ingests it as a table that overlaps no other, so each key is written
+once: 869,000 keys per CPU-second at 10^7, and 756,000 and 898,000 at 10^8, in 141 to 169 MiB. Those figures exclude
+segment reads. At 10^9 keys a range is one 256-key block per segment, so remote reads may cost as much again.
+
+## In a running cluster
+
+Three nodes, 25% duplicates, one kill, two wipes and one table overwritten with zeros: the damaged store was discarded and
+rebuilt, and all 42,905 duplicate receipts had their original index. The machine's load average was about 90, so the run
+says nothing about latency. Under that starvation about one lookup in ten was hedged to a second replica. Eight idle stores
+took 2.5 MB of heap and one profile sample in 10 s.
