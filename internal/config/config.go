@@ -39,6 +39,8 @@ type Node struct {
 	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
 	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
 
+	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
+
 	Shards []Shard `json:"shards"`
 }
 

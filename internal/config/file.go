@@ -89,7 +89,7 @@ func (n *Node) ApplyDefaults() {
 }
 
 func (n *Node) resolvePaths(directory string) {
-	paths := []*string{&n.DataDirectory}
+	paths := []*string{&n.DataDirectory, &n.OutsideEvidence.Mirror.CredentialsFile}
 	for _, files := range []*pki.Files{&n.ClusterTLS, &n.ExternalLock.TLS} {
 		paths = append(paths, &files.CAFile, &files.CertificateFile, &files.KeyFile)
 	}

@@ -84,6 +84,7 @@ func (n *Node) validate() problems {
 	p.require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
 	n.validateSeeds(&p)
 	n.validateShards(&p)
+	n.OutsideEvidence.validate(&p)
 	return p
 }
 

@@ -1,0 +1,102 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+)
+
+const noEvidence = "none"
+
+// OutsideEvidence names the services outside the cluster that remember how far each
+// shard has come. It is the same on every node. docs/outside-evidence.md describes it.
+type OutsideEvidence struct {
+	// IsNone is set by "outside_evidence: none", which declines evidence explicitly.
+	IsNone    bool      `json:"-"`
+	Witnesses []Witness `json:"witnesses,omitempty"`
+	Mirror    Mirror    `json:"mirror,omitzero"`
+}
+
+// Witness is a c2sp.org/tlog-witness service.
+type Witness struct {
+	// URL is the witness's submission prefix.
+	URL string `json:"url"`
+	// VerifierKey has the form NAME+KEY_ID+KEY.
+	VerifierKey string `json:"verifier_key"`
+}
+
+// Mirror is an S3 bucket that receives a copy of every shard.
+type Mirror struct {
+	// Endpoint is the URL of the S3 service, without the bucket.
+	Endpoint string `json:"endpoint"`
+	Region   string `json:"region"`
+	Bucket   string `json:"bucket"`
+	// Prefix precedes the shard name in object keys.
+	Prefix string `json:"prefix,omitempty"`
+	// CredentialsFile is an AWS shared credentials file. Only sequencer nodes read it.
+	CredentialsFile string `json:"credentials_file"`
+}
+
+// HasMirror reports whether a mirror is configured.
+func (e OutsideEvidence) HasMirror() bool { return e.Mirror != Mirror{} }
+
+// HasSources reports whether a witness or a mirror is configured.
+func (e OutsideEvidence) HasSources() bool { return len(e.Witnesses) > 0 || e.HasMirror() }
+
+// IsZero reports whether the section is absent: it has no source and does not say "none".
+func (e OutsideEvidence) IsZero() bool { return !e.IsNone && !e.HasSources() }
+
+// evidenceFields is OutsideEvidence without its YAML methods.
+type evidenceFields OutsideEvidence
+
+// MarshalYAML implements yaml.InterfaceMarshaler.
+func (e OutsideEvidence) MarshalYAML() (any, error) {
+	if !e.HasSources() {
+		return noEvidence, nil
+	}
+	return evidenceFields(e), nil
+}
+
+// UnmarshalYAML implements yaml.InterfaceUnmarshaler.
+func (e *OutsideEvidence) UnmarshalYAML(unmarshal func(any) error) error {
+	var word string
+	if unmarshal(&word) != nil {
+		return unmarshal((*evidenceFields)(e))
+	}
+	if e.IsNone = word == noEvidence; !e.IsNone {
+		return errors.New(`outside_evidence must be "none", or a mapping with witnesses or a mirror`)
+	}
+	return nil
+}
+
+// checkURL returns the path of a valid URL.
+func (p *problems) checkURL(field, text string) (path string) {
+	parsed, err := url.Parse(text)
+	isValid := err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http") && parsed.Host != "" &&
+		parsed.User == nil && !strings.ContainsAny(text, "?#")
+	p.require(isValid, field, "must be an https or http URL without credentials, query or fragment")
+	if !isValid {
+		return ""
+	}
+	return parsed.Path
+}
+
+func (e OutsideEvidence) validate(p *problems) {
+	names := map[string]bool{}
+	for i, witness := range e.Witnesses {
+		field := fmt.Sprintf("outside_evidence.witnesses[%d]", i)
+		p.checkURL(field+".url", witness.URL)
+		name, rest, _ := strings.Cut(witness.VerifierKey, "+")
+		p.require(name != "" && strings.Contains(rest, "+"), field+".verifier_key", "must have the form NAME+KEY_ID+KEY")
+		p.require(!names[name], field+".verifier_key", "witness %q is listed twice", name)
+		names[name] = true
+	}
+	if e.HasMirror() {
+		const field = "outside_evidence.mirror"
+		p.require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
+		p.requireValue(field+".region", e.Mirror.Region)
+		p.requireValue(field+".bucket", e.Mirror.Bucket)
+		p.requireValue(field+".credentials_file", e.Mirror.CredentialsFile)
+	}
+}

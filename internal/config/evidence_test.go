@@ -1,0 +1,47 @@
+package config
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/goccy/go-yaml"
+)
+
+func TestOutsideEvidenceRoundTrip(t *testing.T) {
+	for text, expected := range map[string]OutsideEvidence{
+		"version: 1":             {},
+		"outside_evidence: none": {IsNone: true},
+		"outside_evidence: {witnesses: [{url: u, verifier_key: k}]}": {Witnesses: []Witness{{"u", "k"}}},
+		"outside_evidence:\n  mirror:\n    bucket: b":                {Mirror: Mirror{Bucket: "b"}},
+	} {
+		for content, pass := []byte(text), 0; pass < 2; pass++ {
+			var node Node
+			err := yaml.UnmarshalWithOptions(content, &node, yaml.Strict())
+			if err != nil || !reflect.DeepEqual(node.OutsideEvidence, expected) {
+				t.Fatalf("%s\ngives %+v, %v; expected %+v", content, node.OutsideEvidence, err, expected)
+			}
+			if content, err = yaml.Marshal(&node); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestOutsideEvidenceMistakes(t *testing.T) {
+	for text, expected := range map[string]string{
+		"nome":                                  `must be "none"`,
+		"{mirrors: {}}":                         "unknown field",
+		"{witnesses: [{url: witness.example}]}": "witnesses[0].url",
+		"{mirror: {endpoint: 'https://s3.example/bucket'}}": "mirror.endpoint",
+	} {
+		var node Node
+		var found problems
+		if err := yaml.UnmarshalWithOptions([]byte("outside_evidence: "+text), &node, yaml.Strict()); err != nil {
+			found = problems{{field: err.Error()}}
+		}
+		if node.OutsideEvidence.validate(&found); len(found) == 0 || !strings.Contains(found[0].field, expected) {
+			t.Errorf("%s gives %v, expected %q", text, found, expected)
+		}
+	}
+}
