@@ -71,7 +71,8 @@ func BenchmarkRestart(b *testing.B) {
 	const logCount, segmentsPerLog, preambleSize, headerSize = 8, 15259, 16, 6253
 	cluster := newTestCluster(b, 3)
 	node := cluster.nodes[0]
-	header := append(getSegmentFile(b, 0)[:preambleSize:preambleSize], make([]byte, headerSize-preambleSize)...)
+	header := make([]byte, headerSize)
+	copy(header[:preambleSize], getSegmentFile(b, 0))
 	var logs []*ct.Log
 	for i := range byte(logCount) {
 		logs = append(logs, &ct.Log{Name: ct.ShardName('a' + i), ID: ct.LogID{i}})
