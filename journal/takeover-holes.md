@@ -69,3 +69,9 @@ member one round trip behind never holds the newest. It now also keeps the oldes
 The head that ended a write set change reached only members that were then wiped. Every standby remembered it and
 asked only the new set, while the latest surviving head was the joint one and needed an old member too. No takeover ever
 completed. A failed fence now resets the hint to what the members reported.
+
+## 9. A resumed node said "ready" from before its pause (fault harness, seed 1, round 26)
+
+A node was paused for 15 s, so the write set shrank to the other two. On resuming it still reported its old state. The
+harness took that as permission to fail another node 0.5 s later, and a set of two cannot lose one. An operator's rolling
+restart would do the same. The readiness check now expires after 3 s, and only the lock's record renews it.

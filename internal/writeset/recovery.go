@@ -11,48 +11,67 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// RecoveryWatcher tells when a storage node that has just started is no longer
-// missing from any write set.
+// maxCheckAge is far below the outage after which a member is replaced.
+const maxCheckAge = 3 * time.Second
+
+// standing is this node's relation to one write set, as the lock last confirmed it.
+type standing int
+
+const (
+	unconfirmed standing = iota
+	confirmedMember
+	confirmedOutside
+)
+
+// RecoveryWatcher tells whether a storage node is missing from any write set, as
+// after a restart, a pause or a partition.
 type RecoveryWatcher struct {
 	client       *Client
 	writeSetSize int
-	reasons      atomic.Pointer[[]string]
+	lastCheck    atomic.Pointer[recoveryCheck]
+}
+
+type recoveryCheck struct {
+	startTime time.Time
+	reasons   []string
 }
 
 // NewRecoveryWatcher needs a client with Options.Lock and local replicas.
 func NewRecoveryWatcher(client *Client, writeSetSize int) *RecoveryWatcher {
 	watcher := &RecoveryWatcher{client: client, writeSetSize: writeSetSize}
-	watcher.reasons.Store(&[]string{"the lock, to learn the write sets"})
+	watcher.lastCheck.Store(&recoveryCheck{})
 	return watcher
 }
 
 // Waiting lists the shards that have yet to recover this node.
-func (w *RecoveryWatcher) Waiting() []string { return *w.reasons.Load() }
+func (w *RecoveryWatcher) Waiting() []string {
+	if check := w.lastCheck.Load(); time.Since(check.startTime) < maxCheckAge {
+		return check.reasons
+	}
+	return []string{"the lock, to learn the write sets"}
+}
 
-// Run keeps Waiting current until ctx ends. It reads the lock only for shards
-// that have not settled since the start, or since this node last followed them.
+// Run keeps Waiting current until ctx ends. It reads the lock only for shards whose
+// standing is unconfirmed.
 func (w *RecoveryWatcher) Run(ctx context.Context) error {
-	const unsettledInterval, settledInterval = 50 * time.Millisecond, 250 * time.Millisecond
-	isOutside := map[*shard]bool{}
+	const unconfirmedInterval, confirmedInterval = 50 * time.Millisecond, 250 * time.Millisecond
+	standings := map[*shard]standing{}
 	for {
-		var reasons []string
-		interval := settledInterval
+		check, interval := &recoveryCheck{startTime: time.Now()}, confirmedInterval
+		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge
 		readCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 		for _, log := range w.client.options.Logs {
 			s := w.client.shards[log.Name]
-			if s.local.IsFollowing() {
-				isOutside[s] = false
-			}
-			if isOutside[s] {
+			if !wasPaused && standings[s] != unconfirmed && s.local.IsFollowing() == (standings[s] == confirmedMember) {
 				continue
 			}
 			var reason string
-			if reason, isOutside[s] = w.checkShard(readCtx, s); reason != "" {
-				reasons, interval = append(reasons, fmt.Sprintf("shard %s: %s", log.Name, reason)), unsettledInterval
+			if standings[s], reason = w.confirmStanding(readCtx, s); reason != "" {
+				check.reasons, interval = append(check.reasons, fmt.Sprintf("shard %s: %s", log.Name, reason)), unconfirmedInterval
 			}
 		}
 		cancel()
-		w.reasons.Store(&reasons)
+		w.lastCheck.Store(check)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -61,21 +80,20 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	}
 }
 
-func (w *RecoveryWatcher) checkShard(ctx context.Context, s *shard) (reason string, isOutside bool) {
-	name, membership := s.Transport.Replicas.Name(), s.local.Head().Membership
-	if s.local.IsFollowing() && membership.Next == nil && slices.Contains(membership.Current, name) {
-		return "", false
-	}
+func (w *RecoveryWatcher) confirmStanding(ctx context.Context, s *shard) (_ standing, reason string) {
 	record, err := s.readLockRecord(ctx)
-	switch members := record.Head.Membership.Members(); {
+	name, membership := s.Transport.Replicas.Name(), record.Head.Membership
+	switch members := membership.Members(); {
 	case err != nil:
-		return "the lock, to learn the write set", false
+		return unconfirmed, "the lock, to learn the write set"
+	case membership.Next == nil && slices.Contains(members, name) && s.local.IsFollowing():
+		return confirmedMember, ""
 	case slices.Contains(members, name):
-		return "the sequencer, to install the tail in a new epoch", false
+		return unconfirmed, "the sequencer, to install the tail in a new epoch"
 	case record.Exists() && len(members) < w.writeSetSize && w.isEligible(s, members):
-		return fmt.Sprintf("the sequencer, to add a member to the write set %v", members), false
+		return unconfirmed, fmt.Sprintf("the sequencer, to add a member to the write set %v", members)
 	default:
-		return "", true
+		return confirmedOutside, ""
 	}
 }
 
