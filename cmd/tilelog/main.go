@@ -21,7 +21,10 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newServeCommand(),
 		newDevCommand(),
+		newInitCommand(),
+		newConfigCommand(),
 		newStatusCommand(),
+		newShardCommand(),
 		newNodeCommand(),
 		newRecoverCommand(),
 		newLoadCommand(),

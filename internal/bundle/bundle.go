@@ -5,20 +5,20 @@
 //
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys and a certificate for administrative calls
-//	log-keys/    SHARD.key.pem and SHARD.pub.pem
+//	operators/   the same for each named operator
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem and SHARD.origin
 //	nodes/NAME/  config.yaml and every file that it names
 package bundle
 
 import (
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/config"
@@ -26,18 +26,6 @@ import (
 	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/topology"
 )
-
-// Plan describes a cluster.
-type Plan struct {
-	// Nodes need Name, Host, DataDirectory and Listen. Generate sets Version,
-	// ClusterTLS, RootsFiles and Shards, and where they are empty, Roles (all, with
-	// the lock role on the first WriteSetSize hosts), Seeds and WriteSetSize.
-	Nodes []config.Node
-	// Shards need no key files.
-	Shards []config.Shard
-	// RootsFile is copied to each node with the submit role.
-	RootsFile string
-}
 
 // Directory is the root of the layout.
 type Directory string
@@ -50,6 +38,9 @@ func (d Directory) ConfigFile(name topology.NodeName) string {
 // PublicKeyFile returns the path of a shard's public key.
 func (d Directory) PublicKeyFile(shard ct.ShardName) string { return d.join(publicKeyPath(shard)) }
 
+// OperatorDirectory returns the directory that operator commands take as --operator.
+func (d Directory) OperatorDirectory() string { return d.join("operator") }
+
 // OperatorFiles returns the paths of the operator's credentials.
 func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.OperatorDirectory()) }
 
@@ -60,115 +51,101 @@ func (d Directory) join(elements ...string) string {
 func publicKeyPath(shard ct.ShardName) string  { return "log-keys/" + string(shard) + ".pub.pem" }
 func privateKeyPath(shard ct.ShardName) string { return "log-keys/" + string(shard) + ".key.pem" }
 
-// Generate writes the layout. It keeps an existing CA and existing log keys, so
-// it can run again after an interruption, or with more nodes or shards.
+// Generate writes the layout. It keeps an existing CA, existing log keys and
+// current certificates, so it can run again after an interruption or with another plan.
 func (d Directory) Generate(plan Plan) error {
-	authority, err := pki.CreateAuthority(d.join("ca"))
-	if errors.Is(err, fs.ErrExist) {
-		authority, err = pki.OpenAuthority(d.join("ca"))
-	}
+	authority, err := d.openAuthority()
 	if err != nil {
 		return err
 	}
-	for _, shard := range plan.Shards {
-		if err := d.createLogKey(shard.Name); err != nil {
-			return fmt.Errorf("create key of shard %s: %w", shard.Name, err)
+	var keys config.Keys
+	for i, shard := range slices.Concat(plan.Shards, plan.RetiredShards) {
+		mayGenerate := i < len(plan.Shards) && !slices.Contains(plan.ImportedShards, shard.Name)
+		if err := d.prepareLogKey(&keys, shard, mayGenerate); err != nil {
+			return fmt.Errorf("shard %s: %w", shard.Name, err)
 		}
+	}
+	w := writer{d, plan, authority.Renew}
+	if plan.RotateCertificates {
+		w.issueCertificate = authority.Issue
 	}
 	var group errgroup.Group
 	group.SetLimit(16)
-	plan.Nodes = completeNodes(plan.Nodes)
-	group.Go(func() error { return d.writeOperatorDirectory(authority, plan) })
-	for _, node := range plan.Nodes {
-		group.Go(func() error { return d.writeBundle(authority, plan, node) })
+	nodes := plan.BuildConfigurations()
+	group.Go(func() error { return w.writeOperatorDirectory(d.OperatorDirectory(), "operator", nodes[0]) })
+	for _, name := range plan.Operators {
+		group.Go(func() error { return w.writeOperatorDirectory(d.join("operators", string(name)), name, nodes[0]) })
+	}
+	for _, node := range nodes {
+		group.Go(func() error { return w.writeBundle(node) })
 	}
 	return group.Wait()
 }
 
-// createLogKey writes whichever of the key files of a new shard are missing.
-func (d Directory) createLogKey(shard ct.ShardName) error {
-	if _, err := os.Stat(d.PublicKeyFile(shard)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// A private key without its public half is left by an interruption, or was supplied.
-	key, err := config.ReadPrivateKey(d.join(privateKeyPath(shard)))
-	if errors.Is(err, fs.ErrNotExist) {
-		key, err = pki.CreateKeyFile(d.join(privateKeyPath(shard)))
-	}
-	if err != nil {
-		return err
-	}
-	der, err := x509.MarshalPKIXPublicKey(key.Public())
-	if err != nil {
-		return err
-	}
-	return pki.WritePEM(d.PublicKeyFile(shard), "PUBLIC KEY", der, 0o644)
+type writer struct {
+	Directory
+	plan             Plan
+	issueCertificate func(directory string, name topology.NodeName, roles ...topology.Role) (pki.Files, error)
 }
 
-// completeNodes sets the fields that depend on the whole cluster.
-func completeNodes(nodes []config.Node) []config.Node {
-	nodes = slices.Clone(nodes)
-	firstOnHost := map[string]topology.NodeName{}
-	for _, node := range slices.Backward(nodes) {
-		firstOnHost[node.Host] = node.Name
-	}
-	setSize := (min(len(firstOnHost), 5) - 1) | 1 // 1, 3 or 5
-
-	var seeds []config.Seed
-	for i := range nodes {
-		node := &nodes[i]
-		isDefaultSeed := firstOnHost[node.Host] == node.Name && len(seeds) < setSize
-		if node.Roles == nil && !isDefaultSeed {
-			node.Roles = config.DataRoles()
-		}
-		if node.WriteSetSize == 0 {
-			node.WriteSetSize = setSize
-		}
-		node.Version = config.Version
-		withDefaults := *node
-		withDefaults.ApplyDefaults()
-		node.Roles = withDefaults.Roles
-		if node.HasRole(topology.RoleLock) || isDefaultSeed && len(node.ExternalLock.Endpoints) > 0 {
-			seeds = append(seeds, withDefaults.AsSeed())
-		}
-	}
-	for i := range nodes {
-		if nodes[i].Seeds == nil {
-			nodes[i].Seeds = seeds
-		}
-	}
-	return nodes
-}
-
-// writeBundle uses relative paths, so that the bundle can be copied to its host.
-func (d Directory) writeBundle(authority *pki.Authority, plan Plan, node config.Node) error {
-	nodeDirectory := filepath.Dir(d.ConfigFile(node.Name))
-	if _, err := authority.Issue(nodeDirectory, node.Name, node.Roles...); err != nil {
+func (w writer) writeBundle(node config.Node) error {
+	directory := filepath.Dir(w.ConfigFile(node.Name))
+	if _, err := w.issueCertificate(directory, node.Name, node.Roles...); err != nil {
 		return err
 	}
-	node.ClusterTLS = pki.FilesIn("")
+	if err := w.copyFiles(directory, node.Shared, node.Shards); err != nil {
+		return fmt.Errorf("write bundle of node %s: %w", node.Name, err)
+	}
+	return node.Save(w.ConfigFile(node.Name))
+}
 
-	sources := map[string]string{} // by path in the bundle
-	if node.HasRole(topology.RoleSubmit) {
-		node.RootsFiles = []string{"roots.pem"}
-		sources["roots.pem"] = plan.RootsFile
+// writeOperatorDirectory takes the cluster's settings from any node.
+func (w writer) writeOperatorDirectory(directory string, name topology.NodeName, node config.Node) error {
+	if _, err := w.issueCertificate(directory, name, pki.RoleOperator); err != nil {
+		return err
 	}
-	node.Shards = nil
-	for _, shard := range plan.Shards {
-		shard.PublicKeyFile, shard.PrivateKeyFile = publicKeyPath(shard.Name), ""
-		sources[shard.PublicKeyFile] = d.join(shard.PublicKeyFile)
-		if node.HoldsLogKeys() {
-			shard.PrivateKeyFile = privateKeyPath(shard.Name)
-			sources[shard.PrivateKeyFile] = d.join(shard.PrivateKeyFile)
+	operator := config.Operator{
+		Version: config.Version, Seeds: node.Seeds, ExternalLock: node.ExternalLock, WriteSetSize: node.WriteSetSize,
+		Shards: locateKeys(w.plan.Shards, false), RetiredShards: locateKeys(w.plan.RetiredShards, false), ImportedShards: w.plan.ImportedShards,
+	}
+	if err := w.copyFiles(directory, config.Shared{ExternalLock: node.ExternalLock}, slices.Concat(operator.Shards, operator.RetiredShards)); err != nil {
+		return err
+	}
+	return operator.Save(directory)
+}
+
+// copyFiles copies the files with relative paths into directory, and deletes the
+// copies of log keys that it no longer needs.
+func (w writer) copyFiles(directory string, shared config.Shared, shards []config.Shard) error {
+	isNeeded := map[string]bool{}
+	for _, path := range (&config.Node{Shared: shared, Shards: shards}).ListPaths() {
+		if filepath.IsAbs(*path.Value) {
+			continue
 		}
-		node.Shards = append(node.Shards, shard)
-	}
-	for path, source := range sources {
-		if err := copyPrivateFile(source, filepath.Join(nodeDirectory, path)); err != nil {
-			return fmt.Errorf("write bundle of node %s: %w", node.Name, err)
+		isNeeded[*path.Value] = true
+		if err := copyPrivateFile(w.locateSource(*path.Value), filepath.Join(directory, *path.Value)); err != nil {
+			return err
 		}
 	}
-	return node.Save(d.ConfigFile(node.Name))
+	keyPaths, err := fs.Glob(os.DirFS(directory), "log-keys/*.pem")
+	for _, path := range keyPaths {
+		// A copy whose original is missing may be the last one.
+		if _, statErr := os.Stat(w.join(path)); statErr == nil && !isNeeded[path] {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, path)))
+		}
+	}
+	return err
+}
+
+// locateSource returns the original of a path in a bundle.
+func (w writer) locateSource(path string) string {
+	if path == rootsPath {
+		return w.plan.RootsFile
+	}
+	if relative, found := strings.CutPrefix(path, copiedFilesPrefix); found {
+		return filepath.Join(w.plan.SourceDirectory, relative)
+	}
+	return w.join(path)
 }
 
 func copyPrivateFile(source, destination string) error {
@@ -176,8 +153,5 @@ func copyPrivateFile(source, destination string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(destination), 0o755); err != nil {
-		return err
-	}
-	return renameio.WriteFile(destination, content, 0o600, renameio.WithTempDir(filepath.Dir(destination)))
+	return pki.WriteFile(destination, content, 0o600)
 }

@@ -26,7 +26,14 @@ type Node struct {
 	Advertise     Advertise         `json:"advertise,omitzero"`
 	ClusterTLS    pki.Files         `json:"cluster_tls"`
 	// Seeds lists at least every node with the lock role.
-	Seeds        []Seed       `json:"seeds"`
+	Seeds  []Seed `json:"seeds"`
+	Shared `json:",inline"`
+	Shards []Shard `json:"shards"`
+}
+
+// Shared holds the settings that are the same on every node. A cluster file has
+// them at its top level too. ListPaths must name each field that is a file path.
+type Shared struct {
 	ExternalLock ExternalLock `json:"external_lock,omitzero"`
 	// WriteSetSize is 2f+1, where f is the number of host failures to tolerate.
 	WriteSetSize int `json:"write_set_size"`
@@ -39,9 +46,22 @@ type Node struct {
 	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
 	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
 
+	PublicTLS       PublicTLS       `json:"public_tls,omitzero"`
 	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
+}
 
-	Shards []Shard `json:"shards"`
+// PublicTLS makes the public listener speak HTTPS, with either the files or ACME.
+type PublicTLS struct {
+	CertificateFile string `json:"certificate_file,omitempty"`
+	KeyFile         string `json:"key_file,omitempty"`
+	ACME            ACME   `json:"acme,omitzero"`
+}
+
+// ACME obtains one certificate, which all nodes share. Setting it accepts the CA's terms of service.
+type ACME struct {
+	Domain       string `json:"domain"`
+	DirectoryURL string `json:"directory_url"`
+	Email        string `json:"email,omitempty"`
 }
 
 // Listen holds the host:port of each listener.
@@ -88,6 +108,8 @@ type Shard struct {
 	NotAfterLimit     time.Time `json:"not_after_limit"`
 	RejectExpired     bool      `json:"reject_expired,omitempty"`
 	RequireServerAuth bool      `json:"require_server_auth,omitempty"`
+	// FreezeAt is the log time from which the shard is frozen for good. Zero means never.
+	FreezeAt time.Time `json:"freeze_at,omitzero"`
 }
 
 // AllRoles returns every role that a node can have.

@@ -71,30 +71,30 @@ func (e *OutsideEvidence) UnmarshalYAML(unmarshal func(any) error) error {
 }
 
 // checkURL returns the path of a valid URL.
-func (p *problems) checkURL(field, text string) (path string) {
+func (p *Problems) checkURL(field, text string) (path string) {
 	parsed, err := url.Parse(text)
 	isValid := err == nil && (parsed.Scheme == "https" || parsed.Scheme == "http") && parsed.Host != "" &&
 		parsed.User == nil && !strings.ContainsAny(text, "?#")
-	p.require(isValid, field, "must be an https or http URL without credentials, query or fragment")
+	p.Require(isValid, field, "must be an https or http URL without credentials, query or fragment")
 	if !isValid {
 		return ""
 	}
 	return parsed.Path
 }
 
-func (e OutsideEvidence) validate(p *problems) {
+func (e OutsideEvidence) validate(p *Problems) {
 	names := map[string]bool{}
 	for i, witness := range e.Witnesses {
 		field := fmt.Sprintf("outside_evidence.witnesses[%d]", i)
 		p.checkURL(field+".url", witness.URL)
 		name, rest, _ := strings.Cut(witness.VerifierKey, "+")
-		p.require(name != "" && strings.Contains(rest, "+"), field+".verifier_key", "must have the form NAME+KEY_ID+KEY")
-		p.require(!names[name], field+".verifier_key", "witness %q is listed twice", name)
+		p.Require(name != "" && strings.Contains(rest, "+"), field+".verifier_key", "must have the form NAME+KEY_ID+KEY")
+		p.Require(!names[name], field+".verifier_key", "witness %q is listed twice", name)
 		names[name] = true
 	}
 	if e.HasMirror() {
 		const field = "outside_evidence.mirror"
-		p.require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
+		p.Require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
 		p.requireValue(field+".region", e.Mirror.Region)
 		p.requireValue(field+".bucket", e.Mirror.Bucket)
 		p.requireValue(field+".credentials_file", e.Mirror.CredentialsFile)

@@ -36,11 +36,11 @@ func TestOutsideEvidenceMistakes(t *testing.T) {
 		"{mirror: {endpoint: 'https://s3.example/bucket'}}": "mirror.endpoint",
 	} {
 		var node Node
-		var found problems
+		var found Problems
 		if err := yaml.UnmarshalWithOptions([]byte("outside_evidence: "+text), &node, yaml.Strict()); err != nil {
-			found = problems{{field: err.Error()}}
+			found = Problems{{Field: err.Error()}}
 		}
-		if node.OutsideEvidence.validate(&found); len(found) == 0 || !strings.Contains(found[0].field, expected) {
+		if node.OutsideEvidence.validate(&found); len(found) == 0 || !strings.Contains(found[0].Field, expected) {
 			t.Errorf("%s gives %v, expected %q", text, found, expected)
 		}
 	}

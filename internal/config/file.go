@@ -3,15 +3,13 @@ package config
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/goccy/go-yaml"
 	"github.com/google/renameio/v2"
-
-	"navarretrust.example/tilelog/internal/pki"
 )
 
 // Load reads the file at path, applies defaults, resolves relative paths
@@ -28,12 +26,8 @@ func Load(path string) (*Node, error) {
 	}
 	node.ApplyDefaults()
 	node.resolvePaths(filepath.Dir(path))
-	var errs []error
-	for _, problem := range node.validate() {
-		errs = append(errs, fmt.Errorf("%s:%d: %s: %s", path, findLine(content, problem.field), problem.field, problem.message))
-	}
-	if errs != nil {
-		return nil, errors.Join(errs...)
+	if err := node.Validate().Locate(path, content); err != nil {
+		return nil, err
 	}
 	return node, nil
 }
@@ -51,11 +45,22 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 	if yaml.Unmarshal(content, &header) == nil && header.Version > Version {
 		return nil, fmt.Errorf("%s: configuration format version %d is newer than the supported version %d", path, header.Version, Version)
 	}
-	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict()); err != nil {
+	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict(), yaml.CustomUnmarshaler(decodeTime)); err != nil {
 		// The source excerpt is left out: path may be a key file given by mistake.
 		return nil, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
 	}
 	return content, nil
+}
+
+// invalidTime stands for text that is not a time, which the YAML library would
+// silently decode as the zero time. Validation reports it with its line.
+var invalidTime = time.Time{}.Add(time.Second)
+
+func decodeTime(destination *time.Time, text []byte) error {
+	if yaml.Unmarshal(text, destination) != nil || destination.IsZero() {
+		*destination = invalidTime
+	}
+	return nil
 }
 
 // Save atomically writes the configuration to path.
@@ -86,40 +91,6 @@ func (n *Node) ApplyDefaults() {
 	n.Advertise.Peer = cmp.Or(n.Advertise.Peer, n.Listen.Peer)
 	n.Advertise.Lock = cmp.Or(n.Advertise.Lock, n.Listen.Lock)
 	n.WriteSetSize = cmp.Or(n.WriteSetSize, 3)
-}
-
-func (n *Node) resolvePaths(directory string) {
-	paths := []*string{&n.DataDirectory, &n.OutsideEvidence.Mirror.CredentialsFile}
-	for _, files := range []*pki.Files{&n.ClusterTLS, &n.ExternalLock.TLS} {
-		paths = append(paths, &files.CAFile, &files.CertificateFile, &files.KeyFile)
-	}
-	for _, list := range [][]string{n.RootsFiles, n.BlockedKeysFiles} {
-		for i := range list {
-			paths = append(paths, &list[i])
-		}
-	}
-	for i := range n.Shards {
-		paths = append(paths, &n.Shards[i].PublicKeyFile, &n.Shards[i].PrivateKeyFile)
-	}
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(directory, *path)
-		}
-	}
-}
-
-// findLine returns the line of field, or of its nearest ancestor that is present.
-func findLine(content []byte, field string) int {
-	for query := "$." + field; query != "$"; query = query[:len(query)-len(filepath.Ext(query))] {
-		path, err := yaml.PathString(query)
-		if err != nil {
-			break
-		}
-		if node, err := path.ReadNode(bytes.NewReader(content)); err == nil && node != nil {
-			return node.GetToken().Position.Line
-		}
-	}
-	return 1
 }
 
 // ReadTextFile reads a file without its byte order mark and carriage returns.

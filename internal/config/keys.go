@@ -21,14 +21,15 @@ type Keys struct {
 func (n *Node) LoadKeys() (Keys, error) {
 	var keys Keys
 	for _, shard := range n.Shards {
-		if err := keys.addShard(shard); err != nil {
+		if err := keys.AddShard(shard); err != nil {
 			return Keys{}, fmt.Errorf("shard %s: %w", shard.Name, err)
 		}
 	}
 	return keys, nil
 }
 
-func (k *Keys) addShard(shard Shard) error {
+// AddShard reads and checks the key files of one more shard.
+func (k *Keys) AddShard(shard Shard) error {
 	publicKey, err := readKey[*ecdsa.PublicKey](shard.PublicKeyFile)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/goccy/go-yaml"
 	"github.com/google/renameio/v2"
@@ -20,9 +21,14 @@ type Operator struct {
 	ExternalLock ExternalLock `json:"external_lock,omitzero"`
 	WriteSetSize int          `json:"write_set_size"`
 	Shards       []Shard      `json:"shards"`
+	// ImportedShards have keys that have signed elsewhere, so they must not be created empty.
+	ImportedShards []ct.ShardName `json:"imported_shards,omitempty"`
+	// RetiredShards are not in the nodes' configurations.
+	RetiredShards []Shard `json:"retired_shards,omitempty"`
 }
 
-// LoadOperator reads the OperatorFile in directory and the shards' public keys.
+// LoadOperator reads the OperatorFile in directory, and the identities of its
+// Shards followed by those of its RetiredShards.
 func LoadOperator(directory string) (*Operator, []*ct.Log, error) {
 	operator := new(Operator)
 	if _, err := DecodeFile(filepath.Join(directory, OperatorFile), operator); err != nil {
@@ -31,11 +37,13 @@ func LoadOperator(directory string) (*Operator, []*ct.Log, error) {
 	if operator.Version != Version || len(operator.Seeds) == 0 || len(operator.Shards) == 0 || operator.WriteSetSize < 1 {
 		return nil, nil, fmt.Errorf("%s lacks version, seeds, shards or write_set_size", filepath.Join(directory, OperatorFile))
 	}
+	for _, path := range listTLSPaths("", &operator.ExternalLock.TLS) {
+		*path.Value = ResolvePath(directory, *path.Value)
+	}
 	var keys Keys
-	for i := range operator.Shards {
-		shard := &operator.Shards[i]
+	for _, shard := range slices.Concat(operator.Shards, operator.RetiredShards) {
 		shard.PublicKeyFile = filepath.Join(directory, shard.PublicKeyFile)
-		if err := keys.addShard(*shard); err != nil {
+		if err := keys.AddShard(shard); err != nil {
 			return nil, nil, fmt.Errorf("shard %s: %w", shard.Name, err)
 		}
 	}

@@ -6,62 +6,60 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
+var domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)+$`)
+
 // A shard name is a URL path element and a directory name.
 var shardNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
 
-// problem is one invalid field, named by its YAML path.
-type problem struct{ field, message string }
-
-type problems []problem
-
-func (p *problems) require(condition bool, field, format string, arguments ...any) {
-	if !condition {
-		*p = append(*p, problem{field, fmt.Sprintf(format, arguments...)})
-	}
+// IsShardName reports whether a shard may have name.
+func IsShardName(name ct.ShardName) bool {
+	return shardNamePattern.MatchString(string(name)) && name != "health"
 }
 
-func (p *problems) requireValue(field, value string) { p.require(value != "", field, "is required") }
+func (p *Problems) requireValue(field, value string) { p.Require(value != "", field, "is required") }
 
-func (p *problems) checkName(field string, name topology.NodeName) {
-	err := pki.CheckName(name)
-	p.require(err == nil, field, "%v", err)
+func (p *Problems) checkName(field string, name topology.NodeName) {
+	p.RequireSuccess(field, pki.CheckName(name))
 }
 
-func (p *problems) checkRoles(field string, roles []topology.Role) {
-	p.require(len(roles) > 0, field, "is empty")
+func (p *Problems) checkRoles(field string, roles []topology.Role) {
+	p.Require(len(roles) > 0, field, "is empty")
 	for _, role := range roles {
-		p.require(slices.Contains(AllRoles(), role), field, "unknown role %q, expected one of %v", role, AllRoles())
+		p.Require(slices.Contains(AllRoles(), role), field, "unknown role %q, expected one of %v", role, AllRoles())
 	}
 }
 
-func (p *problems) checkAddress(field, address string) (host string, isValid bool) {
+func (p *Problems) checkAddress(field, address string) (host string, isValid bool) {
 	host, port, splitErr := net.SplitHostPort(address)
 	number, portErr := strconv.ParseUint(port, 10, 16)
 	isValid = splitErr == nil && portErr == nil && number != 0
-	p.require(isValid, field, "%q is not a host:port with a port from 1 to 65535", address)
+	p.Require(isValid, field, "%q is not a host:port with a port from 1 to 65535", address)
 	return host, isValid
 }
 
-func (p *problems) checkRemoteAddress(field, address string) {
+func (p *Problems) checkRemoteAddress(field, address string) {
 	if host, isValid := p.checkAddress(field, address); isValid {
-		p.require(host != "" && !net.ParseIP(host).IsUnspecified(), field, "%q is a wildcard address, which other nodes cannot dial", address)
+		p.Require(host != "" && !net.ParseIP(host).IsUnspecified(), field, "%q is a wildcard address, which other nodes cannot dial", address)
 	}
 }
 
-func (p *problems) checkFiles(field string, files pki.Files) {
+func (p *Problems) checkFiles(field string, files pki.Files) {
 	p.requireValue(field+".ca_file", files.CAFile)
 	p.requireValue(field+".certificate_file", files.CertificateFile)
 	p.requireValue(field+".key_file", files.KeyFile)
 }
 
-func (n *Node) validate() problems {
-	var p problems
-	p.require(n.Version == Version, "version", "is %d, expected %d", n.Version, Version)
+// Validate checks the fields of a node with defaults applied. It reads no file.
+func (n *Node) Validate() Problems {
+	var p Problems
+	p.Require(n.Version == Version, "version", "is %d, expected %d", n.Version, Version)
 	p.checkName("name", n.Name)
 	p.requireValue("host", n.Host)
 	p.checkRoles("roles", n.Roles)
@@ -79,22 +77,36 @@ func (n *Node) validate() problems {
 		}
 	}
 	p.checkFiles("cluster_tls", n.ClusterTLS)
-	p.require(slices.Contains([]int{1, 3, 5}, n.WriteSetSize), "write_set_size", "is %d, expected 1, 3 or 5", n.WriteSetSize)
-	p.require(len(n.RootsFiles) > 0 || !n.HasRole(topology.RoleSubmit), "roots_files", "is required by the submit role")
-	p.require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
+	p.Require(slices.Contains([]int{1, 3, 5}, n.WriteSetSize), "write_set_size", "is %d, expected 1, 3 or 5", n.WriteSetSize)
+	p.Require(len(n.RootsFiles) > 0 || !n.HasRole(topology.RoleSubmit), "roots_files", "is required by the submit role")
+	p.Require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
+	n.PublicTLS.validate(&p)
 	n.validateSeeds(&p)
 	n.validateShards(&p)
 	n.OutsideEvidence.validate(&p)
 	return p
 }
 
-func (n *Node) validateSeeds(p *problems) {
+func (t PublicTLS) validate(p *Problems) {
+	hasFiles := t.CertificateFile != "" || t.KeyFile != ""
+	if hasFiles {
+		p.requireValue("public_tls.certificate_file", t.CertificateFile)
+		p.requireValue("public_tls.key_file", t.KeyFile)
+	}
+	if t.ACME != (ACME{}) {
+		p.Require(!hasFiles, "public_tls.acme", "excludes certificate_file and key_file")
+		p.Require(domainPattern.MatchString(t.ACME.Domain), "public_tls.acme.domain", "%q is not a lowercase DNS name such as ct.example.com", t.ACME.Domain)
+		p.Require(strings.HasPrefix(t.ACME.DirectoryURL, "https://"), "public_tls.acme.directory_url", "must be an https URL")
+	}
+}
+
+func (n *Node) validateSeeds(p *Problems) {
 	var lockNames []topology.NodeName
 	seen := map[topology.NodeName]bool{}
 	for i, seed := range n.Seeds {
 		field := fmt.Sprintf("seeds[%d]", i)
 		p.checkName(field+".name", seed.Name)
-		p.require(!seen[seed.Name], field+".name", "%q is listed twice", seed.Name)
+		p.Require(!seen[seed.Name], field+".name", "%q is listed twice", seed.Name)
 		seen[seed.Name] = true
 		p.checkRemoteAddress(field+".address", seed.Address)
 		p.requireValue(field+".host", seed.Host)
@@ -105,29 +117,30 @@ func (n *Node) validateSeeds(p *problems) {
 	}
 	hasLockRole := n.HasRole(topology.RoleLock)
 	if len(n.ExternalLock.Endpoints) > 0 {
-		p.require(lockNames == nil && !hasLockRole, "external_lock", "excludes the lock role, on this node and in seeds")
+		p.Require(lockNames == nil && !hasLockRole, "external_lock", "excludes the lock role, on this node and in seeds")
 		p.checkFiles("external_lock.tls", n.ExternalLock.TLS)
 		return
 	}
-	p.require(lockNames != nil, "seeds", "must list the nodes with the lock role, unless external_lock is set")
-	p.require(!hasLockRole || slices.Contains(lockNames, n.Name), "seeds", "must list this node, %q, with its lock role", n.Name)
+	p.Require(lockNames != nil, "seeds", "must list the nodes with the lock role, unless external_lock is set")
+	p.Require(!hasLockRole || slices.Contains(lockNames, n.Name), "seeds", "must list this node, %q, with its lock role", n.Name)
 }
 
-func (n *Node) validateShards(p *problems) {
-	p.require(len(n.Shards) > 0, "shards", "is empty")
+func (n *Node) validateShards(p *Problems) {
+	p.Require(len(n.Shards) > 0, "shards", "is empty")
 	for i, shard := range n.Shards {
 		field := fmt.Sprintf("shards[%d]", i)
-		p.require(shardNamePattern.MatchString(string(shard.Name)) && shard.Name != "health", field+".name",
+		p.Require(IsShardName(shard.Name), field+".name",
 			`%q must be 1 to 63 lowercase letters, digits, hyphens or underscores, and not "health"`, shard.Name)
 		p.requireValue(field+".origin", shard.Origin)
 		p.requireValue(field+".public_key_file", shard.PublicKeyFile)
-		p.require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
+		p.Require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
 			"is required by the submit and sequencer roles, and forbidden without them")
-		p.require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
-		p.require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time later than not_after_start")
+		p.Require(!shard.FreezeAt.Equal(invalidTime), field+".freeze_at", "must be a time such as 2027-07-01T00:00:00Z")
+		p.Require(shard.NotAfterStart.After(invalidTime), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
+		p.Require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time later than not_after_start")
 		for _, earlier := range n.Shards[:i] {
-			p.require(earlier.Name != shard.Name, field+".name", "%q is listed twice", shard.Name)
-			p.require(earlier.Origin != shard.Origin, field+".origin", "%q is also the origin of shard %s", shard.Origin, earlier.Name)
+			p.Require(earlier.Name != shard.Name, field+".name", "%q is listed twice", shard.Name)
+			p.Require(earlier.Origin != shard.Origin, field+".origin", "%q is also the origin of shard %s", shard.Origin, earlier.Name)
 		}
 	}
 }

@@ -2,8 +2,6 @@ package dev
 
 import (
 	"fmt"
-	"regexp"
-	"strconv"
 	"time"
 
 	"navarretrust.example/tilelog/internal/config"
@@ -11,8 +9,6 @@ import (
 )
 
 const maxShardCount = 64
-
-var halfYearPattern = regexp.MustCompile(`^([12]\d{3})h([12])$`)
 
 func formatHalfYear(instant time.Time) string {
 	return fmt.Sprintf("%dh%d", instant.UTC().Year(), (instant.UTC().Month()+5)/6)
@@ -24,17 +20,12 @@ func HalfYearShards(first string, shardCount int) ([]config.Shard, error) {
 	if first == "" {
 		first = formatHalfYear(time.Now())
 	}
-	match := halfYearPattern.FindStringSubmatch(first)
-	if match == nil {
+	start, isHalfYear := config.ParseHalfYear(first)
+	if !isHalfYear {
 		return nil, fmt.Errorf("first shard %q is not a half-year such as 2027h1 or 2027h2", first)
 	}
 	if shardCount < 1 || shardCount > maxShardCount {
 		return nil, fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, maxShardCount)
-	}
-	year, _ := strconv.Atoi(match[1])
-	start := time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC)
-	if match[2] == "2" {
-		start = start.AddDate(0, 6, 0)
 	}
 	var shards []config.Shard
 	for range shardCount {

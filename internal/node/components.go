@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/member"
 	"navarretrust.example/tilelog/internal/marker"
+	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/public"
 	"navarretrust.example/tilelog/internal/read"
@@ -80,7 +81,7 @@ func (n *node) joinDataPath(name string) string { return filepath.Join(n.config.
 func (n *node) openComponents(ctx context.Context) (*components, error) {
 	c := &components{
 		pool:       peer.NewPool(n.credentials),
-		peerServer: peer.NewServer(n.credentials),
+		peerServer: peer.NewServer(n.credentials, operator.NewAuditOptions(slog.Default())...),
 		tasks:      map[string]func(context.Context) error{},
 	}
 	n.setStartupStep("the check that this node is not running elsewhere")
@@ -89,8 +90,8 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openRoots, n.openPublicAPI,
-		n.openOperatorService,
+		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.openPublicTLS, n.openOperatorService,
 	} {
 		if err := open(c); err != nil {
 			return nil, err
@@ -162,6 +163,7 @@ func (n *node) openWriteSets(c *components) error {
 			Name:         n.config.Name,
 			Signers:      n.keys.Signers,
 			WriteSetSize: n.config.WriteSetSize,
+			FreezeTimes:  n.listFreezeTimes(),
 			Lock:         c.lock,
 			Transport:    transport,
 			Nodes:        c.registry.Nodes,

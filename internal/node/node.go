@@ -57,14 +57,8 @@ func loadNode(options Options) (n *node, err error) {
 	if n.credentials, err = peer.LoadCredentials(n.config.ClusterTLS); err != nil {
 		return nil, err
 	}
-	certificate := n.credentials.Certificate()
-	if name := pki.HolderName(certificate); name != n.config.Name {
-		return nil, fmt.Errorf("%s is for node %q, expected %q", n.credentials.CertificateFile, name, n.config.Name)
-	}
-	for _, role := range n.config.Roles {
-		if !pki.HasRole(certificate, role) {
-			return nil, fmt.Errorf("%s does not grant the configured role %q", n.credentials.CertificateFile, role)
-		}
+	if err := pki.CheckHolder(n.credentials.Certificate(), n.config.Name, n.config.Roles); err != nil {
+		return nil, fmt.Errorf("%s: %w", n.credentials.CertificateFile, err)
 	}
 	n.registerMetrics()
 	return n, nil
@@ -91,7 +85,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	if c.publicServer != nil {
-		if err := n.startListener("listen.public", n.config.Listen.Public, c.publicServer.Serve); err != nil {
+		if err := n.startListener("listen.public", n.config.Listen.Public, c.servePublic); err != nil {
 			return err
 		}
 	}

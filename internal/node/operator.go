@@ -1,11 +1,25 @@
 package node
 
-import "navarretrust.example/tilelog/internal/operator"
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/pki"
+)
+
+// tombstoneDirectory has one empty file for each log ID whose storage was deleted.
+const tombstoneDirectory = "retired"
 
 func (n *node) openOperatorService(c *components) error {
 	operator.RegisterServer(c.peerServer, operator.ServerOptions{
 		Registry:     c.registry,
 		Roots:        c.roots,
+		RetireShard:  n.retireShard,
 		DescribeNode: func() operator.NodeDescription { return n.describeNode(c) },
 	})
 	return nil
@@ -18,4 +32,42 @@ func (n *node) describeNode(c *components) operator.NodeDescription {
 		description.LogIDs = append(description.LogIDs, log.ID[:])
 	}
 	return description
+}
+
+func (n *node) listFreezeTimes() map[ct.ShardName]ct.Timestamp {
+	times := map[ct.ShardName]ct.Timestamp{}
+	for _, shard := range n.config.Shards {
+		if !shard.FreezeAt.IsZero() {
+			times[shard.Name] = ct.NewTimestamp(shard.FreezeAt)
+		}
+	}
+	return times
+}
+
+func (n *node) getTombstonePath(logID ct.LogID) string {
+	return filepath.Join(n.joinDataPath(tombstoneDirectory), fmt.Sprintf("%x", logID[:]))
+}
+
+// retireShard replaces the write-ahead log of a shard that is no longer configured by a tombstone.
+func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
+	if !config.IsShardName(name) {
+		return fmt.Errorf("%q is not a shard name", name)
+	}
+	if slices.ContainsFunc(n.keys.Logs, func(log *ct.Log) bool { return log.Name == name || log.ID == logID }) {
+		return fmt.Errorf("shard %s is still in the node's configuration", name)
+	}
+	if err := pki.WriteFile(n.getTombstonePath(logID), nil, 0o644); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(n.joinDataPath(walDirectory), string(name)))
+}
+
+// checkTombstones keeps a retired key from signing a second tree, even if the lock has lost its record.
+func (n *node) checkTombstones(*components) error {
+	for _, log := range n.keys.Logs {
+		if _, err := os.Stat(n.getTombstonePath(log.ID)); err == nil {
+			return fmt.Errorf("shard %s has the key of a shard that was retired and deleted; set retired: true for it in the cluster file", log.Name)
+		}
+	}
+	return nil
 }

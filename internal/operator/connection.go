@@ -24,10 +24,10 @@ import (
 // is safe for concurrent use.
 type Connection struct {
 	Config *config.Operator
-	// Logs is in the order of Config.Shards.
-	Logs  []*ct.Log
-	Pool  *peer.Pool
-	Table *Table
+	// Logs and RetiredLogs are in the order of Config.Shards and Config.RetiredShards.
+	Logs, RetiredLogs []*ct.Log
+	Pool              *peer.Pool
+	Table             *Table
 	// Lock retries until its context ends, so each call needs a deadline.
 	Lock      *lock.Client
 	WriteSets *writeset.Client
@@ -45,6 +45,7 @@ func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
 	if c.Config, c.Logs, err = config.LoadOperator(directory); err != nil {
 		return nil, fmt.Errorf("load operator directory: %w", err)
 	}
+	c.Logs, c.RetiredLogs = slices.Clip(c.Logs[:len(c.Config.Shards)]), c.Logs[len(c.Config.Shards):]
 	credentials, err := peer.LoadCredentials(pki.FilesIn(directory))
 	if err != nil {
 		return nil, fmt.Errorf("load operator directory: %w", err)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -67,6 +68,16 @@ func (s Status) String() string {
 		return text + "The cluster is healthy."
 	}
 	return text + "Problems:" + formatList(s.Problems)
+}
+
+// String returns a table of the shards' identities.
+func (l ShardList) String() string {
+	var rows [][]string
+	for _, shard := range l {
+		rows = append(rows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), formatTime(shard.NotAfterStart, time.DateOnly),
+			formatTime(shard.NotAfterLimit, time.DateOnly), shard.Origin, base64.StdEncoding.EncodeToString(shard.LogID)})
+	}
+	return strings.TrimSuffix(formatTable("SHARD\tSTATE\tENTRIES\tSTART\tLIMIT\tORIGIN\tLOG ID", rows), "\n")
 }
 
 // formatTreeSize returns "" if the size is unknown.

@@ -16,22 +16,6 @@ import (
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
-// commandTimeout bounds the attempts at one sequencer command.
-const commandTimeout = 30 * time.Second
-
-// retryCommand repeats command until it succeeds, fails with one of permanent, or times out.
-func retryCommand(ctx context.Context, progress io.Writer, command func(context.Context) error, permanent ...error) error {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-	defer cancel()
-	return waitUntilDone(ctx, progress, func() ([]string, error) {
-		err := command(ctx)
-		if err == nil || slices.ContainsFunc(permanent, func(target error) bool { return errors.Is(err, target) }) {
-			return nil, err
-		}
-		return []string{err.Error()}, nil
-	})
-}
-
 // VerifyCheckpoint returns the shard that signed a checkpoint, and its content.
 func (c *Connection) VerifyCheckpoint(signedNote []byte) (*ct.Log, ct.Checkpoint, error) {
 	for _, log := range c.Logs {

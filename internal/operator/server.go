@@ -8,10 +8,12 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/cluster"
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -19,6 +21,7 @@ import (
 type ServerOptions struct {
 	Registry     *cluster.Registry
 	DescribeNode func() NodeDescription
+	RetireShard  func(ct.ShardName, ct.LogID) error
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
 }
@@ -72,4 +75,15 @@ func (s *server) RemoveNode(ctx context.Context, request *operatorpb.RemoveNodeR
 		}
 	}
 	return &operatorpb.Empty{}, s.options.Registry.Remove(ctx, name)
+}
+
+func (s *server) RetireShard(ctx context.Context, request *operatorpb.RetireShardRequest) (*operatorpb.Empty, error) {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
+		return nil, err
+	}
+	logID, err := storagepb.ParseLogID(request.LogId)
+	if err != nil {
+		return nil, err
+	}
+	return &operatorpb.Empty{}, s.options.RetireShard(ct.ShardName(request.Shard), logID)
 }

@@ -143,7 +143,9 @@ func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
 			status.State, status.Error = ShardUnavailable, err.Error()
 		default:
 			status.State, status.Sequencer = ShardActive, description.Sequencer
-			if description.Frozen {
+			if description.Retired {
+				status.State = ShardRetired
+			} else if description.Frozen {
 				status.State = ShardFrozen
 			}
 			status.TreeSize, status.CheckpointTime = description.Checkpoint.Size, convertTimestamp(description.Checkpoint.Timestamp)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -38,6 +39,22 @@ func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() (
 		}
 		_ = sleep(ctx, min(pollInterval+elapsed/50, progressInterval)) // The next iteration reports the end of ctx.
 	}
+}
+
+// commandTimeout bounds the attempts at one sequencer command.
+const commandTimeout = 30 * time.Second
+
+// retryCommand repeats command until it succeeds, fails with one of permanent, or times out.
+func retryCommand(ctx context.Context, progress io.Writer, command func(context.Context) error, permanent ...error) error {
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	return waitUntilDone(ctx, progress, func() ([]string, error) {
+		err := command(ctx)
+		if err == nil || slices.ContainsFunc(permanent, func(target error) bool { return errors.Is(err, target) }) {
+			return nil, err
+		}
+		return []string{err.Error()}, nil
+	})
 }
 
 // WaitUntilHealthy returns the first status without problems, or the current

@@ -41,8 +41,8 @@ type Server struct {
 
 // NewServer returns a server that accepts any certificate from the cluster CA.
 // Handlers authorize their callers with RequireRole.
-func NewServer(identity *Credentials) *Server {
-	return &Server{grpc.NewServer(
+func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
+	return &Server{grpc.NewServer(append(options,
 		grpc.Creds(credentials.NewTLS(identity.ServerTLSConfig())),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
@@ -54,10 +54,11 @@ func NewServer(identity *Credentials) *Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)}
+	)...)}
 }
 
-func getCallerCertificate(ctx context.Context) *x509.Certificate {
+// CallerCertificate returns the verified certificate of a handler's caller, or nil.
+func CallerCertificate(ctx context.Context) *x509.Certificate {
 	caller, ok := grpcpeer.FromContext(ctx)
 	if !ok {
 		return nil
@@ -72,7 +73,7 @@ func getCallerCertificate(ctx context.Context) *x509.Certificate {
 // CallerName returns the authenticated name of a handler's caller, or "" if ctx
 // is not the context of a peer call.
 func CallerName(ctx context.Context) topology.NodeName {
-	if certificate := getCallerCertificate(ctx); certificate != nil {
+	if certificate := CallerCertificate(ctx); certificate != nil {
 		return pki.HolderName(certificate)
 	}
 	return ""
@@ -81,7 +82,7 @@ func CallerName(ctx context.Context) topology.NodeName {
 // RequireRole returns a PermissionDenied error unless ctx is the context of a
 // peer call whose caller has at least one of roles.
 func RequireRole(ctx context.Context, roles ...topology.Role) error {
-	if certificate := getCallerCertificate(ctx); certificate != nil {
+	if certificate := CallerCertificate(ctx); certificate != nil {
 		for _, role := range roles {
 			if pki.HasRole(certificate, role) {
 				return nil

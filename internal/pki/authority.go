@@ -45,6 +45,8 @@ func FilesIn(directory string) Files {
 // Authority issues the certificates of one cluster.
 type Authority struct {
 	keyPair tls.Certificate
+	// AlsoTrusted are further CAs that holders accept, during a rotation.
+	AlsoTrusted []*Authority
 }
 
 // CreateAuthority generates a CA and stores it in directory. It refuses to
@@ -98,7 +100,27 @@ func (a *Authority) Issue(directory string, name topology.NodeName, roles ...top
 	if err := writeKeyPair(files, template, &a.keyPair); err != nil {
 		return Files{}, fmt.Errorf("issue certificate for %s: %w", name, err)
 	}
-	return files, WritePEM(files.CAFile, "CERTIFICATE", a.keyPair.Leaf.Raw, 0o644)
+	return files, a.writeCAFile(files.CAFile)
+}
+
+// Renew is Issue, but keeps a key pair from this CA that has the same name and
+// roles and is valid for another year.
+func (a *Authority) Renew(directory string, name topology.NodeName, roles ...topology.Role) (Files, error) {
+	files := FilesIn(directory)
+	current, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	if err != nil || current.Leaf.CheckSignatureFrom(a.keyPair.Leaf) != nil || current.Leaf.NotAfter.Before(time.Now().AddDate(1, 0, 0)) ||
+		CheckHolder(current.Leaf, name, roles) != nil || len(current.Leaf.Subject.OrganizationalUnit) != len(roles) {
+		return a.Issue(directory, name, roles...)
+	}
+	return files, a.writeCAFile(files.CAFile)
+}
+
+func (a *Authority) writeCAFile(path string) error {
+	var content []byte
+	for _, authority := range append([]*Authority{a}, a.AlsoTrusted...) {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.keyPair.Leaf.Raw})...)
+	}
+	return WriteFile(path, content, 0o644)
 }
 
 // writeKeyPair certifies a new key. A nil issuer makes the certificate self-signed.
@@ -133,9 +155,17 @@ func CreateKeyFile(path string) (*ecdsa.PrivateKey, error) {
 
 // WritePEM atomically writes one PEM block to path, creating its directory.
 func WritePEM(path, blockType string, der []byte, mode os.FileMode) error {
+	return WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode)
+}
+
+// WriteFile atomically writes content to path with exactly mode, creating its directory.
+func WriteFile(path string, content []byte, mode os.FileMode) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	content := pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})
+	// renameio gives the new file the mode of the one that it replaces.
+	if err := os.Chmod(path, mode); err != nil && !os.IsNotExist(err) {
+		return err
+	}
 	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)))
 }

@@ -42,3 +42,16 @@ func HolderName(certificate *x509.Certificate) topology.NodeName {
 func HasRole(certificate *x509.Certificate, role topology.Role) bool {
 	return slices.Contains(certificate.Subject.OrganizationalUnit, string(role))
 }
+
+// CheckHolder returns an error unless certificate is for name and grants all of roles.
+func CheckHolder(certificate *x509.Certificate, name topology.NodeName, roles []topology.Role) error {
+	if holder := HolderName(certificate); holder != name {
+		return fmt.Errorf("the certificate is for node %q, expected %q", holder, name)
+	}
+	for _, role := range roles {
+		if !HasRole(certificate, role) {
+			return fmt.Errorf("the certificate does not grant the configured role %q", role)
+		}
+	}
+	return nil
+}

@@ -13,10 +13,12 @@ const headDomain = "head"
 // Lifecycle says whether a shard accepts new entries.
 type Lifecycle uint32
 
-// The lifecycle states. The values are stored.
+// The lifecycle states. The values are stored, and a shard's state only increases.
 const (
 	Active Lifecycle = iota
 	Frozen
+	// Retired is Frozen with permission to delete the shard's storage. Its lock record stays.
+	Retired
 )
 
 // Head describes the whole log after one batch. A sequencer authenticates it with

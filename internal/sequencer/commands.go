@@ -54,6 +54,11 @@ func (c *Client) Freeze(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Freeze_{Freeze: &sequencerpb.Command_Freeze{}}})
 }
 
+// Retire marks a frozen shard's lock record as a tombstone. It deletes nothing.
+func (c *Client) Retire(ctx context.Context, shard ct.ShardName) error {
+	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Retire_{Retire: &sequencerpb.Command_Retire{}}})
+}
+
 // Move makes successor the shard's sequencer.
 func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topology.NodeName) error {
 	const takeoverTimeout = 5 * time.Second

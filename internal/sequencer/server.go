@@ -116,6 +116,8 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 		m.Recover(shard, action.Recover.Checkpoint, done)
 	case *sequencerpb.Command_Freeze_:
 		m.Freeze(shard, done)
+	case *sequencerpb.Command_Retire_:
+		m.Retire(shard, done)
 	case *sequencerpb.Command_MoveTo:
 		m.Move(shard, topology.NodeName(action.MoveTo), done)
 	case *sequencerpb.Command_TakeOverFrom:

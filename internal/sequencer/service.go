@@ -35,6 +35,7 @@ type Options struct {
 	Transport    writeset.Transport
 	Nodes        func() []topology.Node
 	WallClock    func() time.Time
+	FreezeTimes  map[ct.ShardName]ct.Timestamp
 	// FetchEvidence returns the newest verified tree head known outside the
 	// cluster, or zero. It is nil if no source is configured.
 	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
@@ -56,7 +57,7 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, events: make(chan func(), 256)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
-		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize,
+		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize, FreezeTimes: options.FreezeTimes,
 		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger,
 	})
 	return s

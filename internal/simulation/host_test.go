@@ -80,6 +80,7 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: []*ct.Signer{getSigner()}, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
+		FreezeTimes: w.freezeTimes,
 	})
 	w.tracef("%s starts with %d entries", h.name, h.getReplica().Head().Size)
 }

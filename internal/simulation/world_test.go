@@ -54,6 +54,8 @@ type world struct {
 	network network
 	lock    lock
 	checker checker
+	// freezeTimes is shared by every machine.
+	freezeTimes map[ct.ShardName]ct.Timestamp
 	// evidence answers FetchEvidence.
 	evidence ct.TreeHead
 	// violation is the first broken promise.
@@ -64,6 +66,7 @@ func newWorld(seed uint64, nodeCount, writeSetSize int) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), writeSetSize: writeSetSize}
 	w.network.isBlocked = map[[2]*host]bool{}
 	w.checker = newChecker(w)
+	w.freezeTimes = map[ct.ShardName]ct.Timestamp{}
 	for i := range nodeCount {
 		name := string(rune('A' + i))
 		w.nodes = append(w.nodes, topology.Node{

@@ -85,8 +85,9 @@ type Description struct {
 	Epoch     protocol.EpochCounter
 	// NextWriteSet is set while the write set changes.
 	WriteSet, NextWriteSet protocol.WriteSet
-	Frozen                 bool
-	Checkpoint             ct.Checkpoint
+	// A retired shard is also frozen.
+	Frozen, Retired bool
+	Checkpoint      ct.Checkpoint
 }
 
 // Describe queries a majority of the write set. With an error it still returns
@@ -99,7 +100,7 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 	result := s.awaitQuery(ctx)
 	description := Description{
 		WriteSet: result.head.Membership.Current, NextWriteSet: result.head.Membership.Next,
-		Frozen: result.head.Lifecycle == protocol.Frozen,
+		Frozen: result.head.Lifecycle >= protocol.Frozen, Retired: result.head.Lifecycle == protocol.Retired,
 	}
 	for _, report := range result.reports {
 		if report.Promised.Counter > description.Epoch {

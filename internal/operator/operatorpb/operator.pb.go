@@ -153,6 +153,58 @@ func (x *SetDrainingRequest) GetDraining() bool {
 	return false
 }
 
+type RetireShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	LogId         []byte                 `protobuf:"bytes,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireShardRequest) Reset() {
+	*x = RetireShardRequest{}
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireShardRequest) ProtoMessage() {}
+
+func (x *RetireShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireShardRequest.ProtoReflect.Descriptor instead.
+func (*RetireShardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetireShardRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *RetireShardRequest) GetLogId() []byte {
+	if x != nil {
+		return x.LogId
+	}
+	return nil
+}
+
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -162,7 +214,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[3]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +226,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[3]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +239,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{3}
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -207,15 +259,19 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\x04json\x18\x01 \x01(\fR\x04json\"D\n" +
 	"\x12SetDrainingRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"'\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"A\n" +
+	"\x12RetireShardRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\fR\x05logId\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node2\xc3\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node2\x97\x03\n" +
 	"\bOperator\x12F\n" +
 	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12I\n" +
 	"\fDescribeNode\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +
 	"\vSetDraining\x12'.tilelog.operator.v1.SetDrainingRequest\x1a\x1a.tilelog.operator.v1.Empty\x12P\n" +
 	"\n" +
-	"RemoveNode\x12&.tilelog.operator.v1.RemoveNodeRequest\x1a\x1a.tilelog.operator.v1.EmptyB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
+	"RemoveNode\x12&.tilelog.operator.v1.RemoveNodeRequest\x1a\x1a.tilelog.operator.v1.Empty\x12R\n" +
+	"\vRetireShard\x12'.tilelog.operator.v1.RetireShardRequest\x1a\x1a.tilelog.operator.v1.EmptyB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
 
 var (
 	file_internal_operator_operatorpb_operator_proto_rawDescOnce sync.Once
@@ -229,24 +285,27 @@ func file_internal_operator_operatorpb_operator_proto_rawDescGZIP() []byte {
 	return file_internal_operator_operatorpb_operator_proto_rawDescData
 }
 
-var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_operator_operatorpb_operator_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: tilelog.operator.v1.Empty
 	(*Document)(nil),           // 1: tilelog.operator.v1.Document
 	(*SetDrainingRequest)(nil), // 2: tilelog.operator.v1.SetDrainingRequest
-	(*RemoveNodeRequest)(nil),  // 3: tilelog.operator.v1.RemoveNodeRequest
+	(*RetireShardRequest)(nil), // 3: tilelog.operator.v1.RetireShardRequest
+	(*RemoveNodeRequest)(nil),  // 4: tilelog.operator.v1.RemoveNodeRequest
 }
 var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	0, // 0: tilelog.operator.v1.Operator.ListNodes:input_type -> tilelog.operator.v1.Empty
 	0, // 1: tilelog.operator.v1.Operator.DescribeNode:input_type -> tilelog.operator.v1.Empty
 	2, // 2: tilelog.operator.v1.Operator.SetDraining:input_type -> tilelog.operator.v1.SetDrainingRequest
-	3, // 3: tilelog.operator.v1.Operator.RemoveNode:input_type -> tilelog.operator.v1.RemoveNodeRequest
-	1, // 4: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
-	1, // 5: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
-	0, // 6: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
-	0, // 7: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	4, // 3: tilelog.operator.v1.Operator.RemoveNode:input_type -> tilelog.operator.v1.RemoveNodeRequest
+	3, // 4: tilelog.operator.v1.Operator.RetireShard:input_type -> tilelog.operator.v1.RetireShardRequest
+	1, // 5: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
+	1, // 6: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
+	0, // 7: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
+	0, // 8: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
+	0, // 9: tilelog.operator.v1.Operator.RetireShard:output_type -> tilelog.operator.v1.Empty
+	5, // [5:10] is the sub-list for method output_type
+	0, // [0:5] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -263,7 +322,7 @@ func file_internal_operator_operatorpb_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_operator_operatorpb_operator_proto_rawDesc), len(file_internal_operator_operatorpb_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

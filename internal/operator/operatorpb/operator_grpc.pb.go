@@ -23,6 +23,7 @@ const (
 	Operator_DescribeNode_FullMethodName = "/tilelog.operator.v1.Operator/DescribeNode"
 	Operator_SetDraining_FullMethodName  = "/tilelog.operator.v1.Operator/SetDraining"
 	Operator_RemoveNode_FullMethodName   = "/tilelog.operator.v1.Operator/RemoveNode"
+	Operator_RetireShard_FullMethodName  = "/tilelog.operator.v1.Operator/RetireShard"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -39,6 +40,9 @@ type OperatorClient interface {
 	// RemoveNode drops a down node from the membership table. A submit node also
 	// withdraws the roots that only the dropped node listed.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*Empty, error)
+	// RetireShard replaces the write-ahead log of a shard that is no longer in the
+	// node's configuration by a tombstone.
+	RetireShard(ctx context.Context, in *RetireShardRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type operatorClient struct {
@@ -89,6 +93,16 @@ func (c *operatorClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, 
 	return out, nil
 }
 
+func (c *operatorClient) RetireShard(ctx context.Context, in *RetireShardRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Operator_RetireShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -103,6 +117,9 @@ type OperatorServer interface {
 	// RemoveNode drops a down node from the membership table. A submit node also
 	// withdraws the roots that only the dropped node listed.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error)
+	// RetireShard replaces the write-ahead log of a shard that is no longer in the
+	// node's configuration by a tombstone.
+	RetireShard(context.Context, *RetireShardRequest) (*Empty, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -124,6 +141,9 @@ func (UnimplementedOperatorServer) SetDraining(context.Context, *SetDrainingRequ
 }
 func (UnimplementedOperatorServer) RemoveNode(context.Context, *RemoveNodeRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedOperatorServer) RetireShard(context.Context, *RetireShardRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireShard not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -218,6 +238,24 @@ func _Operator_RemoveNode_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_RetireShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).RetireShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_RetireShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).RetireShard(ctx, req.(*RetireShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +278,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _Operator_RemoveNode_Handler,
+		},
+		{
+			MethodName: "RetireShard",
+			Handler:    _Operator_RetireShard_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -73,10 +73,37 @@ func (m *Machine) Freeze(name ct.ShardName, done func(error)) {
 		if !s.isServing() {
 			return ErrNotSequencer
 		}
-		s.term.lifecycle = protocol.Frozen
-		s.enqueue(&request{done: func(_ []Result, err error) { done(err) }})
+		s.advanceLifecycle(protocol.Frozen, done)
 		return nil
 	})
+}
+
+// Retire marks a frozen shard for deletion. done is called once the lock holds the mark.
+func (m *Machine) Retire(name ct.ShardName, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if !s.isServing() {
+			return ErrNotSequencer
+		}
+		if s.term.published.Lifecycle == protocol.Active {
+			return fmt.Errorf("shard %s is not frozen", name)
+		}
+		s.advanceLifecycle(protocol.Retired, done)
+		return nil
+	})
+}
+
+func (s *shard) advanceLifecycle(lifecycle protocol.Lifecycle, done func(error)) {
+	s.term.lifecycle = max(s.term.lifecycle, lifecycle)
+	s.enqueue(&request{done: func(_ []Result, err error) { done(err) }})
+}
+
+// freezeIfDue compares the configured time with a batch's timestamp, which one
+// wrong clock cannot advance.
+func (t *term) freezeIfDue(timestamp ct.Timestamp) {
+	if freezeTime, isSet := t.machine.FreezeTimes[t.signer.Name]; isSet && timestamp >= freezeTime && t.lifecycle == protocol.Active {
+		t.logger.Info("freezing the shard at its configured time", "tree_size", t.head.Size)
+		t.lifecycle = protocol.Frozen
+	}
 }
 
 // Move hands the shard over to successor, and does not wait for its takeover.

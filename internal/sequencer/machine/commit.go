@@ -79,6 +79,7 @@ func (t *term) cutBatch() {
 	}
 	b.entries, b.length = make([]byte, 0, entriesLength), b.length+entriesLength
 	timestamp := max(t.head.Timestamp+1, t.machine.readBoundedClock(t.head.Membership.Current))
+	t.freezeIfDue(timestamp)
 	for _, r := range b.requests {
 		r.results = make([]Result, len(r.submissions))
 		for i, submission := range r.submissions {

@@ -49,6 +49,8 @@ type Options struct {
 	Name topology.NodeName
 	// Signers lists the shards, in the same order on every node.
 	Signers []*ct.Signer
+	// FreezeTimes has the shards that freeze by themselves, before an entry gets that timestamp.
+	FreezeTimes map[ct.ShardName]ct.Timestamp
 	// WriteSetSize is 2f+1.
 	WriteSetSize int
 	Limits       Limits

@@ -178,6 +178,7 @@ type Command struct {
 	//	*Command_Create_
 	//	*Command_Recover_
 	//	*Command_Freeze_
+	//	*Command_Retire_
 	//	*Command_MoveTo
 	//	*Command_TakeOverFrom
 	Action        isCommand_Action `protobuf_oneof:"action"`
@@ -256,6 +257,15 @@ func (x *Command) GetFreeze() *Command_Freeze {
 	return nil
 }
 
+func (x *Command) GetRetire() *Command_Retire {
+	if x != nil {
+		if x, ok := x.Action.(*Command_Retire_); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetMoveTo() string {
 	if x != nil {
 		if x, ok := x.Action.(*Command_MoveTo); ok {
@@ -290,6 +300,10 @@ type Command_Freeze_ struct {
 	Freeze *Command_Freeze `protobuf:"bytes,4,opt,name=freeze,proto3,oneof"`
 }
 
+type Command_Retire_ struct {
+	Retire *Command_Retire `protobuf:"bytes,10,opt,name=retire,proto3,oneof"`
+}
+
 type Command_MoveTo struct {
 	MoveTo string `protobuf:"bytes,5,opt,name=move_to,json=moveTo,proto3,oneof"`
 }
@@ -303,6 +317,8 @@ func (*Command_Create_) isCommand_Action() {}
 func (*Command_Recover_) isCommand_Action() {}
 
 func (*Command_Freeze_) isCommand_Action() {}
+
+func (*Command_Retire_) isCommand_Action() {}
 
 func (*Command_MoveTo) isCommand_Action() {}
 
@@ -461,6 +477,42 @@ func (*Command_Freeze) Descriptor() ([]byte, []int) {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 2}
 }
 
+type Command_Retire struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command_Retire) Reset() {
+	*x = Command_Retire{}
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command_Retire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command_Retire) ProtoMessage() {}
+
+func (x *Command_Retire) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command_Retire.ProtoReflect.Descriptor instead.
+func (*Command_Retire) Descriptor() ([]byte, []int) {
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 3}
+}
+
 var File_internal_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescriptor
 
 const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
@@ -482,12 +534,14 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\x8a\x03\n" +
+	"_sequencer\"\xd4\x03\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12A\n" +
 	"\arecover\x18\x03 \x01(\v2%.tilelog.sequencer.v1.Command.RecoverH\x00R\arecover\x12>\n" +
-	"\x06freeze\x18\x04 \x01(\v2$.tilelog.sequencer.v1.Command.FreezeH\x00R\x06freeze\x12\x19\n" +
+	"\x06freeze\x18\x04 \x01(\v2$.tilelog.sequencer.v1.Command.FreezeH\x00R\x06freeze\x12>\n" +
+	"\x06retire\x18\n" +
+	" \x01(\v2$.tilelog.sequencer.v1.Command.RetireH\x00R\x06retire\x12\x19\n" +
 	"\amove_to\x18\x05 \x01(\tH\x00R\x06moveTo\x12B\n" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x1a\b\n" +
 	"\x06Create\x1a)\n" +
@@ -495,7 +549,8 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
 	"checkpoint\x1a\b\n" +
-	"\x06FreezeB\b\n" +
+	"\x06Freeze\x1a\b\n" +
+	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse2\xb4\x01\n" +
 	"\tSequencer\x12S\n" +
@@ -515,7 +570,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []byte {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*SubmitRequest)(nil),    // 0: tilelog.sequencer.v1.SubmitRequest
 	(*SubmitResponse)(nil),   // 1: tilelog.sequencer.v1.SubmitResponse
@@ -524,22 +579,24 @@ var file_internal_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*Command_Create)(nil),   // 4: tilelog.sequencer.v1.Command.Create
 	(*Command_Recover)(nil),  // 5: tilelog.sequencer.v1.Command.Recover
 	(*Command_Freeze)(nil),   // 6: tilelog.sequencer.v1.Command.Freeze
-	(*protocolpb.Epoch)(nil), // 7: tilelog.protocol.v1.Epoch
+	(*Command_Retire)(nil),   // 7: tilelog.sequencer.v1.Command.Retire
+	(*protocolpb.Epoch)(nil), // 8: tilelog.protocol.v1.Epoch
 }
 var file_internal_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
 	4, // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
 	5, // 1: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
 	6, // 2: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	7, // 3: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	0, // 4: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
-	2, // 5: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	1, // 6: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
-	3, // 7: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 3: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	8, // 4: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	0, // 5: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
+	2, // 6: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	1, // 7: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
+	3, // 8: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_sequencer_sequencerpb_sequencer_proto_init() }
@@ -552,6 +609,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 		(*Command_Create_)(nil),
 		(*Command_Recover_)(nil),
 		(*Command_Freeze_)(nil),
+		(*Command_Retire_)(nil),
 		(*Command_MoveTo)(nil),
 		(*Command_TakeOverFrom)(nil),
 	}
@@ -561,7 +619,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/setup"
+)
+
+func newInitCommand() *cobra.Command {
+	var options setup.Options
+	command := &cobra.Command{
+		Use:   "init CLUSTER_FILE",
+		Short: "Write the cluster CA, the log keys and one bundle per node",
+		Long: `Write the cluster CA, the log keys, an operator directory and one bundle per node,
+beside CLUSTER_FILE. Run it again after each change to the file: it keeps existing
+keys, and renews certificates that expire within a year.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.ClusterFile, options.Output = arguments[0], command.OutOrStdout()
+			return setup.Initialize(options)
+		},
+	}
+	command.Flags().BoolVar(&options.RotateCertificates, "rotate-certificates", false, "replace the key and certificate of every node and operator")
+	command.Flags().StringVar((*string)(&options.RotateAuthority), "rotate-ca", "", "take the next `step` in replacing the cluster CA: prepare, switch or finish")
+	return command
+}
+
+func newConfigCommand() *cobra.Command {
+	return newCommandGroup("config", "Check configuration files", &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Check cluster files or node configurations, and the files that they name",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (errs error) {
+			for _, path := range paths {
+				if err := setup.CheckFile(path); err != nil {
+					errs = errors.Join(errs, err)
+				} else {
+					fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n", path)
+				}
+			}
+			return errs
+		},
+	})
+}

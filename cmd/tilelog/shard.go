@@ -1,0 +1,127 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+func newShardCommand() *cobra.Command {
+	return newCommandGroup("shard", "Create, list, move, freeze and retire shards",
+		newShardCreateCommand(), newShardListCommand(), newShardMoveCommand(), newShardFreezeCommand(), newShardRetireCommand())
+}
+
+func newShardCreateCommand() *cobra.Command {
+	return runAsOperator(&cobra.Command{
+		Use:   "create SHARD...",
+		Short: "Create empty shards",
+		Long: `Create empty shards. Each must be in the configuration of every running node.
+A log ID that the lock or a storage node already knows is refused.`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		logs, errs := findLogs(connection, arguments)
+		for _, log := range logs {
+			if err := connection.CreateShard(command.Context(), command.ErrOrStderr(), log); err != nil {
+				errs = errors.Join(errs, fmt.Errorf("create shard %s: %w", log.Name, err))
+			} else {
+				fmt.Fprintf(command.OutOrStdout(), "Shard %s is created.\n", log.Name)
+			}
+		}
+		return errs
+	})
+}
+
+func newShardListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the shards with their states, ranges and log IDs", Args: cobra.NoArgs}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, _ []string) error {
+		return printTextOrJSON(command, connection.ListShards(command.Context()), *isJSON)
+	})
+}
+
+func newShardMoveCommand() *cobra.Command {
+	return runAsOperator(&cobra.Command{
+		Use:   "move SHARD NODE",
+		Short: "Make a node the shard's sequencer, until the next failover",
+		Args:  cobra.ExactArgs(2),
+	}, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		log, err := connection.FindLog(ct.ShardName(arguments[0]))
+		if err != nil {
+			return err
+		}
+		if err := connection.MoveShard(command.Context(), command.ErrOrStderr(), log, topology.NodeName(arguments[1])); err != nil {
+			return fmt.Errorf("move shard %s: %w", log.Name, err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Node %s is the sequencer of shard %s.\n", arguments[1], log.Name)
+		return err
+	})
+}
+
+// requireConfirmation makes an irreversible command on one shard need that shard's name twice.
+func requireConfirmation(command *cobra.Command, consequence string) *cobra.Command {
+	confirmed := command.Flags().String("confirm", "", "the shard's `name` again")
+	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) error {
+		if *confirmed != arguments[0] {
+			return fmt.Errorf("this cannot be undone: %s; add --confirm %q", consequence, arguments[0])
+		}
+		return nil
+	})
+	return command
+}
+
+func newShardFreezeCommand() *cobra.Command {
+	command := requireConfirmation(&cobra.Command{
+		Use:   "freeze SHARD --confirm SHARD",
+		Short: "Make a shard read-only for good, and print its final checkpoint",
+	}, "the shard will never accept another entry")
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		log, err := connection.FindLog(ct.ShardName(arguments[0]))
+		if err != nil {
+			return err
+		}
+		checkpoint, err := connection.FreezeShard(command.Context(), command.ErrOrStderr(), log)
+		if err != nil {
+			return fmt.Errorf("freeze shard %s: %w", log.Name, err)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "Shard %s is frozen with %d entries.\n", log.Name, checkpoint.Size)
+		_, err = command.OutOrStdout().Write(checkpoint.Note)
+		return err
+	})
+}
+
+func newShardRetireCommand() *cobra.Command {
+	command := requireConfirmation(&cobra.Command{
+		Use:   "retire SHARD --confirm SHARD",
+		Short: "Free a frozen shard's storage, and keep a tombstone for its log ID",
+		Long: `Retire a frozen shard. The first run records the tombstone. Then set "retired: true"
+in the cluster file, run "tilelog init" and restart the nodes with their new
+bundles. The second run deletes the shard's storage.`,
+	}, "every entry of the shard will be deleted")
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		outcome, err := advanceRetirement(command, connection, ct.ShardName(arguments[0]))
+		if err != nil {
+			return fmt.Errorf("retire shard %s: %w", arguments[0], err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Shard %s %s.\n", arguments[0], outcome)
+		return err
+	})
+}
+
+func advanceRetirement(command *cobra.Command, connection *operator.Connection, name ct.ShardName) (outcome string, _ error) {
+	for _, log := range connection.RetiredLogs {
+		if log.Name == name {
+			return "is deleted from every node", connection.DeleteShard(command.Context(), log)
+		}
+	}
+	log, err := connection.FindLog(name)
+	if err != nil {
+		return "", err
+	}
+	return "is retired. To free its storage, set `retired: true` in the cluster file, run `tilelog init`,\n" +
+		"restart the nodes with their new bundles, and repeat this command", connection.RetireShard(command.Context(), command.ErrOrStderr(), log)
+}

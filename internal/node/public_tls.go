@@ -1,0 +1,45 @@
+package node
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/publictls"
+)
+
+const acmeDirectory = "acme"
+
+func (n *node) openPublicTLS(c *components) (err error) {
+	var source publictls.Source
+	switch settings := n.config.PublicTLS; {
+	case c.publicServer == nil || settings == config.PublicTLS{}:
+		return nil
+	case settings.CertificateFile != "":
+		source, err = publictls.OpenFiles(settings.CertificateFile, settings.KeyFile)
+	default:
+		source, err = publictls.NewACME(publictls.ACMEOptions{
+			ACME: settings.ACME, Name: n.config.Name, Directory: n.joinDataPath(acmeDirectory),
+			Nodes: c.registry.Nodes, IsJoined: c.registry.Synced, Pool: c.pool, Server: c.peerServer,
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("public_tls: %w", err)
+	}
+	c.publicServer.TLSConfig = source.NewTLSConfig()
+	c.addComponent("public TLS", source)
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tilelog_public_certificate_expiry_timestamp_seconds", Help: "NotAfter of the public listener's certificate, or 0 until ACME has issued one.",
+	}, func() float64 { return float64(source.GetExpiry().Unix()) })
+	return nil
+}
+
+func (c *components) servePublic(listener net.Listener) error {
+	if c.publicServer.TLSConfig != nil {
+		return c.publicServer.ServeTLS(listener, "", "")
+	}
+	return c.publicServer.Serve(listener)
+}
