@@ -75,3 +75,10 @@ completed. A failed fence now resets the hint to what the members reported.
 A node was paused for 15 s, so the write set shrank to the other two. On resuming it still reported its old state. The
 harness took that as permission to fail another node 0.5 s later, and a set of two cannot lose one. An operator's rolling
 restart would do the same. The readiness check now expires after 3 s, and only the lock's record renews it.
+
+## 10. Catch-up chased a moving target
+
+On a busy machine a wiped member took 7 to 30 s to recover 30,000 to 90,000 entries. The first guess was that relaying one
+chunk at a time is too slow. In fact the copy stopped at the oldest batch in the sequencer's memory, and under load that
+batch was freed before the chunk arrived. The member finished only when a round trip happened to see no commit. The copy now
+aims at the source's newest head. Test: `TestEmptyMemberCatchesUpUnderContinuousLoad`.

@@ -428,3 +428,21 @@ func TestTakeoverCostAndQueueAreBounded(t *testing.T) {
 	}
 	w.expect(b.process.pendingSubmitCount < 100, "the queue to refuse most submissions")
 }
+
+func TestEmptyMemberCatchesUpUnderContinuousLoad(t *testing.T) {
+	w, a, _, c := startSchedule(t, 3)
+	w.expectReceipts(10)
+	// Each call to C lasts longer than a commit, but carries three entries.
+	w.network.intercept = func(m message) bool {
+		if m.to == c {
+			w.schedule(25*time.Millisecond, m.deliver)
+		}
+		return m.to == c
+	}
+	c.rollBack(vfs.NewCrashableMem())
+	for range 200 {
+		a.submitNew()
+		w.runFor(20 * time.Millisecond)
+	}
+	w.expect(c.getReplica().Head().Exists(), "C to recover")
+}

@@ -172,6 +172,10 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		}
 		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
 	}
+	// The oldest retained batch may be freed during the copy, so aim beyond it.
+	if len(t.batches) > 0 && end == t.batches[0].start {
+		end = f.source.verifiedSize
+	}
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
 	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
 		chunk := response.GetChunk()
