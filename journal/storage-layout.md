@@ -56,5 +56,6 @@ and 22% fewer allocated bytes: within the noise, so the default pool stays. The 
 ## Which replica counts as slow
 
 Marking every replica that takes over 50 ms failed under the race detector on a busy machine: the healthy replicas were
-marked too, and 62 of 200 reads went to a stalled one. A replica is now marked only when it loses to a hedge, and
-unmarked when it wins.
+marked too, and 62 of 200 reads went to a stalled one. Marking only the loser of a hedge gave 43 of 200, because a
+fixed delay hedges nearly every read once the machine is slow. The delay is now four times the mean latency, and slow
+replicas are ordered by their number of consecutive losses. The test's limit of 20 is unchanged.

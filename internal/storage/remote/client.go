@@ -50,7 +50,7 @@ type Options struct {
 type Client struct {
 	options      Options
 	locations    *lru.Cache[segment.ID, location]
-	slowNodes    *lru.Cache[topology.NodeName, time.Time]
+	latencies    *latencyTracker
 	hedgeLimiter *rate.Limiter
 
 	mutex sync.Mutex
@@ -63,9 +63,8 @@ type Client struct {
 func NewClient(options Options) *Client {
 	// lru.New fails only for a size below 1.
 	locations, _ := lru.New[segment.ID, location](maxCachedGroups)
-	slowNodes, _ := lru.New[topology.NodeName, time.Time](maxSlowNodes)
 	return &Client{
-		options: options, locations: locations, slowNodes: slowNodes,
+		options: options, locations: locations, latencies: newLatencyTracker(),
 		hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgesPerSecond),
 	}
 }

@@ -15,20 +15,14 @@ import (
 	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
-	// hedgeDelay is the wait for one replica before the next is asked as well.
-	hedgeDelay = 50 * time.Millisecond
 	// hedgesPerSecond keeps hedging from multiplying the load when all replicas are slow.
 	hedgesPerSecond = 100
 	readTimeout     = 10 * time.Second
-	// slowNodePenalty is how long a node that lost to a hedge is asked after the others.
-	slowNodePenalty = 5 * time.Second
-	maxSlowNodes    = 64
 )
 
 // ReadTile returns the full tile of which tile is a prefix: the stored gzip
@@ -82,7 +76,8 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	state := &search{client: c, id: id}
+	hedgeDelay := c.latencies.getHedgeDelay()
+	state := &search{client: c, id: id, hedgeDelay: hedgeDelay}
 	readNode := func(ctx context.Context, name topology.NodeName) (value T, err error) {
 		err = state.runAttempt(ctx, name, func() error {
 			if name != c.options.Name || c.options.Disk == nil {
@@ -124,6 +119,7 @@ var errAlreadyTried = errors.New("node was tried in an earlier stage")
 type search struct {
 	client       *Client
 	id           segment.ID
+	hedgeDelay   time.Duration
 	hasCatalog   atomic.Bool
 	runningCount atomic.Int64
 	firstErr     atomic.Pointer[error]
@@ -137,7 +133,7 @@ func (s *search) runAttempt(ctx context.Context, name topology.NodeName, read fu
 		return errAlreadyTried
 	}
 	for s.runningCount.Load() > 0 && !s.client.hedgeLimiter.Allow() {
-		if !Sleep(ctx, hedgeDelay) {
+		if !Sleep(ctx, s.hedgeDelay) {
 			return ctx.Err()
 		}
 	}
@@ -146,10 +142,10 @@ func (s *search) runAttempt(ctx context.Context, name topology.NodeName, read fu
 	startedAt := time.Now()
 	err := read()
 	switch {
-	case ctx.Err() != nil && time.Since(startedAt) >= hedgeDelay:
-		s.client.slowNodes.Add(name, time.Now())
+	case ctx.Err() != nil && time.Since(startedAt) >= s.hedgeDelay:
+		s.client.latencies.recordAbandoned(name)
 	case err == nil:
-		s.client.slowNodes.Remove(name)
+		s.client.latencies.recordSuccess(name, time.Since(startedAt))
 	case ctx.Err() == nil:
 		s.firstErr.CompareAndSwap(nil, new(fmt.Errorf("node %s: %w", name, err)))
 		s.client.invalidateLocation(s.id)
@@ -163,7 +159,7 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 	c := s.client
 	switch stage {
 	case localCopy:
-		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.isSlow(c.options.Name) {
+		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.latencies.isSlow(c.options.Name) {
 			return nil
 		}
 		return []topology.NodeName{c.options.Name}
@@ -175,30 +171,12 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 		if position := slices.Index(names, c.options.Name); position > 0 {
 			names[0], names[position] = names[position], names[0]
 		}
-		return c.sortByHealth(c.GetTable(), names)
+		return c.latencies.sortByHealth(c.GetTable(), names)
 	default:
 		names := c.GetTable().Rank(s.id)
 		if s.hasCatalog.Load() {
 			names = names[:min(len(names), searchWidth)]
 		}
-		return c.sortByHealth(c.GetTable(), names)
+		return c.latencies.sortByHealth(c.GetTable(), names)
 	}
-}
-
-// sortByHealth moves the nodes that are down or slow to the end of names.
-func (c *Client) sortByHealth(table placement.Table, names []topology.NodeName) []topology.NodeName {
-	var healthy, impaired []topology.NodeName
-	for _, name := range names {
-		if node, found := table.Find(name); found && placement.IsLive(node) && !c.isSlow(name) {
-			healthy = append(healthy, name)
-		} else {
-			impaired = append(impaired, name)
-		}
-	}
-	return append(healthy, impaired...)
-}
-
-func (c *Client) isSlow(name topology.NodeName) bool {
-	markedAt, found := c.slowNodes.Peek(name)
-	return found && time.Since(markedAt) < slowNodePenalty
 }

@@ -1,0 +1,81 @@
+package remote
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+const (
+	// The hedge delay is hedgeFactor times the mean latency, within these bounds.
+	minHedgeDelay = 50 * time.Millisecond
+	maxHedgeDelay = time.Second
+	hedgeFactor   = 4
+	// meanWindow is the reciprocal of a sample's weight in the moving mean.
+	meanWindow = 8
+	// slowNodePenalty is how long a node that lost to a hedge is asked after the others.
+	slowNodePenalty = 5 * time.Second
+	maxSlowNodes    = 64
+)
+
+// latencyTracker decides when to hedge a read, and which nodes to ask first.
+// Concurrent updates may overwrite each other, which only drops samples.
+type latencyTracker struct {
+	meanNanoseconds atomic.Int64
+	slowNodes       *lru.Cache[topology.NodeName, slowNode]
+}
+
+type slowNode struct {
+	// abandonedCount is the number of slow attempts since the last success.
+	abandonedCount int
+	abandonedAt    time.Time
+}
+
+func newLatencyTracker() *latencyTracker {
+	slowNodes, _ := lru.New[topology.NodeName, slowNode](maxSlowNodes) // The size is valid.
+	return &latencyTracker{slowNodes: slowNodes}
+}
+
+// getHedgeDelay returns the wait for one replica before the next is asked as well.
+func (t *latencyTracker) getHedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, hedgeFactor*time.Duration(t.meanNanoseconds.Load())), maxHedgeDelay)
+}
+
+func (t *latencyTracker) recordSuccess(name topology.NodeName, latency time.Duration) {
+	mean := t.meanNanoseconds.Load()
+	t.meanNanoseconds.Store(mean + (latency.Nanoseconds()-mean)/meanWindow)
+	t.slowNodes.Remove(name)
+}
+
+func (t *latencyTracker) recordAbandoned(name topology.NodeName) {
+	previous, _ := t.slowNodes.Peek(name)
+	t.slowNodes.Add(name, slowNode{abandonedCount: previous.abandonedCount + 1, abandonedAt: time.Now()})
+}
+
+// sortByHealth moves the slow nodes to the end of names, followed by those that are down.
+func (t *latencyTracker) sortByHealth(table placement.Table, names []topology.NodeName) []topology.NodeName {
+	penalties := make(map[topology.NodeName]int)
+	for _, name := range names {
+		if node, found := table.Find(name); !found || !placement.IsLive(node) {
+			penalties[name] = math.MaxInt
+		} else if slow, found := t.slowNodes.Peek(name); found && slow.isPenalized() {
+			penalties[name] = slow.abandonedCount
+		}
+	}
+	slices.SortStableFunc(names, func(a, b topology.NodeName) int { return cmp.Compare(penalties[a], penalties[b]) })
+	return names
+}
+
+func (t *latencyTracker) isSlow(name topology.NodeName) bool {
+	slow, found := t.slowNodes.Peek(name)
+	return found && slow.isPenalized()
+}
+
+func (s slowNode) isPenalized() bool { return time.Since(s.abandonedAt) < slowNodePenalty }
