@@ -32,6 +32,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 }
 
 func TestFaultOnSequencer(t *testing.T) {
+	t.Parallel()
 	for _, kind := range scenario.ListKinds() {
 		t.Run(string(kind), func(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{NodeProgram: harness.FaultNode})
@@ -49,6 +50,7 @@ func TestRandomFaultsOnFiveNodes(t *testing.T) {
 }
 
 func TestDiskFaultDuringRecovery(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []inject.DiskFault{inject.NoSpace, inject.IOError, inject.FailedSync, inject.TornWrite} {
 		t.Run(string(fault), func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{NodeProgram: harness.FaultNode})
@@ -75,6 +77,7 @@ func TestDiskFaultDuringRecovery(t *testing.T) {
 }
 
 func TestRestartWithWrongClock(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]time.Duration{"ahead": scenario.Year, "behind": -scenario.Year} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{NodeProgram: harness.FaultNode})

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,11 +12,11 @@ import (
 	"navarretrust.example/tilelog/internal/harness/disk"
 )
 
-// runRecover runs `tilelog recover` for the first shard with node's configuration.
-func (cluster fixture) runRecover(node *harness.Node, arguments ...string) (string, error) {
+// runRecover runs `tilelog recover` for all shards.
+func (cluster fixture) runRecover(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(cluster.t.Context(), 2*harness.RecoveryTimeout)
 	defer cancel()
-	output, err := cluster.RunCommand(ctx, append([]string{"recover", "--config", node.GetConfigFile(), "--shard", cluster.Target.Logs[0].Name}, arguments...)...)
+	output, err := cluster.RunCommand(ctx, append([]string{"recover", "--operator", filepath.Dir(cluster.GetBundles().OperatorFiles().KeyFile)}, arguments...)...)
 	cluster.logStep("recover: %s", output)
 	return output, err
 }
@@ -44,6 +45,7 @@ func TestExternalEtcdOutageRefusesWritesAndServesReads(t *testing.T) {
 }
 
 func TestExternalEtcdRestoredFromSnapshotIsRolledForward(t *testing.T) {
+	t.Parallel()
 	for name, restartCount := range map[string]int{"nodes keep running": 0, "nodes restart": 3} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{ExternalEtcd: true})
@@ -72,7 +74,7 @@ func TestExternalEtcdWipedNeedsRecover(t *testing.T) {
 	require.NoError(t, dev.CreateShards(ctx, cluster.GetBundles(), "n1"))
 	cluster.submitRefusedChains(3, cluster.Nodes...)
 
-	_, err := cluster.runRecover(cluster.Nodes[0])
+	_, err := cluster.runRecover()
 	require.NoError(t, err)
 	cluster.requireRecovery()
 }
@@ -84,7 +86,7 @@ func TestMachineLostDuringColdStartNeedsRecover(t *testing.T) {
 	cluster.startNodes(second, third)
 	cluster.requireRefusals(second, third)
 
-	_, err := cluster.runRecover(second)
+	_, err := cluster.runRecover()
 	require.NoError(t, err)
 	cluster.waitForWrites(second, third)
 	require.NoError(t, disk.Wipe(lost.DataDirectory))

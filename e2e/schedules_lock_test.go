@@ -57,6 +57,7 @@ func TestSchedule11MajorityRestartsBesideRunningMember(t *testing.T) {
 }
 
 func TestSchedule12SecondMemberFailsDuringRejoin(t *testing.T) {
+	t.Parallel()
 	for _, state := range []string{"empty", "removed member ID"} {
 		t.Run(state, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{})

@@ -158,6 +158,7 @@ func TestSchedule10ForeignTailIsNotSigned(t *testing.T) {
 }
 
 func TestSchedule19RestoreOfAllNodesSignsNothing(t *testing.T) {
+	t.Parallel()
 	for _, method := range []disk.RestoreMethod{disk.RsyncDelete, disk.RsyncInPlace, disk.CopyOver, disk.Tar} {
 		t.Run(string(method), func(t *testing.T) {
 			if _, err := exec.LookPath("rsync"); err != nil && strings.HasPrefix(string(method), "rsync") {
@@ -180,7 +181,7 @@ func TestSchedule19RestoreOfAllNodesSignsNothing(t *testing.T) {
 			cluster.restartNodes(cluster.Nodes...)
 			cluster.requireRefusals(cluster.Nodes...)
 
-			output, err := cluster.runRecover(cluster.Nodes[0], "--checkpoint", checkpointFile)
+			output, err := cluster.runRecover("--checkpoint", checkpointFile)
 			require.Error(t, err)
 			require.Regexp(t, "copied|rolled back|restored", output)
 			cluster.submitRefusedChains(3, cluster.Nodes...)

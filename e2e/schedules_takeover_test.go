@@ -126,6 +126,7 @@ func (cluster fixture) requireStableSequencer(observer *harness.Node) {
 }
 
 func TestSchedule16PartialPartitionLeavesOneStableSequencer(t *testing.T) {
+	t.Parallel()
 	t.Run("candidates cannot reach each other", func(t *testing.T) {
 		cluster := startCluster(t, harness.Options{})
 		nodeA, nodeB, nodeC := cluster.findRoles()
@@ -145,6 +146,7 @@ func TestSchedule16PartialPartitionLeavesOneStableSequencer(t *testing.T) {
 // Nearest form: the change adds a returning node to a write set of two, and the
 // sequencer dies at several delays after that node starts.
 func TestSchedule17SequencerDiesDuringWriteSetChange(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 1200 * time.Millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{})

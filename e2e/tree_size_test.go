@@ -42,6 +42,7 @@ func (cluster fixture) waitForCommits(node *harness.Node) {
 }
 
 func TestRestartAndFailoverAtTreeSize(t *testing.T) {
+	t.Parallel()
 	for _, treeSizes := range [][]int64{{0, 1, tileWidth - 1, tileWidth, tileWidth + 1}, {segmentSize - 1, segmentSize, segmentSize + 1}} {
 		t.Run(fmt.Sprint(treeSizes), func(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{})
