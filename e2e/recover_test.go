@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,7 @@ import (
 func (cluster fixture) runRecover(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(cluster.t.Context(), 2*harness.RecoveryTimeout)
 	defer cancel()
-	output, err := cluster.RunCommand(ctx, append([]string{"recover", "--operator", filepath.Dir(cluster.GetBundles().OperatorFiles().KeyFile)}, arguments...)...)
+	output, err := cluster.RunCommand(ctx, append([]string{"recover", "--operator", cluster.GetBundles().OperatorDirectory()}, arguments...)...)
 	cluster.logStep("recover: %s", output)
 	return output, err
 }
