@@ -63,7 +63,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		{"tile index without padding", get, "tile/0/0.p/1", nil, 400, "tile"},
 		{"tile index with a zero group", get, "tile/0/x000/000.p/1", nil, 400, "tile"},
 		{"tile width with padding", get, "tile/0/000.p/01", nil, 400, "tile"},
-		{"tile beyond the tree", get, "tile/0/000.p/2", nil, 404, "tile"},
+		{"tile beyond the tree", get, "tile/0/000.p/2", nil, 404, "tree size"},
 		{"unknown issuer", get, "issuer/" + strings.Repeat("0", 64), nil, 404, "issuer"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

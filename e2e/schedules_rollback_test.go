@@ -135,6 +135,7 @@ func TestSchedule09CloneCannotFormSecondMajority(t *testing.T) {
 
 // Nearest form: a node starts with the files of another log, whose tail and
 // index are well formed and longer, but which no sequencer of this log wrote.
+// The node refuses them itself, so the sequencer's own check is not reached.
 func TestSchedule10ForeignTailIsNotSigned(t *testing.T) {
 	cluster := startIdleCluster(t, harness.Options{})
 	other, err := harness.Start(t.Context(), harness.Options{Directory: t.TempDir(), Binaries: binaries})
@@ -149,9 +150,14 @@ func TestSchedule10ForeignTailIsNotSigned(t *testing.T) {
 	cluster.killNodes(cluster.Nodes...)
 	require.NoError(t, disk.Wipe(cluster.Nodes[0].DataDirectory))
 	require.NoError(t, foreign.takeSnapshots(foreign.Nodes[0])[0].CopyTo(cluster.Nodes[0].DataDirectory))
-	require.NoError(t, os.Rename(filepath.Join(cluster.Nodes[0].DataDirectory, "lock"), filepath.Join(cluster.Directory, "foreign-lock")))
 	cluster.startNodes(cluster.Nodes...)
+	cluster.requireRefusals(cluster.Nodes[1:]...)
+	cluster.requireNoCheckpoint(cluster.Nodes[1:]...)
+	require.False(t, cluster.Nodes[0].Process().IsAlive())
+	require.Contains(t, cluster.FormatLogs(10), "WAL belongs to log ID")
 
+	require.NoError(t, disk.Wipe(cluster.Nodes[0].DataDirectory))
+	cluster.startNodes(cluster.Nodes[0])
 	cluster.waitForCommits(cluster.Nodes[1])
 	require.Equal(t, expected.RootHash, cluster.readCheckpoint(cluster.Nodes[1]).RootHash)
 	cluster.requireRecovery()

@@ -104,7 +104,6 @@ func TestSchedule15ClockAheadGivesNoFutureTimestamp(t *testing.T) {
 	cluster := startCluster(t, harness.Options{NodeProgram: harness.FaultNode})
 	nodeA, nodeB, nodeC := cluster.findRoles()
 	require.NoError(t, nodeA.SetFaults(inject.Faults{ClockOffset: scenario.Year}))
-	cluster.findSequencer(nodeB, nodeC)
 	cluster.requireStableSequencer(nodeB)
 	cluster.waitForWrites(nodeB, nodeC)
 	cluster.verifyHistory()
