@@ -1,0 +1,58 @@
+# The real-process fault harness
+
+**Problem.** The simulation covers the protocol, but not etcd, gRPC, TLS, files, signals or the wiring between them. The
+promises must also hold on real processes, in `go test`, without root, with several runs on one machine.
+
+All figures come from an 8-core AMD EPYC VM that was shared with other builds and load tests.
+
+## Partitions
+
+| Option | Outcome |
+|---|---|
+| Network namespaces with netem or nftables | Not built: needs root or user namespaces |
+| A dialer hook in the node | Not built: it puts a switch in the product, and etcd's peer transport dials by itself |
+| One proxy per pair of nodes | Not possible: etcd and the membership table hold one address per node |
+| One proxy per listener, which finds the caller in `/proc/net/tcp` | 9.8 ms per lookup (`BenchmarkSocketLookup`) |
+| **The same with sock_diag** | 21 µs per lookup, plus a scan of each node's descriptors |
+
+The lookup happens once per connection, and only while a link is unhealthy. A blocked link holds bytes and closes back,
+and delivers them on healing, so old messages arrive late as they do after TCP retransmission. Two differences from a real
+network remain: the handshake with the proxy always succeeds, and kernel timeouts such as `TCP_USER_TIMEOUT` never fire.
+
+## Disk faults
+
+The first version wrapped only the node's injectable file system. That spares etcd, the segments and the copy marker, so
+"the etcd leader's disk is slow" could not be tested. Three mechanisms are now combined:
+
+| Mechanism | Reaches | Gives |
+|---|---|---|
+| File system wrapper | WAL, index | ENOSPC and EIO on reads and writes, torn writes |
+| seccomp notification on fsync | Every file | Failed, slow and stalled fsync |
+| `RLIMIT_FSIZE` of 0, set from outside | Every file | Failed writes |
+
+FUSE and device-mapper would cover everything, but need privileges. The seccomp listener is inherited when the node
+re-executes itself. Logs go through a pipe, or the size limit would silence them.
+
+A block-level rollback must keep inode numbers and birth times, or the copy marker detects it and the harder case goes
+untested. A snapshot therefore holds a hard link to each file as well as a copy; the restore writes the old content into
+the old inodes and links them back.
+
+## Processes and ports
+
+The parent-death signal belongs to a thread, and does not reach the children of `tilelog dev`. Instead, a shell leads each
+cluster's process group and kills it when a pipe from the harness closes. Port 0 is unusable for nodes that restart, so a
+run locks a block of 100 fixed ports by listening on its first.
+
+## Benchmark
+
+It uses only the interface of `tilelog dev`, so one harness binary can time an old and a new server alternately. Sealing
+happens once per 65,536 entries: each phase covers whole segments, and a warmup of half a segment keeps the sealing away
+from the phase boundaries.
+
+## Wrong guesses
+
+- Schedule 15 first required a sequencer with a wrong clock to hand its shard over. It keeps the shard and bounds its
+  timestamps by the write set's median clock. The test now leaves it sequencing for 8 s and checks every timestamp.
+- Schedule 10 first expected a node to discard another log's WAL. It exits and names both log IDs, which loses no data.
+- Twelve clusters in parallel, at a load average of 160, failed by timeout: even `status.json` took over 3 s. The limits
+  were left unchanged. With five in parallel, at a load average of about 90, each of the 25 fault kinds passed.
