@@ -39,7 +39,8 @@ The check runs before any component starts, because a clone's lock member would 
 Peers make the check, so it needs no lock, and the first verdict counts, so one frozen peer delays no restart.
 A refused clone exits. If it waited, it would take the name during the original's next restart.
 
-An original that is silent for 2 s looks moved. When it resumes, it finds a live successor in its record and exits.
+The probe's timeout was 2 s at first. On an overloaded machine a test clone was then admitted, most likely because its
+original answered later than that. Now an original looks moved if it accepts no connection, or is silent for 10 s. When it resumes, it finds a live successor in its record and exits.
 
 ## Measurements
 
@@ -56,6 +57,11 @@ clone probe; production probes before it binds. In the second, the probe service
 an accidental test of refutation: with every probe failing, 100 nodes made 400 extra writes in 13 s.
 With 400 nodes the same mistake overloaded the machine and live nodes were marked down, presumably for late refutations.
 So suspicion amplifies load when probes fail everywhere while the lock is reachable.
+
+The tests showed the same defect under the race detector on an overloaded machine: a live node was marked down.
+A probe timed out after one interval, so a slow answer counted as none, and a slow lock still counted as reachable.
+Now a probe may take two or three intervals, and a miss counts only if the observer can read the lock within half an interval.
+Both changes were made together, after the measurements above. The cost is that nobody is marked down while lock reads take over 0.5 s.
 
 ## Limits
 

@@ -58,20 +58,23 @@ func toCloneError(err error) error {
 // keepAnnounced repeats the announcement while the lock cannot tell the peers
 // where this node is.
 func (r *Registry) keepAnnounced(ctx context.Context) error {
+	// Rounds overlap, so that a frozen recipient delays no other.
+	group, ctx := errgroup.WithContext(ctx)
 	for delay := retryInterval; sleep(ctx, delay); delay = min(2*delay, 2*r.getProbeInterval()) {
 		if r.Synced() && r.isFollowing.Load() {
 			continue
 		}
-		var group errgroup.Group
 		for _, name := range r.listRecipients() {
-			group.Go(func() error { return toCloneError(r.announceTo(ctx, name)) })
-		}
-		// Once registered, a node yields only to the lock's record.
-		if err := group.Wait(); err != nil && !r.Synced() {
-			return err
+			group.Go(func() error {
+				// Once registered, a node yields only to the lock's record.
+				if err := r.announceTo(ctx, name); !r.Synced() {
+					return toCloneError(err)
+				}
+				return nil
+			})
 		}
 	}
-	return nil
+	return group.Wait()
 }
 
 func (r *Registry) listRecipients() []topology.NodeName {

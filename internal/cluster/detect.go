@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -18,9 +21,9 @@ const (
 	// maxWatchedCount bounds the probes when a long run of the ring is suspected.
 	maxWatchedCount = 12
 
-	// A peer is suspected after missesToSuspect consecutive missed probes, and
-	// down after missesToDown more. Rounds are counted, not time, so a pause of
-	// the observer is not mistaken for silence of the peer.
+	// A peer is suspected after missesToSuspect probe intervals without an answer,
+	// and down after missesToDown more. Each step takes at least two failed probes,
+	// so one pause of the observer is not mistaken for silence of the peer.
 	missesToSuspect = 5
 	missesToDown    = 4
 )
@@ -105,29 +108,45 @@ func (r *Registry) selectTargets(ring []topology.NodeName) []record {
 	return targets
 }
 
-func (r *Registry) observePeer(ctx context.Context, target record, observed *observation) {
-	probeContext, cancel := context.WithTimeout(ctx, r.getProbeInterval())
+// isLockResponsive reports whether the lock answers within half a probe interval.
+func (r *Registry) isLockResponsive(ctx context.Context) bool {
+	if !r.isFollowing.Load() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.getProbeInterval()/2)
 	defer cancel()
-	// An answer from a later boot does not count: that boot has yet to register.
+	_, err := r.readSequence(ctx)
+	return err == nil
+}
+
+func (r *Registry) observePeer(ctx context.Context, target record, observed *observation) {
+	missLimit := missesToSuspect
+	if target.Suspected {
+		missLimit = missesToDown
+	}
+	// A slow peer is not a silent one, so a probe may take half of the limit.
+	intervalCount := (missLimit + 1) / 2
+	probeContext, cancel := context.WithTimeout(ctx, time.Duration(intervalCount)*r.getProbeInterval())
+	defer cancel()
 	response, err := r.probePeer(probeContext, target.Name)
-	if err == nil && BootID(response.GetBootId()) == target.BootID {
-		observed.missCount = 0
-		return
-	}
-	observed.missCount++
 	switch {
-	case !r.isFollowing.Load():
-		if target.Suspected {
-			observed.missCount = 0 // The peer may have had no lock to answer in.
-		}
-		return
-	case !target.Suspected && observed.missCount >= missesToSuspect:
-		target.Suspected = true
-	case target.Suspected && observed.missCount >= missesToDown:
-		target.Suspected, target.State = false, topology.StateDown
+	case err == nil && BootID(response.GetBootId()) == target.BootID: // A later boot has yet to register.
+		observed.missCount = 0
+	case !r.isLockResponsive(ctx):
+		// The fault may be this node's own, and the peer may be unable to refute.
+		observed.missCount = 0
+	case status.Code(err) == codes.DeadlineExceeded:
+		observed.missCount += intervalCount
 	default:
+		observed.missCount++
+	}
+	if observed.missCount < missLimit {
 		return
 	}
+	if target.Suspected {
+		target.State = topology.StateDown
+	}
+	target.Suspected = !target.Suspected
 	isSwapped, err := r.swapRecord(ctx, target)
 	if err != nil {
 		r.options.Logger.Debug("cannot report a silent node", "peer", target.Name, "error", err)

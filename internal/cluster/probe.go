@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// cloneProbeTimeout is how long a node's old address may stay silent before the
-// node counts as moved.
-const cloneProbeTimeout = 2 * time.Second
+// cloneProbeTimeout is how long a node's old address may accept a connection
+// without answering before the node counts as moved. An address that refuses or
+// drops connections fails the probe within a second.
+const cloneProbeTimeout = defaultDownAfter
 
 // ErrClone means that another live process has this node's name.
 var ErrClone = errors.New("refused as a clone")

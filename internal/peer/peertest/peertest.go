@@ -2,8 +2,10 @@
 package peertest
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"testing"
 
 	"navarretrust.example/tilelog/internal/peer"
@@ -58,7 +60,7 @@ func (c *Cluster) Add(name topology.NodeName, roles ...topology.Role) *Peer {
 		c.t.Fatal(err)
 	}
 	added := &Peer{
-		Node:        topology.Node{Name: name, Host: string(name), Roles: roles, Address: "127.0.0.1:0", State: topology.StateReady},
+		Node:        topology.Node{Name: name, Host: string(name), Roles: roles, Address: reserveAddress(c.t), State: topology.StateReady},
 		Credentials: credentials,
 		Server:      peer.NewServer(credentials),
 		Pool:        peer.NewPool(credentials),
@@ -91,15 +93,30 @@ func (c *Cluster) Nodes() []topology.Node {
 	return nodes
 }
 
+// reserveAddress binds a socket that never listens. Its port refuses connections
+// while the peer is stopped, but the kernel assigns it to no other socket.
+func reserveAddress(t testing.TB) string {
+	t.Helper()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { syscall.Close(socket) })
+	optionErr := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	bindErr := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	address, err := syscall.Getsockname(socket)
+	if err := errors.Join(optionErr, bindErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint("127.0.0.1:", address.(*syscall.SockaddrInet4).Port)
+}
+
 func (p *Peer) listen() {
 	listener, err := net.Listen("tcp", p.Address)
 	if err != nil {
 		p.t.Fatal(err)
 	}
 	p.listener = listener
-	if address := listener.Addr().String(); address != p.Address {
-		p.Address = address
-	}
 }
 
 // Start serves the registered services in the background.
