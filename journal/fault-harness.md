@@ -49,6 +49,13 @@ It uses only the interface of `tilelog dev`, so one harness binary can time an o
 happens once per 65,536 entries: each phase covers whole segments, and a warmup of half a segment keeps the sealing away
 from the phase boundaries.
 
+## First findings
+
+The first run with the embedded lock violated no safety check, and hit two liveness bugs there, both since fixed:
+
+- Cold starts took 30 s or more: etcd canceled the founder's first transaction, and the transaction was not repeated.
+- A five-node lock did not form in 30 s: learners joined at once, and failed etcd's check of the member list.
+
 ## Wrong guesses
 
 - Schedule 15 first required a sequencer with a wrong clock to hand its shard over. It keeps the shard and bounds its

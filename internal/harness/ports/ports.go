@@ -9,7 +9,7 @@ import (
 	"net"
 )
 
-// BlockSize-1 consecutive ports follow each block's lock port.
+// BlockSize is the number of ports in a block, its lock port included.
 const BlockSize = 100
 
 // The range lies below Linux's default ephemeral range.

@@ -113,6 +113,9 @@ func (run *runner) selectTargets(ctx context.Context, round Round, event *Event)
 		if fault.Target != TargetSequencer {
 			target = event.Survivors[fault.Target]
 		}
+		if status, err := target.ReadStatus(ctx); err == nil && status.IsLockLeader {
+			event.addDetail("lock leader %s", target)
+		}
 		event.Kinds, event.Targets = append(event.Kinds, fault.Kind), append(event.Targets, target)
 		event.Survivors = run.cluster.Exclude(event.Targets...)
 	}
