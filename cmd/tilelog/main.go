@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverCommand(),
 		newLoadCommand(),
 		newVerifyHistoryCommand(),
+		newVerifierKeysCommand(),
 	)
 	return root
 }

@@ -48,6 +48,7 @@ type Shared struct {
 
 	PublicTLS       PublicTLS       `json:"public_tls,omitzero"`
 	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
+	Metadata        Metadata        `json:"metadata,omitzero"`
 }
 
 // PublicTLS makes the public listener speak HTTPS, with either the files or ACME.

@@ -84,6 +84,7 @@ func (n *Node) Validate() Problems {
 	n.validateSeeds(&p)
 	n.validateShards(&p)
 	n.OutsideEvidence.validate(&p)
+	n.Metadata.validate(&p)
 	return p
 }
 

@@ -1,7 +1,6 @@
 package ct
 
 import (
-	"crypto/ecdsa"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -43,7 +42,6 @@ func (l *Log) formatNoteText(head TreeHead) string {
 }
 
 func (l *Log) computeNoteKeyHash() uint32 {
-	const signatureTypeRFC6962 = 0x05
 	hash := sha256.Sum256(slices.Concat([]byte(l.Origin), []byte{'\n', signatureTypeRFC6962}, l.ID[:]))
 	return binary.BigEndian.Uint32(hash[:])
 }
@@ -83,13 +81,9 @@ func (v *noteVerifier) Verify(text, signature []byte) bool {
 	root, rootErr := tlog.ParseHash(lines[2])
 	input := cryptobyte.String(signature)
 	var timestamp uint64
-	var algorithm uint16
-	var der cryptobyte.String
-	if sizeErr != nil || rootErr != nil || !input.ReadUint64(&timestamp) || !input.ReadUint16(&algorithm) ||
-		algorithm != algorithmECDSAWithSHA256 || !input.ReadUint16LengthPrefixed(&der) || !input.Empty() {
+	if sizeErr != nil || rootErr != nil || !input.ReadUint64(&timestamp) {
 		return false
 	}
 	v.head = TreeHead{Size: TreeSize(size), Root: root, Timestamp: Timestamp(timestamp)}
-	digest := v.head.computeDigest()
-	return string(text) == v.log.formatNoteText(v.head) && ecdsa.VerifyASN1(v.log.PublicKey, digest[:], der)
+	return string(text) == v.log.formatNoteText(v.head) && v.log.verifyDigest(v.head.computeDigest(), input)
 }

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup"
+	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/member"
 	"navarretrust.example/tilelog/internal/marker"
@@ -54,6 +55,8 @@ type components struct {
 	writeSets    *writeset.Client
 	sequencer    *sequencer.Service
 	segments     *storage.Store
+	tiles        *tiles.Reader
+	evidence     *evidence.Service
 	index        *dedup.Index
 	roots        *roots.Manager
 	submissions  *submit.Handler
@@ -90,7 +93,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openPublicTLS, n.openOperatorService,
 	} {
 		if err := open(c); err != nil {
@@ -160,15 +163,16 @@ func (n *node) openWriteSets(c *components) error {
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
 		c.sequencer = sequencer.NewService(sequencer.Options{
-			Name:         n.config.Name,
-			Signers:      n.keys.Signers,
-			WriteSetSize: n.config.WriteSetSize,
-			FreezeTimes:  n.listFreezeTimes(),
-			Lock:         c.lock,
-			Transport:    transport,
-			Nodes:        c.registry.Nodes,
-			WallClock:    n.options.Now,
-			Logger:       slog.Default(),
+			Name:          n.config.Name,
+			Signers:       n.keys.Signers,
+			WriteSetSize:  n.config.WriteSetSize,
+			FreezeTimes:   n.listFreezeTimes(),
+			Lock:          c.lock,
+			Transport:     transport,
+			Nodes:         c.registry.Nodes,
+			WallClock:     n.options.Now,
+			FetchEvidence: c.fetchEvidence,
+			Logger:        slog.Default(),
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)
@@ -202,6 +206,7 @@ func (n *node) openSegments(c *components) (err error) {
 		return fmt.Errorf("open segments: %w", err)
 	}
 	c.addComponent("segments", c.segments)
+	c.tiles = tiles.NewReader(tiles.Options{Logs: n.keys.Logs, WriteSet: c.writeSets, Segments: c.segments})
 	return nil
 }
 
@@ -257,12 +262,11 @@ func (n *node) openPublicAPI(c *components) error {
 	}
 	refusals := refusal.NewWriter(n.metrics)
 	clients := admission.Identifier{TrustedProxies: n.config.TrustedProxies}
-	tileReader := tiles.NewReader(tiles.Options{Logs: n.keys.Logs, WriteSet: c.writeSets, Segments: c.segments})
 	var reads *read.Handler
 	if n.config.HasRole(topology.RoleRead) {
 		reads = read.NewHandler(read.Options{
 			Logs:               n.keys.Logs,
-			Tiles:              tileReader,
+			Tiles:              c.tiles,
 			Clients:            clients,
 			Refusals:           refusals,
 			Registerer:         n.metrics,
@@ -277,13 +281,13 @@ func (n *node) openPublicAPI(c *components) error {
 			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
 				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,
 			}),
-			Tiles:      tileReader,
+			Tiles:      c.tiles,
 			Clients:    clients,
 			Refusals:   refusals,
 			Registerer: n.metrics,
 		})
 	}
-	c.publicServer = public.NewServer(public.Options{Submit: c.submissions, Read: reads, Refusals: refusals})
+	c.publicServer = public.NewServer(public.Options{Submit: c.submissions, Read: reads, Refusals: refusals, Routes: n.listDocumentRoutes(c, refusals)})
 	return nil
 }
 

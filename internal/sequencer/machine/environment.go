@@ -31,6 +31,7 @@ type Environment interface {
 	// RequestTakeover makes successor call Machine.TakeOver, and yields its result.
 	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, timeout time.Duration, callback func(error))
 	// FetchEvidence yields the newest tree head known outside the cluster, or zero
-	// if there is none. It fails if sources are configured and none answers.
+	// if there is none. Its root is zero if only the size is known. If a source does
+	// not answer, an error accompanies it: ErrPartialEvidence if another one does.
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error))
 }

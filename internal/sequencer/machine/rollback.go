@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -8,6 +9,23 @@ import (
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/topology"
 )
+
+// ErrPartialEvidence accompanies the outside evidence if only some sources answered.
+var ErrPartialEvidence = errors.New("the sources that answer lag too far behind to rule out a rollback")
+
+// A source that was healthy when the tail was written is within these limits of it.
+const (
+	maxEvidenceLagMilliseconds = 10_000
+	maxEvidenceLagEntries      = 8192
+)
+
+// isEvidenceRecent judges a witness by its size, because it reveals no timestamp.
+func isEvidenceRecent(evidence, adopted ct.TreeHead) bool {
+	if evidence.Size == adopted.Size || evidence.Timestamp+maxEvidenceLagMilliseconds >= adopted.Timestamp {
+		return true
+	}
+	return evidence.Root == ct.Hash{} && evidence.Size > 0 && evidence.Size+maxEvidenceLagEntries >= adopted.Size
+}
 
 // checkForRollback refuses a tail that may lack something acknowledged. Within the
 // fault model every check passes; none can make a takeover skip a step.
@@ -45,11 +63,16 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		return halt("a majority of the write set has a copied, damaged, empty or missing data directory")
 	}
 	evidence, err := awaitResult(t, func(callback func(ct.TreeHead, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
-	if err != nil {
-		return fmt.Errorf("waiting for a witness or the mirror to answer: %w", err)
+	// A source that stopped following long ago must not stand in for a silent one.
+	isSufficient := err == nil || errors.Is(err, ErrPartialEvidence) && isEvidenceRecent(evidence, adopted.TreeHead)
+	if evidence.Root == (ct.Hash{}) {
+		evidence.Root = adopted.Root
 	}
 	if !adopted.Covers(evidence) {
 		return halt(fmt.Sprintf("outside evidence has a checkpoint of size %d that is ahead of every tail", evidence.Size))
+	}
+	if !isSufficient {
+		return fmt.Errorf("waiting for a witness or the mirror to answer: %w", err)
 	}
 	return nil
 }

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	cosignature "github.com/transparency-dev/formats/note"
+	"golang.org/x/mod/sumdb/note"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/harness/disk"
+)
+
+// waitForCurrentTree waits until url serves a checkpoint of the cluster's current tree.
+func (cluster fixture) waitForCurrentTree(url string, witnesses ...config.Witness) {
+	expected, _, _ := strings.Cut(cluster.readCheckpoint(cluster.Nodes[0]).Text, "\n\n")
+	cluster.waitUntil(func() error {
+		body, err := cluster.FetchBody(cluster.t.Context(), url)
+		if err != nil {
+			return err
+		}
+		if !strings.HasPrefix(string(body), expected) {
+			return fmt.Errorf("%s serves %q, expected %q", url, body, expected)
+		}
+		for _, witness := range witnesses {
+			verifier, err := cosignature.NewVerifierForCosignatureV1(witness.VerifierKey)
+			require.NoError(cluster.t, err)
+			if _, err := note.Open(body, note.VerifierList(verifier)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// requireNoSignatures waits until a node reports reason, and then expects neither
+// receipts nor checkpoints.
+func (cluster fixture) requireNoSignatures(reason string) {
+	cluster.waitUntil(func() error {
+		for _, node := range cluster.Nodes {
+			if status, _ := cluster.FetchBody(cluster.t.Context(), node.AdminURL+"/status.json"); strings.Contains(string(status), reason) {
+				return nil
+			}
+		}
+		return fmt.Errorf("no node reports %q", reason)
+	})
+	cluster.submitRefusedChains(3, cluster.Nodes...)
+	cluster.requireNoCheckpoint(cluster.Nodes...)
+}
+
+func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
+	for name, addSource := range map[string]func(fixture) (checkpointURL string){
+		"witness": func(cluster fixture) string {
+			witness, _ := cluster.startWitness("witness.test", generateEd25519Key)
+			cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{witness}})
+			return cluster.Nodes[0].GetShardURL("checkpoint.witnessed")
+		},
+		"mirror": func(cluster fixture) string {
+			mirror, shardURL, _ := cluster.startMirror()
+			cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
+			return shardURL + "checkpoint"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startEvidenceCluster(t)
+			checkpointURL := addSource(cluster)
+			cluster.appendEntries(10)
+			cluster.killNodes(cluster.Nodes...)
+			older := cluster.takeSnapshots(cluster.Nodes...)
+			cluster.startNodes(cluster.Nodes...)
+			cluster.waitForWrites(cluster.Nodes...)
+			cluster.waitForCurrentTree(checkpointURL)
+
+			cluster.killNodes(cluster.Nodes...)
+			latest := cluster.takeSnapshots(cluster.Nodes...)
+			cluster.restoreSnapshots(disk.BlockLevel, older...)
+			cluster.startNodes(cluster.Nodes...)
+			const reason = "outside evidence has a checkpoint of size"
+			cluster.requireNoSignatures(reason)
+			_, err := cluster.RunCommand(t.Context(), "recover", "--operator", cluster.GetBundles().OperatorDirectory())
+			require.ErrorContains(t, err, reason)
+
+			// With the latest disks it is a plain cold start.
+			cluster.killNodes(cluster.Nodes...)
+			cluster.restoreSnapshots(disk.BlockLevel, latest...)
+			cluster.startNodes(cluster.Nodes...)
+			cluster.requireRecovery()
+			cluster.waitForCurrentTree(checkpointURL)
+		})
+	}
+}
+
+func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	cluster.appendEntries(10)
+	mirror, shardURL, mirrorServer := cluster.startMirror()
+	witness, witnessServer := cluster.startWitness("witness.test", generateEd25519Key)
+	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{witness}, Mirror: mirror})
+
+	// The empty mirror answers, but says nothing about what the witness has seen.
+	require.NoError(t, witnessServer.Pause())
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.requireNoSignatures("lag too far behind")
+	require.NoError(t, witnessServer.Resume())
+	cluster.waitForWrites(cluster.Nodes...)
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+
+	// Receipts need no source, and a cold start needs only one that is current.
+	require.NoError(t, witnessServer.Pause())
+	require.NoError(t, mirrorServer.Pause())
+	cluster.waitForWrites(cluster.Nodes...)
+	cluster.restartNodes(cluster.Nodes...)
+	require.NoError(t, mirrorServer.Resume())
+	cluster.requireRecovery()
+}
+
+func TestSourcesFollowAFailover(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	cluster.appendEntries(tileWidth + 10)
+	mirror, shardURL, _ := cluster.startMirror()
+	first, _ := cluster.startWitness("first.test", generateEd25519Key)
+	second, _ := cluster.startWitness("second.test", cosignature.GenerateMLDSAKey)
+	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{first, second}, Mirror: mirror})
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+
+	sequencer, other, _ := cluster.findRoles()
+	require.NoError(t, sequencer.Process().Pause())
+	chain := cluster.issueChain()
+	cluster.logChain(other, chain)
+	require.NoError(t, sequencer.Process().Resume())
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+	for _, node := range cluster.Nodes {
+		cluster.waitForCurrentTree(node.GetShardURL("checkpoint.witnessed"), first, second)
+	}
+
+	for _, path := range []string{"checkpoint", "tile/data/000", "tile/0/000", "tile/1/000.p/1", fmt.Sprintf("issuer/%x", ct.NewIssuer(chain[1]).Fingerprint)} {
+		expected, err := cluster.SendRequest(t.Context(), http.MethodGet, other.GetShardURL(path), nil)
+		require.NoError(t, err)
+		actual, err := cluster.SendRequest(t.Context(), http.MethodGet, shardURL+path, nil)
+		require.NoError(t, err)
+		for _, field := range []string{"Content-Type", "Cache-Control", "Content-Encoding"} {
+			require.Equal(t, expected.Header.Get(field), actual.Header.Get(field), "%s of %s", field, path)
+		}
+		if path != "checkpoint" {
+			require.Equal(t, expected.Body, actual.Body, path)
+		}
+	}
+}

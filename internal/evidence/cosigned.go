@@ -1,0 +1,58 @@
+package evidence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/evidence/evidencepb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/writeset"
+)
+
+// CosignedPath is the path of the cosigned checkpoint below a monitoring prefix.
+const CosignedPath = "checkpoint.witnessed"
+
+type cosignatureServer struct {
+	evidencepb.UnimplementedCosignaturesServer
+	shards map[ct.ShardName]*shard
+}
+
+// Register lets other nodes read the cosignatures that this node has collected.
+func (s *Service) Register(server grpc.ServiceRegistrar) {
+	evidencepb.RegisterCosignaturesServer(server, cosignatureServer{shards: s.shards})
+}
+
+func (s cosignatureServer) ReadCheckpoint(_ context.Context, request *evidencepb.ReadCheckpointRequest) (*evidencepb.ReadCheckpointResponse, error) {
+	response := new(evidencepb.ReadCheckpointResponse)
+	if state := s.shards[ct.ShardName(request.Shard)]; state != nil {
+		response.Note = state.collector.BuildNote()
+	}
+	return response, nil
+}
+
+// CosignedReader fetches cosigned checkpoints from the shards' sequencers, on any node.
+type CosignedReader struct {
+	Pool      *peer.Pool
+	WriteSets *writeset.Client
+}
+
+// ReadNote returns the log's checkpoint with its witnesses' cosignatures.
+func (r CosignedReader) ReadNote(ctx context.Context, log *ct.Log) ([]byte, error) {
+	description, err := r.WriteSets.Describe(ctx, log.Name)
+	if err != nil {
+		return nil, err
+	}
+	client := evidencepb.NewCosignaturesClient(r.Pool.Conn(description.Sequencer, peer.Read))
+	response, err := client.ReadCheckpoint(ctx, &evidencepb.ReadCheckpointRequest{Shard: string(log.Name)})
+	if err != nil {
+		return nil, fmt.Errorf("the sequencer does not answer: %w", err)
+	}
+	if len(response.Note) == 0 {
+		return nil, errors.New("no witness has answered the current sequencer yet")
+	}
+	return response.Note, nil
+}

@@ -1,0 +1,122 @@
+// Package evidence keeps witnesses and the mirror up to date, and asks them how far a
+// shard had come when no running node remembers. Commits never wait for it.
+package evidence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/mirror"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/witness"
+)
+
+// source is one shard's state at a witness or in the mirror.
+type source interface {
+	// ReadHead returns zero if the source has no checkpoint. It may set only the size.
+	ReadHead(context.Context) (ct.TreeHead, error)
+	// Publish succeeds once the source holds the checkpoint's tree. Calls do not overlap.
+	Publish(context.Context, ct.Checkpoint) error
+}
+
+// Options configures a Service.
+type Options struct {
+	Sources config.OutsideEvidence
+	Signers []*ct.Signer
+	Tiles   *tiles.Reader
+	// IsSequencer selects the shards that this node publishes. Two publishers are safe.
+	IsSequencer func(ct.ShardName) bool
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
+}
+
+// Service runs on every node with the sequencer role.
+type Service struct {
+	options Options
+	metrics metrics
+	shards  map[ct.ShardName]*shard
+}
+
+type shard struct {
+	sources   map[string]source
+	collector witness.Collector
+
+	mutex sync.Mutex
+	// known merges every answer so far, so that a halted shard does not resume when
+	// the source that is ahead stops answering.
+	known ct.TreeHead
+}
+
+// NewService checks the keys and credentials of the sources. It sends no request.
+func NewService(options Options) (*Service, error) {
+	s := &Service{options: options, metrics: newMetrics(options.Registerer), shards: map[ct.ShardName]*shard{}}
+	for _, signer := range options.Signers {
+		s.shards[signer.Name] = &shard{sources: map[string]source{}}
+	}
+	for _, configured := range options.Sources.Witnesses {
+		client, err := witness.NewClient(configured.URL, configured.VerifierKey)
+		if err != nil {
+			return nil, err
+		}
+		for _, signer := range options.Signers {
+			state := s.shards[signer.Name]
+			state.sources["witness "+client.Name()] = client.OpenShard(signer, options.Tiles, &state.collector)
+		}
+	}
+	if options.Sources.HasMirror() {
+		bucket, err := mirror.OpenBucket(options.Sources.Mirror)
+		if err != nil {
+			return nil, err
+		}
+		for _, signer := range options.Signers {
+			s.shards[signer.Name].sources["mirror"] = bucket.OpenShard(signer.Log, options.Tiles)
+		}
+	}
+	return s, nil
+}
+
+// FetchEvidence waits for every source, or for ctx. It returns the greatest size and
+// timestamp that any source has reported to this process, also with an error. The
+// root is zero if only a witness reported that size. The error names each source
+// that did not answer.
+func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (ct.TreeHead, error) {
+	state := s.shards[name]
+	var errs []error
+	var queries sync.WaitGroup
+	for sourceName, queried := range state.sources {
+		queries.Go(func() {
+			head, err := queried.ReadHead(ctx)
+			state.mutex.Lock()
+			defer state.mutex.Unlock()
+			if err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", sourceName, err))
+			} else {
+				state.known = mergeHeads(state.known, head)
+			}
+		})
+	}
+	queries.Wait()
+	err := errors.Join(errs...)
+	if err != nil && len(errs) < len(state.sources) {
+		err = fmt.Errorf("%w: %w", machine.ErrPartialEvidence, err)
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.known, err
+}
+
+func mergeHeads(a, b ct.TreeHead) ct.TreeHead {
+	if b.Size > a.Size || b.Size == a.Size && b.Timestamp > a.Timestamp {
+		a, b = b, a
+	}
+	a.Timestamp = max(a.Timestamp, b.Timestamp)
+	return a
+}

@@ -1,0 +1,85 @@
+package evidence
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/tiles/tilestest"
+)
+
+type slowSource struct {
+	head  ct.TreeHead
+	delay time.Duration
+}
+
+func (s slowSource) ReadHead(ctx context.Context) (ct.TreeHead, error) {
+	select {
+	case <-time.After(s.delay):
+		return s.head, nil
+	case <-ctx.Done():
+		return ct.TreeHead{}, ctx.Err()
+	}
+}
+
+func (s slowSource) Publish(ctx context.Context, _ ct.Checkpoint) error {
+	_, err := s.ReadHead(ctx)
+	return err
+}
+
+func newTestService(t *testing.T) (*Service, map[string]source) {
+	log := tilestest.NewLog(t)
+	service, err := NewService(Options{Signers: []*ct.Signer{log.Signer}, Tiles: log.NewReader(), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	return service, service.shards[tilestest.Shard].sources
+}
+
+func TestLaggingSourceHidesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, sources := newTestService(t)
+		requireEvidence := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			head, err := service.FetchEvidence(ctx, tilestest.Shard)
+			require.Equal(t, ct.TreeHead{Size: 20, Timestamp: 5}, head)
+			return err
+		}
+		sources["mirror"] = slowSource{head: ct.TreeHead{Size: 10, Root: ct.Hash{1}, Timestamp: 5}}
+		sources["witness"] = slowSource{head: ct.TreeHead{Size: 20}, delay: time.Second}
+		require.NoError(t, requireEvidence())
+
+		sources["witness"] = slowSource{delay: time.Hour}
+		require.ErrorIs(t, requireEvidence(), machine.ErrPartialEvidence)
+
+		sources["mirror"] = sources["witness"]
+		err := requireEvidence()
+		require.ErrorContains(t, err, "mirror")
+		require.NotErrorIs(t, err, machine.ErrPartialEvidence)
+	})
+}
+
+func TestStuckSourceLagsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, sources := newTestService(t)
+		var hasResigned atomic.Bool
+		service.options.IsSequencer = func(ct.ShardName) bool { return !hasResigned.Load() }
+		sources["healthy"], sources["stuck"] = slowSource{delay: 250 * time.Millisecond}, slowSource{delay: time.Hour}
+		go func() { _ = service.Run(t.Context()) }()
+
+		time.Sleep(21500 * time.Millisecond)
+		for name, expected := range map[string]float64{"healthy": 1.25, "stuck": 20} {
+			require.Equal(t, expected, testutil.ToFloat64(service.metrics.lag.WithLabelValues(string(tilestest.Shard), name)))
+		}
+		hasResigned.Store(true)
+		time.Sleep(publishInterval)
+		require.Zero(t, testutil.CollectAndCount(service.metrics.lag))
+	})
+}

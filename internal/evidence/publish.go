@@ -1,0 +1,145 @@
+package evidence
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+const (
+	publishInterval = time.Second
+	// publishTimeout ends a stuck attempt. A long upload resumes in the next one.
+	publishTimeout  = 5 * time.Minute
+	warningLag      = 10 * time.Second
+	warningInterval = time.Minute
+)
+
+var errStillPublishing = errors.New("the attempt is still running")
+
+type metrics struct {
+	lag      *prometheus.GaugeVec
+	failures *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory, labels := promauto.With(registerer), []string{"shard", "source"}
+	return metrics{
+		lag: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tilelog_evidence_lag_seconds",
+			Help: "Peak age, during the last second, of the newest checkpoint that the source holds. Only the shard's sequencer exports it.",
+		}, labels),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tilelog_evidence_failures_total", Help: "Failed attempts to publish a checkpoint to the source.",
+		}, labels),
+	}
+}
+
+// Run publishes each shard while this node is its sequencer, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var shards sync.WaitGroup
+	for name := range s.shards {
+		shards.Go(func() {
+			for ticks := time.Tick(publishInterval); waitForTick(ctx, ticks); {
+				if s.options.IsSequencer(name) {
+					s.publishShard(ctx, name, ticks)
+				}
+			}
+		})
+	}
+	shards.Wait()
+	return nil
+}
+
+func waitForTick(ctx context.Context, ticks <-chan time.Time) bool {
+	select {
+	case <-ticks:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// publishShard offers all sources the same checkpoints, so that their cosignatures
+// can be merged. A source that is still busy skips a checkpoint, and delays no other.
+func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-chan time.Time) {
+	var attempts sync.WaitGroup
+	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var publishers []*publisher
+	for sourceName, target := range s.shards[name].sources {
+		publishers = append(publishers, &publisher{
+			source:   target,
+			lag:      s.metrics.lag.WithLabelValues(string(name), sourceName),
+			failures: s.metrics.failures.WithLabelValues(string(name), sourceName),
+			logger:   s.options.Logger.With("shard", name, "source", sourceName),
+			readTime: time.Now(),
+		})
+	}
+	for isActive := true; isActive; isActive = waitForTick(ctx, ticks) && s.options.IsSequencer(name) {
+		readTime := time.Now()
+		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
+		for _, p := range publishers {
+			if p.beginAttempt(err) {
+				attempts.Go(func() { p.runAttempt(ctx, checkpoint, readTime) })
+			}
+		}
+	}
+}
+
+// publisher tracks the attempts for one source.
+type publisher struct {
+	source   source
+	lag      prometheus.Gauge
+	failures prometheus.Counter
+	logger   *slog.Logger
+
+	mutex  sync.Mutex
+	isBusy bool
+	// The source holds every entry whose receipt preceded readTime.
+	readTime time.Time
+	// peakLag is the lag just before this interval's success, if there was one.
+	peakLag     time.Duration
+	lastError   error
+	warningTime time.Time
+}
+
+// beginAttempt reports the lag, and whether the caller must call runAttempt.
+func (p *publisher) beginAttempt(readError error) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	lag := time.Since(p.readTime)
+	p.lag.Set(max(lag, p.peakLag).Seconds())
+	p.peakLag = 0
+	if lag > warningLag && time.Since(p.warningTime) > warningInterval {
+		p.warningTime = time.Now()
+		p.logger.Warn("outside evidence is lagging", "lag", lag.Round(time.Second), "error", cmp.Or(readError, p.lastError, errStillPublishing))
+	}
+	if p.isBusy || readError != nil {
+		return false
+	}
+	p.isBusy = true
+	return true
+}
+
+func (p *publisher) runAttempt(ctx context.Context, checkpoint ct.Checkpoint, readTime time.Time) {
+	attemptContext, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	err := p.source.Publish(attemptContext, checkpoint)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isBusy, p.lastError = false, err
+	if err == nil {
+		p.peakLag, p.readTime = time.Since(p.readTime), readTime
+	} else if ctx.Err() == nil {
+		p.failures.Inc()
+	}
+}

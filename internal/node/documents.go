@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"path"
+
+	"navarretrust.example/tilelog/internal/evidence"
+	"navarretrust.example/tilelog/internal/metadata"
+	"navarretrust.example/tilelog/internal/public"
+	"navarretrust.example/tilelog/internal/refusal"
+)
+
+// listDocumentRoutes returns the handlers of the metadata files and cosigned checkpoints.
+func (n *node) listDocumentRoutes(c *components, refusals *refusal.Writer) map[string]http.Handler {
+	const jsonType, textType = "application/json", "text/plain; charset=utf-8"
+	routes := map[string]http.Handler{}
+	addRoute := func(directory, name, contentType string, build func(context.Context) ([]byte, error)) {
+		document := public.Document{Endpoint: refusal.Endpoint(name), ContentType: contentType, Build: build}
+		routes[path.Join("/", directory, name)] = document.NewHandler(refusals)
+	}
+	builder := metadata.Builder{Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, Tiles: c.tiles, Describe: c.writeSets.Describe}
+	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}
+	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
+	for i, log := range n.keys.Logs {
+		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
+		if len(n.config.OutsideEvidence.Witnesses) > 0 {
+			addRoute(string(log.Name), evidence.CosignedPath, textType, func(ctx context.Context) ([]byte, error) { return cosigned.ReadNote(ctx, log) })
+		}
+	}
+	return routes
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/evidence"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
+)
+
+func (n *node) openEvidence(c *components) (err error) {
+	if c.sequencer == nil || !n.config.OutsideEvidence.HasSources() {
+		return nil
+	}
+	c.evidence, err = evidence.NewService(evidence.Options{
+		Sources: n.config.OutsideEvidence,
+		Signers: n.keys.Signers,
+		Tiles:   c.tiles,
+		IsSequencer: func(shard ct.ShardName) bool {
+			return slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.Name == shard && status.IsServing })
+		},
+		Registerer: n.metrics,
+		Logger:     slog.Default(),
+	})
+	if err != nil {
+		return fmt.Errorf("outside_evidence: %w", err)
+	}
+	c.evidence.Register(c.peerServer)
+	c.tasks["outside evidence"] = c.evidence.Run
+	return nil
+}
+
+func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (ct.TreeHead, error) {
+	if c.evidence == nil {
+		return ct.TreeHead{}, nil
+	}
+	return c.evidence.FetchEvidence(ctx, shard)
+}
