@@ -133,13 +133,13 @@ func (s *Submission) verifyLinks() error {
 func (s *Submission) verifySignature(index int) (*issuerChain, error) {
 	current := s.unverified[index]
 	if s.verified != nil {
-		if !s.verified.key.Verify(current.signature) {
+		if !s.verified.key.Verify(s.verifier, current.signature) {
 			return nil, newError(ReasonInvalidSignature, index, "signature does not verify with the key of chain[%d]", index+1)
 		}
 		return s.verified, nil
 	}
 	for _, root := range s.roots.FindBySubject(current.Issuer) {
-		if root.Key.Verify(current.signature) {
+		if root.Key.Verify(s.verifier, current.signature) {
 			return newRootChain(root), nil
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/sigverify"
 )
 
 const (
@@ -36,21 +37,23 @@ type Options struct {
 
 // Validator serves all shards of a node. It is safe for concurrent use.
 type Validator struct {
-	roots *roots.Store
-	cache *issuerCache
+	roots    *roots.Store
+	cache    *issuerCache
+	verifier *sigverify.Verifier
 }
 
 // NewValidator returns a validator that follows changes of options.Roots.
 func NewValidator(options Options) *Validator {
-	return &Validator{roots: options.Roots, cache: newIssuerCache(issuerCacheBytes)}
+	return &Validator{roots: options.Roots, cache: newIssuerCache(issuerCacheBytes), verifier: new(sigverify.Verifier)}
 }
 
 // Submission is a chain that has passed every check except its signatures. It
 // is not safe for concurrent use.
 type Submission struct {
-	roots *roots.Set
-	cache *issuerCache
-	chain [][]byte
+	roots    *roots.Set
+	cache    *issuerCache
+	verifier *sigverify.Verifier
+	chain    [][]byte
 	// unverified is the prefix of chain whose signatures remain to be verified.
 	unverified []link
 	// verified follows unverified. It is nil until an omitted root is found.
@@ -71,7 +74,7 @@ func (v *Validator) Parse(chain [][]byte, isPrecertificate bool, policy Policy) 
 	if err := checkList(chain); err != nil {
 		return nil, err
 	}
-	s := &Submission{roots: v.roots.Current(), cache: v.cache, chain: chain}
+	s := &Submission{roots: v.roots.Current(), cache: v.cache, verifier: v.verifier, chain: chain}
 	leaf, err := s.parseLink(0)
 	if err != nil {
 		return nil, err

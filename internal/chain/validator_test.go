@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/roots"
@@ -51,6 +52,21 @@ func TestEveryBitIsAuthenticated(t *testing.T) {
 			chain[index] = original
 		}
 	}
+}
+
+func TestFrequentIssuerGivesSameResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newTestValidator(root)
+		for range 300 {
+			leaf := issue(intermediate, "leaf")
+			_, _, err := validateChain(v, chaintest.ListDER(leaf, intermediate), false, defaultPolicy)
+			checkReason(t, err, "")
+			_, _, err = validateChain(v, chaintest.ListDER(corruptSignature(leaf), intermediate), false, defaultPolicy)
+			checkReason(t, err, ReasonInvalidSignature)
+			// Let the issuer's table be built.
+			synctest.Wait()
+		}
+	})
 }
 
 func FuzzValidate(f *testing.F) {

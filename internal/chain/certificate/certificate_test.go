@@ -19,6 +19,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/sigverify"
 )
 
 func hasEqualFields(actual *certificate.Certificate, expected *x509.Certificate) bool {
@@ -53,7 +54,7 @@ func TestAgreesWithX509(t *testing.T) {
 			der := chaintest.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 			der[len(der)-1] ^= byte(seed % 2)
 			expected, actual := chaintest.Must(x509.ParseCertificate(der)), chaintest.Must(certificate.Parse(der))
-			isValid := chaintest.Must(actual.ParsePublicKey()).Verify(chaintest.Must(actual.ParseSignature()))
+			isValid := chaintest.Must(actual.ParsePublicKey()).Verify(new(sigverify.Verifier), chaintest.Must(actual.ParseSignature()))
 			for property, agrees := range map[string]bool{
 				"fields":     hasEqualFields(actual, expected),
 				"signature":  isValid == (expected.CheckSignature(algorithm, expected.RawTBSCertificate, expected.Signature) == nil),
@@ -103,7 +104,7 @@ func FuzzParse(f *testing.F) {
 		_, _ = actual.CheckCA(), certificate.FormatName(actual.Subject)
 		key, keyErr := actual.ParsePublicKey()
 		if signature, err := actual.ParseSignature(); err == nil && keyErr == nil {
-			key.Verify(signature)
+			key.Verify(new(sigverify.Verifier), signature)
 		}
 	})
 }

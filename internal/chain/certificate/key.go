@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"navarretrust.example/tilelog/internal/sigverify"
 )
 
 const (
@@ -51,8 +53,8 @@ func (c *Certificate) readKey() (isRSA bool, key []byte, err error) {
 // PublicKey is an issuer's key. It is safe for concurrent use.
 type PublicKey struct {
 	// Exactly one field is set.
-	rsa   *rsa.PublicKey
-	ecdsa *ecdsa.PublicKey
+	rsa   *sigverify.RSAKey
+	ecdsa *sigverify.ECDSAKey
 }
 
 // ParsePublicKey parses the subject's key for use in verification.
@@ -67,7 +69,11 @@ func (c *Certificate) ParsePublicKey() (*PublicKey, error) {
 		if err != nil || !ok {
 			return nil, fmt.Errorf("%w ECDSA key: %w", ErrUnsupported, err)
 		}
-		return &PublicKey{ecdsa: key}, nil
+		prepared, err := sigverify.NewECDSAKey(key)
+		if err != nil {
+			return nil, err
+		}
+		return &PublicKey{ecdsa: prepared}, nil
 	}
 	// Unlike ParsePKIXPublicKey, this does not require NULL parameters.
 	key, err := x509.ParsePKCS1PublicKey(encoded)
@@ -77,21 +83,25 @@ func (c *Certificate) ParsePublicKey() (*PublicKey, error) {
 	if bitCount := key.N.BitLen(); bitCount < minRSABits || bitCount > maxRSABits {
 		return nil, fmt.Errorf("%w RSA key of %d bits, expected %d to %d", ErrUnsupported, bitCount, minRSABits, maxRSABits)
 	}
-	return &PublicKey{rsa: key}, nil
+	prepared, err := sigverify.NewRSAKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return &PublicKey{rsa: prepared}, nil
 }
 
 // Verify reports whether the key made signature.
-func (k *PublicKey) Verify(signature Signature) bool {
+func (k *PublicKey) Verify(verifier *sigverify.Verifier, signature Signature) bool {
 	hasher := signature.hash.New()
 	hasher.Write(signature.message)
 	digest := hasher.Sum(nil)
 	switch signature.scheme {
 	case schemePKCS1:
-		return k.rsa != nil && rsa.VerifyPKCS1v15(k.rsa, signature.hash, digest, signature.value) == nil
+		return k.rsa != nil && k.rsa.VerifyPKCS1v15(signature.hash, digest, signature.value)
 	case schemePSS:
-		return k.rsa != nil && rsa.VerifyPSS(k.rsa, signature.hash, digest, signature.value, nil) == nil
+		return k.rsa != nil && rsa.VerifyPSS(k.rsa.PublicKey, signature.hash, digest, signature.value, nil) == nil
 	case schemeECDSA:
-		return k.ecdsa != nil && ecdsa.VerifyASN1(k.ecdsa, digest, signature.value)
+		return k.ecdsa != nil && verifier.VerifyECDSA(k.ecdsa, digest, signature.value)
 	}
 	return false
 }
