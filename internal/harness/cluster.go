@@ -5,6 +5,7 @@ package harness
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"os"
@@ -49,6 +50,7 @@ type Cluster struct {
 	ports     ports.Allocator
 	network   *network.Network
 	client    *http.Client
+	clientTLS *tls.Config
 	authority *testca.CA
 	loads     []*Load
 

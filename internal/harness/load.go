@@ -32,11 +32,11 @@ func NewLoadOptions(rate float64) load.Options {
 }
 
 // StartLoad sends traffic to all nodes and returns once its schedule has started.
-// It sets options.Target and options.RecordFile.
+// It sets options.Target, options.TLS and options.RecordFile.
 func (cluster *Cluster) StartLoad(ctx context.Context, options load.Options) (*Load, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	started := make(chan struct{})
-	options.Target = cluster.Target
+	options.Target, options.TLS = cluster.Target, cluster.clientTLS
 	options.RecordFile = filepath.Join(cluster.Directory, fmt.Sprintf("load-%d.record", len(cluster.loads)))
 	options.OnStart = func(time.Time) { close(started) }
 	traffic := &Load{recordFile: options.RecordFile, cancel: cancel, done: make(chan struct{})}
@@ -78,7 +78,7 @@ func (traffic *Load) Stop() (*load.Report, error) {
 // Each valid submission must have received a receipt, and no write gap may
 // exceed maxWriteGap unless that is zero.
 func (cluster *Cluster) VerifyHistory(ctx context.Context, maxWriteGap time.Duration) (*history.Result, error) {
-	options := history.VerifyOptions{MaxWriteGap: maxWriteGap}
+	options := history.VerifyOptions{MaxWriteGap: maxWriteGap, TLS: cluster.clientTLS}
 	for _, traffic := range cluster.loads {
 		if _, err := traffic.Stop(); err != nil {
 			return nil, err

@@ -56,7 +56,7 @@ type Report struct {
 type Impact struct {
 	// WriteGapSeconds is zero if the longest gap was under 50 ms.
 	WriteGapSeconds float64
-	// The other fields cover submissions that were first sent to a survivor.
+	// The other fields cover submissions that were first sent to a survivor or to HAProxy.
 	LostIssuanceSeconds    float64
 	Refusals               int64
 	MaxLatencyMilliseconds float64
@@ -75,10 +75,14 @@ func (report *Report) MeasureImpact(index int) Impact {
 			impact.WriteGapSeconds = max(impact.WriteGapSeconds, gap.Seconds)
 		}
 	}
+	endpoints := []string{harness.HAProxyEndpoint}
+	for _, node := range event.Survivors {
+		endpoints = append(endpoints, node.Name)
+	}
 	for second := int(event.Start.Sub(report.Load.Start).Seconds()); second < int(end.Sub(report.Load.Start).Seconds()); second++ {
 		var scheduled, lost int64
-		for _, node := range event.Survivors {
-			if series := report.Load.Endpoints[node.Name].Series; second < len(series) {
+		for _, endpoint := range endpoints {
+			if series := report.Load.Endpoints[endpoint].Series; second < len(series) {
 				scheduled += series[second].Scheduled
 				lost += series[second].Lost
 				impact.Refusals += series[second].Refusals
@@ -119,7 +123,7 @@ func (report *Report) String() string {
 		samples[kind] = columns
 	}
 	var text strings.Builder
-	fmt.Fprintln(&text, "median / worst per round; the last three columns cover the surviving nodes")
+	fmt.Fprintln(&text, "median / worst per round; the last three columns cover the surviving nodes, or HAProxy")
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "fault\trounds\twrite gap (s)\tready (s)\tlost issuance (s)\tmax latency (s)\trefusals")
 	for _, kind := range slices.Sorted(maps.Keys(samples)) {

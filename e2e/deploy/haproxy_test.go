@@ -1,0 +1,158 @@
+package deploy
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/harness/scenario"
+)
+
+func TestHAProxyHidesNodeFailures(t *testing.T) {
+	requireProgram(t, "haproxy")
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	url, err := cluster.StartHAProxy(t.Context(), true)
+	require.NoError(t, err)
+
+	report, err := scenario.Run(t.Context(), cluster, scenario.Options{
+		Rounds: planSequencerFaults(scenario.Kill, scenario.Pause, scenario.Partition),
+		Load:   harness.NewLoadOptions(submissionRate), MaxWriteGap: harness.RecoveryTimeout, Progress: t.Output(),
+	})
+	require.NoError(t, err)
+	t.Log(report)
+	require.Zero(t, report.Load.FinalErrors)
+
+	submitChain := func() harness.Response {
+		chain, err := cluster.IssueChain(0)
+		require.NoError(t, err)
+		response, err := cluster.SendRequest(t.Context(), http.MethodPost, url+"/"+cluster.Target.Logs[0].Name+"/"+harness.AddChainPath, harness.EncodeChain(chain))
+		require.NoError(t, err)
+		return response
+	}
+	requireRefusal := func(expectedBody string) {
+		response := submitChain()
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		require.Equal(t, "1", response.Header.Get("Retry-After"))
+		require.Equal(t, expectedBody, string(response.Body))
+	}
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Process().Pause())
+	}
+	requireRefusal("unavailable: no node answered in time\n")
+	require.NoError(t, harness.KillNodes(cluster.Nodes...))
+	requireRefusal("unavailable: no node is reachable\n")
+}
+
+func planSequencerFaults(kinds ...scenario.Kind) []scenario.Round {
+	return scenario.PlanFailovers(1, time.Duration(len(kinds))*3*time.Second, kinds...)
+}
+
+// startHAProxy runs the shipped configuration in front of handlers and returns its URL.
+func startHAProxy(t *testing.T, handlers ...http.HandlerFunc) string {
+	var nodes []*harness.Node
+	for index, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		nodes = append(nodes, &harness.Node{Name: fmt.Sprint("n", index), URL: server.URL})
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}})
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := listener.File()
+	require.NoError(t, err)
+	defer socket.Close()
+	configFile := filepath.Join(t.TempDir(), "haproxy.cfg")
+	require.NoError(t, os.WriteFile(configFile, []byte(harness.FormatHAProxyConfig("fd@3", nodes)), 0o600))
+	command := exec.CommandContext(t.Context(), requireProgram(t, "haproxy"), "-db", "-dW", "-f", configFile)
+	command.ExtraFiles, command.Stderr = []*os.File{socket}, t.Output()
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	return "http://" + listener.Addr().String()
+}
+
+func fetchText(t *testing.T, method, url, body string) string {
+	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("X-Forwarded-For", "192.0.2.1")
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, 2}}}
+	client := http.Client{Timeout: harness.RecoveryTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestHAProxyForwardsClientAddress(t *testing.T) {
+	clients := admission.Identifier{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
+	url := startHAProxy(t, func(response http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(response, netip.Addr(clients.IdentifyClient(request)))
+	})
+	require.Equal(t, "127.0.0.2", fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-chain", "{}"))
+	require.Equal(t, "127.0.0.2", fetchText(t, http.MethodGet, url+"/shard/checkpoint", ""))
+}
+
+func TestHAProxyRetriesSubmissionOnAnotherNode(t *testing.T) {
+	var attemptCount atomic.Int32
+	addresses := make(chan net.Addr, 3)
+	serve := func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		addresses <- request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+		switch attemptCount.Add(1) {
+		case 1:
+			<-request.Context().Done()
+		case 2:
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = response.Write(body)
+	}
+	url := startHAProxy(t, serve, serve, serve)
+	body := strings.Repeat("x", 12000)
+	require.Equal(t, body, fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", body))
+	frozen, crashed, healthy := <-addresses, <-addresses, <-addresses
+	require.NotEqual(t, frozen, crashed)
+	require.NotEqual(t, crashed, healthy)
+}
+
+func TestHAProxyChecksWritesAndReadsSeparately(t *testing.T) {
+	newHandler := func(name, failingPath string) http.HandlerFunc {
+		return func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == failingPath {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+			fmt.Fprint(response, name)
+		}
+	}
+	url := startHAProxy(t, newHandler("W", "/health/read"), newHandler("R", "/health"))
+	require.NoError(t, harness.WaitUntil(t.Context(), func() error {
+		var names strings.Builder
+		for _, path := range []string{"ct/v1/add-chain", "ct/v1/add-pre-chain", "ct/v1/get-roots", "checkpoint", "tile/0/000", "ct/v1/get-sth"} {
+			for range 2 {
+				names.WriteString(fetchText(t, http.MethodGet, url+"/shard/"+path, ""))
+			}
+		}
+		if expected := "WWWWWWRRRRRR"; names.String() != expected {
+			return fmt.Errorf("nodes %s answered, expected %s", names.String(), expected)
+		}
+		return nil
+	}))
+}
