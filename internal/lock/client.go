@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -122,10 +123,17 @@ func (c *Client) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next
 }
 
 func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	if c.local != nil && c.local.IsServing() {
-		return c.local.RunTransaction(ctx, request)
+	if c.local == nil || !c.local.IsServing() {
+		return c.kv.Txn(ctx, request)
 	}
-	return c.kv.Txn(ctx, request)
+	// The local member answers only after its own fsync, and only while it reaches the leader.
+	const hedgeDelay = 100 * time.Millisecond
+	return hedge.Read(ctx, []bool{true, false}, hedgeDelay, func(ctx context.Context, isLocal bool) (*etcdserverpb.TxnResponse, error) {
+		if isLocal {
+			return c.local.RunTransaction(ctx, request)
+		}
+		return c.kv.Txn(ctx, request)
+	})
 }
 
 func getReadValue(response *etcdserverpb.TxnResponse) []byte {

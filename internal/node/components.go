@@ -93,7 +93,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openPublicTLS, n.openOperatorService,
 	} {
 		if err := open(c); err != nil {

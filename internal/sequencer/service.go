@@ -118,6 +118,9 @@ func (s *Service) Waiting() (reasons []string) {
 	return reasons
 }
 
+// StepAside hands every shard over. The node remains a standby.
+func (s *Service) StepAside() { s.postEvent(s.machine.StepAside) }
+
 // Resign hands every shard over, and waits until the successors have taken
 // over or ctx ends. The node never takes over again.
 func (s *Service) Resign(ctx context.Context) error {

@@ -137,6 +137,16 @@ func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, done func(err
 	})
 }
 
+// StepAside hands every shard over that has a successor.
+func (m *Machine) StepAside() {
+	for _, s := range m.shards {
+		if successor := s.findSuccessor(); successor != "" && s.isServing() {
+			s.handOver(successor, "node is slow")
+		}
+	}
+	m.advance()
+}
+
 // Resign hands every shard over and takes over none again.
 func (m *Machine) Resign() {
 	m.isResigning = true
