@@ -37,7 +37,7 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 	pathPrefix := filepath.Join(cluster.Directory, "haproxy")
 	url, bind := "http://"+addresses[0], addresses[0]
 	if isTLS {
-		if cluster.clientTLS, err = writeLoopbackCertificate(pathPrefix + ".pem"); err != nil {
+		if cluster.clientTLS, err = WriteLoopbackCertificate(pathPrefix + ".pem"); err != nil {
 			return "", err
 		}
 		cluster.client.Transport.(*http.Transport).TLSClientConfig = cluster.clientTLS
@@ -77,9 +77,9 @@ func FormatHAProxyConfig(bind string, nodes []*Node) string {
 	return text.String()
 }
 
-// writeLoopbackCertificate writes a self-signed certificate and its key to path,
+// WriteLoopbackCertificate writes a self-signed certificate and its key to path,
 // and returns a client configuration that trusts it.
-func writeLoopbackCertificate(path string) (*tls.Config, error) {
+func WriteLoopbackCertificate(path string) (*tls.Config, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err

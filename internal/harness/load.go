@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -32,11 +33,11 @@ func NewLoadOptions(rate float64) load.Options {
 }
 
 // StartLoad sends traffic to all nodes and returns once its schedule has started.
-// It sets options.Target, options.TLS and options.RecordFile.
+// It sets options.Target, options.RecordFile and a nil options.TLS.
 func (cluster *Cluster) StartLoad(ctx context.Context, options load.Options) (*Load, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	started := make(chan struct{})
-	options.Target, options.TLS = cluster.Target, cluster.clientTLS
+	options.Target, options.TLS = cluster.Target, cmp.Or(options.TLS, cluster.clientTLS)
 	options.RecordFile = filepath.Join(cluster.Directory, fmt.Sprintf("load-%d.record", len(cluster.loads)))
 	options.OnStart = func(time.Time) { close(started) }
 	traffic := &Load{recordFile: options.RecordFile, cancel: cancel, done: make(chan struct{})}

@@ -85,7 +85,7 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 		}
 		runtime.SetDefaultGOMAXPROCS()
 	}
-	idle, err := measureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
+	idle, err := MeasureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 
 func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output io.Writer) error {
 	var report *load.Report
-	usage, err := measureUsage(cluster, func() (err error) {
+	usage, err := MeasureUsage(cluster, func() (err error) {
 		report, err = cluster.RunLoad(ctx, phase.load)
 		return err
 	})
@@ -127,9 +127,9 @@ func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output
 	return os.Remove(phase.load.CorpusFile)
 }
 
-// measureUsage returns the CPU time that all nodes used during action, and the
+// MeasureUsage returns the CPU time that all nodes used during action, and the
 // highest peak resident size among them.
-func measureUsage(cluster *harness.Cluster, action func() error) (process.Usage, error) {
+func MeasureUsage(cluster *harness.Cluster, action func() error) (process.Usage, error) {
 	before, err := readUsage(cluster)
 	if err != nil {
 		return process.Usage{}, err

@@ -1,0 +1,82 @@
+package stress
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"navarretrust.example/tilelog/internal/harness/scenario"
+	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/load"
+)
+
+// OverloadOptions configures MeasureOverload.
+type OverloadOptions struct {
+	// CapacityEntries are submitted in a closed loop to measure the capacity.
+	CapacityEntries int
+	// Factor times the capacity is the offered rate of new entries.
+	Factor float64
+}
+
+// MeasureOverload measures the capacity for P-384 issuers and the cost of a
+// refusal, and then offers a multiple of that capacity without retries. Of the new
+// entries, 20% are precertificates, 40% certificates and 40% old.
+func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) error {
+	saturation, err := b.newSaturation(ctx, "p384", overload.CapacityEntries)
+	if err != nil {
+		return err
+	}
+	saturated, err := b.runPhase(ctx, saturation)
+	if err != nil {
+		return err
+	}
+	refusalCost, err := b.measureRefusalCost(ctx, saturation)
+	if err != nil {
+		return err
+	}
+	capacity, receiptCost := saturated.ReceiptsPerSecond, saturated.computeMicrosecondsPerRequest()
+	fmt.Fprintf(b.Output, "capacity %.0f/s; CPU %.0f us per receipt, %.0f us per refusal\n", capacity, receiptCost, refusalCost)
+
+	const duplicateShare = 0.05
+	options := b.newWorkload("p384", overload.Factor*capacity/(1-duplicateShare))
+	options.OldShare, options.PrecertificateShare, options.DuplicateShare, options.RetryTimeout = 0.4, 1.0/3, duplicateShare, 0
+	if err := b.writeCorpus(ctx, &options, countLeaves(options)); err != nil {
+		return err
+	}
+	result, err := b.runPhase(ctx, options, b.saveProfile)
+	if err != nil {
+		return err
+	}
+	// remaining*receiptCost + (offered-remaining)*refusalCost = capacity*receiptCost.
+	offered := float64(result.Submissions) / result.Seconds
+	remaining := (capacity*receiptCost - offered*refusalCost) / (receiptCost - refusalCost)
+	fmt.Fprintf(b.Output, "offered %.0f/s, served %.0f/s: %.0f%% of the %.0f/s left after refusals\n",
+		offered, result.ReceiptsPerSecond, 100*result.ReceiptsPerSecond/remaining, remaining)
+	for _, name := range history.ClassNames[:history.ClassInvalid] {
+		class := result.Classes[name]
+		fmt.Fprintf(b.Output, "%s: %.1f%% served, p99 %.0f ms\n", name, 100*float64(class.Receipts)/float64(class.Submissions), class.Latency.P99)
+	}
+	fmt.Fprintf(b.Output, "attempts: %s, %d transport errors\n%s\n", formatLatency(result.AttemptLatency), result.TransportErrors, result.formatUsage())
+	return nil
+}
+
+// measureRefusalCost sends the corpus of options to the second shard, which reads
+// and parses each request, as for shedding, and then rejects its NotAfter.
+func (b *Bench) measureRefusalCost(ctx context.Context, options load.Options) (microseconds float64, err error) {
+	logs := slices.Clone(options.Target.Logs)
+	logs[0].Endpoints, options.Target.Logs = logs[1].Endpoints, logs
+	var result phase
+	result.Usage, err = scenario.MeasureUsage(b.Cluster, func() (err error) {
+		result.Report, err = load.Run(ctx, options)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if result.FinalErrors != result.Submissions || !strings.Contains(result.FirstError, "not_after_out_of_range") {
+		return 0, fmt.Errorf("shard %s rejected %d of %d submissions with %q, expected all for their NotAfter",
+			logs[1].Name, result.FinalErrors, result.Submissions, result.FirstError)
+	}
+	return result.computeMicrosecondsPerRequest(), nil
+}
