@@ -54,7 +54,7 @@ func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
 	c.Table = newTable(c.Pool, c.Config.Seeds)
 	refreshCtx, stopRefresh := context.WithCancel(context.WithoutCancel(ctx))
 	c.stopRefresh = stopRefresh
-	if err = c.Table.Refresh(ctx); err == nil {
+	if err = c.Table.waitForSeed(ctx); err == nil {
 		err = c.openClients(credentials.Files)
 	}
 	if err != nil {

@@ -8,10 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/tiles"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -90,10 +93,27 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	if err != nil {
 		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
 	}
-	if !(protocol.Head{TreeHead: published.TreeHead}).Covers(known.TreeHead) {
+	if isPrefix, err := c.isPrefix(ctx, log, known, published); err != nil {
+		return fmt.Errorf("shard %s is serving, but cannot be compared with the supplied checkpoint: %w", log.Name, err)
+	} else if !isPrefix {
 		return fmt.Errorf("shard %s is serving a tree of size %d that does not extend the supplied checkpoint of size %d; "+
 			"stop every node now, and see \"Every machine was rolled back\" in the runbook", log.Name, published.Size, known.Size)
 	}
 	fmt.Fprintf(output, "Shard %s is serving, with %d entries.\n", log.Name, published.Size)
 	return nil
+}
+
+// isPrefix compares hashes, because a tree that was rolled back can grow past known again.
+func (c *Connection) isPrefix(ctx context.Context, log *ct.Log, known, published ct.Checkpoint) (bool, error) {
+	if known.Size == 0 || known.Size > published.Size {
+		return known.Size == 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	hashes, err := tiles.NewReader(tiles.Options{Logs: c.Logs, WriteSet: c.WriteSets, Segments: c.Segments}).OpenTree(ctx, log.Name, known.Size)
+	if err != nil {
+		return false, err
+	}
+	root, err := tlog.TreeHash(int64(known.Size), hashes)
+	return root == known.Root, err
 }

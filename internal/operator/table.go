@@ -120,6 +120,15 @@ func (t *Table) fetchNodes(ctx context.Context) ([]topology.Node, error) {
 	return best, nil
 }
 
+// waitForSeed is Refresh, repeated for as long as a node that was just started may take to listen.
+func (t *Table) waitForSeed(ctx context.Context) error {
+	for deadline := time.Now().Add(readTimeout); ; {
+		if err := t.Refresh(ctx); err == nil || time.Now().After(deadline) || sleep(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
 func (t *Table) keepCurrent(ctx context.Context) {
 	for sleep(ctx, refreshInterval) == nil {
 		_ = t.Refresh(ctx) // The previous table stays in use; calls to its nodes report their own errors.

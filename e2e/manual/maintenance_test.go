@@ -1,0 +1,104 @@
+package manual
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/pki"
+)
+
+func TestKeysAreRestoredAndRotated(t *testing.T) {
+	s := newSite(t)
+	s.replaceLine("version: 1", "${0}operators: [on-call]\n")
+	s.deployCluster()
+	s.requireNoLoss("n1 n2 n3", func() {
+		s.runSection("Back up the keys")
+		s.runScript("mkdir ../restored; mv tilelog-backup.tar.gpg ../restored; rm -r ca log-keys nodes")
+		s.workstation = s.join("restored")
+		s.runSection("Restore the keys")
+
+		s.runScript("cp ../hosts/n1/etc/certificate.pem old-certificate.pem")
+		s.runSection("Rotate certificates")
+		s.requireRefusal("cmp ../hosts/n1/etc/certificate.pem old-certificate.pem", "differ")
+		s.runScript("tilelog node wait n1 --operator ../workstation/operator")
+		s.requireRefusal("tilelog init --rotate-ca finish cluster.yaml", `the next step of the CA rotation is "prepare"`)
+		s.runSection("Replace the cluster CA")
+		// The old certificate is refused even by a client that trusts the new CA.
+		s.requireRefusal("cp operator/cluster-ca.pem ../workstation/operator; tilelog status --operator ../workstation/operator", "no seed node answers")
+	})
+	s.requireRefusal("cp -r operator impostor; cp nodes/n1/{certificate,key}.pem impostor; tilelog node drain n2 --operator impostor", "has none of the roles [operator]")
+	s.runScript("tilelog status --wait 1m --operator operators/on-call; tilelog shard freeze 2027h1 --confirm 2027h1 --operator operators/on-call")
+	calls := s.runScript("grep -h 'operator call operator=on-call' ../hosts/*/log")
+	require.Regexp(t, `^(.* serial=[0-9A-F]+ address=127.* request=.*2027h1.*freeze.*\n)+$`, calls)
+
+	roots := s.readPath("n2", "/2027h2/ct/v1/get-roots")
+	s.issuePublicCertificate("second-ca")
+	s.runScript("cat " + pki.FilesIn(s.join("second-ca")).CertificateFile + " >> roots.pem")
+	s.runSection("Add a root")
+	s.waitUntil(func() error {
+		if len(s.readPath("n2", "/2027h2/ct/v1/get-roots")) <= len(roots) {
+			return errors.New("get-roots lacks the new root")
+		}
+		return nil
+	})
+}
+
+func TestShardLifecycle(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.requireRefusal("tilelog shard create 2027h1", "already exists")
+	s.requireRefusal("tilelog shard freeze 2027h1 --confirm 2027h2", "cannot be undone")
+	retirement := s.readBlocks("Retire a shard", "sh")
+	s.requireRefusal(retirement[0], "is not frozen")
+
+	s.runUnderLoad("2027h1", []string{"n1", "n2"}, func() { s.runSection("Freeze a shard") })
+	require.Contains(t, s.submitChains("2027h1", "n3").FirstError, "403")
+	getTreeHead := func(checkpoint string) []string { return strings.Split(checkpoint, "\n")[:3] }
+	require.Equal(t, getTreeHead(s.readFile(filepath.Join(s.workstation, "2027h1.final-checkpoint"))), getTreeHead(s.readPath("n3", "/2027h1/checkpoint")))
+
+	s.requireNoLoss("n1 n2 n3", func() {
+		s.runSection("Move a shard")
+		require.Regexp(t, `2027h2 +active +\d+ +0 +n3 `, s.runScript("tilelog status --wait 1m"))
+
+		s.replaceLine("name: 2027h2", "${0}"+s.readBlocks("Add a shard", "yaml")[0]+"  - {name: 2020h1, freeze_at: 2020-07-08T00:00:00Z}\n")
+		s.requireRefusal("tilelog init cluster.yaml; tilelog shard create 2028h1", "lacks the shard")
+		s.runSection("Add a shard")
+		require.Positive(t, s.submitChains("2028h1", "n2").Receipts)
+		require.Regexp(t, `2020h1 +frozen`, s.runScript("tilelog shard create 2020h1; tilelog shard list"))
+
+		s.replaceLine("name: 2027h1", s.readBlocks("Retire a shard", "yaml")[0])
+		s.requireRefusal("cp -r operator old-operator; cp -r nodes/n1 old-n1; tilelog init cluster.yaml; "+retirement[0], "no tombstone")
+		s.runScript("TILELOG_OPERATOR=old-operator; " + retirement[0])
+		s.requireRefusal(retirement[0], "still serves it")
+		s.runScript(retirement[1])
+	})
+	require.Regexp(t, `2027h1 +retired`, s.runScript("tilelog status --wait 1m; tilelog shard list"))
+	require.Empty(t, s.runScript(`id=$(ls ../hosts/n1/data/retired); find ../hosts -name retired -prune -o \( -name "2027h1*" -o -name "${id:0:16}*" \) -print`))
+	s.controlNodes("stop", "n1")
+	s.requireRefusal("tilelog serve --config old-n1/config.yaml", "retired and deleted")
+}
+
+func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.requireNoLoss("n2 n3", func() {
+		s.requireRefusal("tilelog node drain n1", "add a node first")
+		s.requireRefusal("tilelog node remove n1", "it is running")
+		s.requireRefusal("tilelog node remove n9", "not a member")
+		s.replaceLine("name: n3", "${0}"+s.readBlocks("Add a node", "yaml")[0])
+		s.runSection("Add a node")
+		s.runSection("Drain a node")
+		s.replaceLine("name: n1", "")
+		s.runSection("Remove a node")
+		require.NotContains(t, s.runScript("tilelog status --wait 1m 2>/dev/null"), "n1")
+
+		// A cold start loses the lock's record of the removal.
+		s.controlNodes("kill", "n2 n3 n4")
+		s.controlNodes("start", "n2 n3 n4")
+		require.NotContains(t, s.runScript("tilelog node wait n4; tilelog status --wait 30s 2>/dev/null"), "n1")
+	})
+}
