@@ -114,7 +114,7 @@ func (s *site) waitForSharedCertificate(previous string) (serial string) {
 func TestNodesShareAndRenewOneACMECertificate(t *testing.T) {
 	s := newSite(t)
 	// n1 places the first order, and never receives a challenge.
-	directoryURL := s.startPebble(s.startBalancer("n2", "n3"), 33)
+	directoryURL := s.startPebble(s.startBalancer("n2", "n3"), 30)
 	s.replaceLine("public_tls", strings.Replace(s.readBlocks("Public TLS", "yaml")[0], "https://acme.example.com/directory", directoryURL, 1))
 	require.Contains(t, s.clusterFile, directoryURL)
 	s.runSection("Describe the cluster")
@@ -125,4 +125,5 @@ func TestNodesShareAndRenewOneACMECertificate(t *testing.T) {
 
 	s.runScript("ssh n1 'systemctl kill; rm -r /var/lib/tilelog; systemctl start'; tilelog node wait n1")
 	s.waitForSharedCertificate(first)
+	require.Equal(t, 2, strings.Count(s.readFile(s.join("pebble.log")), "Issued certificate serial"))
 }

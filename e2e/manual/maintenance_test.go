@@ -55,8 +55,9 @@ func TestShardLifecycle(t *testing.T) {
 	retirement := s.readBlocks("Retire a shard", "sh")
 	s.requireRefusal(retirement[0], "is not frozen")
 
-	s.runUnderLoad("2027h1", []string{"n1", "n2"}, func() { s.runSection("Freeze a shard") })
-	require.Contains(t, s.submitChains("2027h1", "n3").FirstError, "403")
+	report := s.runUnderLoad("2027h1", []string{"n1", "n2"}, func() { s.runSection("Freeze a shard") })
+	require.Contains(t, report.FirstError, "shard_frozen")
+	require.Zero(t, s.submitChains("2027h1", "n3").Receipts)
 	getTreeHead := func(checkpoint string) []string { return strings.Split(checkpoint, "\n")[:3] }
 	require.Equal(t, getTreeHead(s.readFile(filepath.Join(s.workstation, "2027h1.final-checkpoint"))), getTreeHead(s.readPath("n3", "/2027h1/checkpoint")))
 

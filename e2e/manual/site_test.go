@@ -292,9 +292,10 @@ func (s *site) runUnderLoad(shard string, nodes []string, procedure func()) *loa
 	require.NoError(s.t, <-done)
 	result, err := history.Verify(s.t.Context(), history.VerifyOptions{RecordFiles: []string{options.RecordFile}, TLS: options.TLS})
 	require.NoError(s.t, err)
+	delete(result.Violations, history.RuleFinalError) // A freeze causes them, so callers check report.FinalErrors.
 	require.NoError(s.t, result.Err())
 	require.Zero(s.t, report.Unanswered)
-	s.t.Logf("%d receipts, %d final errors, longest write gap %+v", report.Receipts, report.FinalErrors, report.LongestWriteGap)
+	s.t.Logf("%d receipts, %d final errors, longest write gap %.3f s", report.Receipts, report.FinalErrors, report.LongestWriteGap.Seconds)
 	return report
 }
 

@@ -11,7 +11,6 @@
 package bundle
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -115,7 +114,7 @@ func (w writer) writeOperatorDirectory(directory string, name topology.NodeName,
 }
 
 // copyFiles copies the files with relative paths into directory, and deletes the
-// copies of log keys that it no longer needs.
+// copies that it no longer needs.
 func (w writer) copyFiles(directory string, shared config.Shared, shards []config.Shard) error {
 	isNeeded := map[string]bool{}
 	for _, path := range (&config.Node{Shared: shared, Shards: shards}).ListPaths() {
@@ -127,14 +126,14 @@ func (w writer) copyFiles(directory string, shared config.Shared, shards []confi
 			return err
 		}
 	}
-	keyPaths, err := fs.Glob(os.DirFS(directory), "log-keys/*.pem")
-	for _, path := range keyPaths {
+	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		isCopy := strings.HasPrefix(path, "log-keys/") || strings.HasPrefix(path, copiedFilesPrefix)
 		// A copy whose original is missing may be the last one.
-		if _, statErr := os.Stat(w.join(path)); statErr == nil && !isNeeded[path] {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, path)))
+		if _, statErr := os.Stat(w.locateSource(path)); err != nil || statErr != nil || !isCopy || entry.IsDir() || isNeeded[path] {
+			return err
 		}
-	}
-	return err
+		return os.Remove(filepath.Join(directory, path))
+	})
 }
 
 // locateSource returns the original of a path in a bundle.

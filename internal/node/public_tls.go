@@ -11,7 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/publictls"
 )
 
-const acmeDirectory = "acme"
+const acmeFile = "acme-v1.pem"
 
 func (n *node) openPublicTLS(c *components) (err error) {
 	var source publictls.Source
@@ -22,7 +22,7 @@ func (n *node) openPublicTLS(c *components) (err error) {
 		source, err = publictls.OpenFiles(settings.CertificateFile, settings.KeyFile)
 	default:
 		source, err = publictls.NewACME(publictls.ACMEOptions{
-			ACME: settings.ACME, Name: n.config.Name, Directory: n.joinDataPath(acmeDirectory),
+			ACME: settings.ACME, Name: n.config.Name, File: n.joinDataPath(acmeFile),
 			Nodes: c.registry.Nodes, IsJoined: c.registry.Synced, Pool: c.pool, Server: c.peerServer,
 		})
 	}

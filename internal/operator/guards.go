@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -101,4 +102,14 @@ func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name
 		}
 	}
 	return nil
+}
+
+// checkRemainingCopies takes the redundancy of a node's segments without that node.
+// Repair can add the pending copies, but not a first one.
+func checkRemainingCopies(segments storage.Redundancy, required int) (pending problemList, _ error) {
+	if count := segments.CountBelow(1); count > 0 {
+		return nil, fmt.Errorf("no other running node has a copy of %d of its segments; start it, or the other nodes that are down", count)
+	}
+	pending.addIf(segments.CountBelow(required) > 0, "%d segments have fewer than %d other copies", segments.CountBelow(required), required)
+	return pending, nil
 }

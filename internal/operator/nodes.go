@@ -115,12 +115,7 @@ func (c *Connection) listMissingCopies(ctx context.Context, name topology.NodeNa
 	if err != nil {
 		return nil, fmt.Errorf("read the segment catalog: %w", err)
 	}
-	if count := segments.CountBelow(1); count > 0 {
-		return nil, fmt.Errorf("no other running node has a copy of %d of its segments; start it, or the other nodes that are down", count)
-	}
-	required := c.Segments.GetRequiredCopies()
-	pending.addIf(segments.CountBelow(required) > 0, "%d segments have fewer than %d other copies", segments.CountBelow(required), required)
-	return pending, nil
+	return checkRemainingCopies(segments, c.Segments.GetRequiredCopies())
 }
 
 func (c *Connection) setDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {

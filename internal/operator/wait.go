@@ -20,7 +20,8 @@ const (
 // what is pending to progress when that changes. Polling slows as the wait grows.
 func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() ([]string, error)) error {
 	var latest, reported []string
-	var reportTime time.Time
+	// A short wait reports nothing.
+	reportTime := time.Now().Add(-progressInterval / 2)
 	for startTime := time.Now(); ; {
 		pending, err := listPending()
 		if ctx.Err() != nil {

@@ -9,37 +9,38 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/acme"
-	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/publictls/publictlspb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
-	// orderStagger separates the first orders of consecutive nodes, so that usually
-	// one node orders and the others copy its certificate.
-	orderStagger = 2 * time.Minute
-	// The delay after a failed order doubles, because CAs limit failed validations.
-	// The first exceeds the minute for which autocert remembers a failure.
-	minRetryDelay = 70 * time.Second
-	maxRetryDelay = time.Hour
+	// firstOrderStagger separates the orders of consecutive nodes that have just started.
+	firstOrderStagger = 2 * time.Minute
+	// The delay between one node's orders doubles, because CAs limit orders and failures.
+	minOrderDelay = 30 * time.Second
+	maxOrderDelay = 6 * time.Hour
 )
 
 // ACMEOptions configures NewACME.
 type ACMEOptions struct {
 	config.ACME
 	Name topology.NodeName
-	// Directory keeps the certificate and the account key across restarts.
-	Directory string
-	Nodes     func() []topology.Node
+	// File keeps the certificate and its key across restarts.
+	File  string
+	Nodes func() []topology.Node
 	// IsJoined reports whether the node has reached a quorum of the cluster in this boot.
 	IsJoined func() bool
 	Pool     *peer.Pool
@@ -47,9 +48,15 @@ type ACMEOptions struct {
 }
 
 type acmeSource struct {
+	publictlspb.UnimplementedCertificatesServer
 	holder
 	options ACMEOptions
-	manager *autocert.Manager
+	// client has an account of its own, which it registers at its first order.
+	client *acme.Client
+	// challenge is set while the CA validates an order of this node.
+	challenge atomic.Pointer[tls.Certificate]
+	// challengeReads bounds the calls that unauthenticated handshakes cause.
+	challengeReads singleflight.Group
 	// problem is nil once the node has a certificate.
 	problem atomic.Pointer[error]
 }
@@ -57,16 +64,15 @@ type acmeSource struct {
 // NewACME registers the service through which nodes share one certificate. Any
 // node answers the CA's tls-alpn-01 challenge for an order by any other.
 func NewACME(options ACMEOptions) (Source, error) {
-	cache := &clusterCache{DirCache: autocert.DirCache(options.Directory), options: options}
-	publictlspb.RegisterCacheServer(options.Server, cache)
-	s := &acmeSource{options: options, manager: &autocert.Manager{
-		Prompt: autocert.AcceptTOS, Cache: cache, Email: options.Email, HostPolicy: autocert.HostWhitelist(options.Domain),
-		Client: &acme.Client{DirectoryURL: options.DirectoryURL, UserAgent: "tilelog"},
-	}}
-	s.problem.Store(new(errors.New("no node has one yet")))
-	placeholder, err := createPlaceholder()
-	s.current.Store(placeholder)
-	return s, err
+	accountKey, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	placeholder, placeholderErr := createPlaceholder()
+	s := &acmeSource{options: options, client: &acme.Client{Key: accountKey, DirectoryURL: options.DirectoryURL, UserAgent: "tilelog"}}
+	content, _ := os.ReadFile(options.File) // A missing or damaged file is replaced from another node.
+	if s.current.Store(s.decodeKeyPair(content)); s.current.CompareAndSwap(nil, placeholder) {
+		s.problem.Store(new(errors.New("no node has one yet")))
+	}
+	publictlspb.RegisterCertificatesServer(options.Server, s)
+	return s, errors.Join(keyErr, placeholderErr)
 }
 
 // createPlaceholder returns an expired, self-signed certificate. It lets a load
@@ -82,57 +88,77 @@ func createPlaceholder() (*tls.Certificate, error) {
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: template}, err
 }
 
-// NewTLSConfig passes only challenges to autocert, so that no client can start an order.
 func (s *acmeSource) NewTLSConfig() *tls.Config {
 	configuration := s.holder.NewTLSConfig()
 	configuration.NextProtos = append(configuration.NextProtos, acme.ALPNProto)
 	configuration.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if hello.ServerName == s.options.Domain && slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
-			return s.manager.GetCertificate(hello)
+		if !slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
+			return s.current.Load(), nil
 		}
-		return s.current.Load(), nil
+		response, _, _ := s.challengeReads.Do("", func() (any, error) {
+			if own := s.challenge.Load(); own != nil {
+				return own, nil
+			}
+			return s.fetchKeyPair(context.WithoutCancel(hello.Context()), &publictlspb.KeyPairRequest{Challenge: true}), nil
+		})
+		return response.(*tls.Certificate), nil // nil fails the handshake.
 	}
 	return configuration
 }
 
-// Run does not wait for a pending order, because autocert takes no context.
+// Run copies or orders a certificate whenever the current one is due for renewal.
+// Nodes order in turn, because the challenges of two orders would fail each other.
 func (s *acmeSource) Run(ctx context.Context) error {
-	go s.keepCertificate(ctx)
-	<-ctx.Done()
+	var nextOrderTime time.Time
+	joinTime, orderDelay := time.Now(), minOrderDelay
+	for waitForRefresh(ctx) {
+		if time.Now().Before(computeRenewalTime(s.current.Load().Leaf, 0)) {
+			nextOrderTime, orderDelay = time.Time{}, minOrderDelay
+			continue
+		}
+		isJoined, rank := s.options.IsJoined(), slices.Index(s.listPublicNodes(), s.options.Name)
+		switch newest, now := s.fetchKeyPair(ctx, &publictlspb.KeyPairRequest{}), time.Now(); {
+		case expiresLater(newest, s.current.Load()):
+			s.installCertificate(newest)
+		case !isJoined:
+			joinTime = now
+		case now.Sub(joinTime) >= time.Duration(rank)*firstOrderStagger && now.After(nextOrderTime) && now.After(computeRenewalTime(s.current.Load().Leaf, rank)):
+			s.renewCertificate(ctx)
+			// The delay also follows a success, which a wrong local clock makes due at once.
+			nextOrderTime, orderDelay = time.Now().Add(orderDelay), min(2*orderDelay, maxOrderDelay)
+		}
+	}
 	return nil
 }
 
-// keepCertificate obtains the first certificate, and then follows autocert's
-// renewals. autocert renews at a random time, and only if no other node has.
-func (s *acmeSource) keepCertificate(ctx context.Context) {
-	hello := &tls.ClientHelloInfo{ServerName: s.options.Domain, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}}
-	orderTime, retryDelay := time.Now(), minRetryDelay
-	for ; ctx.Err() == nil; time.Sleep(refreshInterval) {
-		if !s.options.IsJoined() {
-			orderTime = time.Now().Add(2 * refreshInterval)
-		}
-		if s.problem.Load() != nil && time.Since(orderTime) < time.Duration(s.findRank())*orderStagger && !s.isCached(ctx) {
-			continue
-		}
-		if certificate, err := s.manager.GetCertificate(hello); err == nil {
-			s.current.Store(certificate)
-			s.problem.Store(nil)
-		} else {
-			s.problem.Store(&err)
-			orderTime, retryDelay = time.Now().Add(retryDelay), min(2*retryDelay, maxRetryDelay)
-			time.Sleep(minRetryDelay)
-		}
+// computeRenewalTime spreads the turns of the first four nodes over the last third of the validity.
+func computeRenewalTime(leaf *x509.Certificate, rank int) time.Time {
+	return leaf.NotAfter.Add(-leaf.NotAfter.Sub(leaf.NotBefore) / 12 * time.Duration(max(4-rank, 1)))
+}
+
+func (s *acmeSource) renewCertificate(ctx context.Context) {
+	certificate, err := s.orderCertificate(ctx)
+	if err == nil {
+		s.installCertificate(certificate)
+		return
+	}
+	slog.Warn("cannot obtain an ACME certificate", "domain", s.options.Domain, "error", err)
+	if s.problem.Load() != nil {
+		s.problem.Store(&err)
 	}
 }
 
-func (s *acmeSource) isCached(ctx context.Context) bool {
-	content, _ := s.manager.Cache.Get(ctx, s.options.Domain) // A miss has no expiry.
-	return parseExpiry(content).After(time.Now())
-}
-
-// findRank returns the number of public nodes that order before this one.
-func (s *acmeSource) findRank() int {
-	return max(0, slices.Index(listPublicNodes(s.options.Nodes()), s.options.Name))
+func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
+	s.current.Store(certificate)
+	s.problem.Store(nil)
+	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
+	content, err := encodeKeyPair(certificate)
+	if err == nil {
+		err = pki.WriteFile(s.options.File, content, 0o600)
+	}
+	if err != nil {
+		slog.Warn("cannot store the ACME certificate", "error", err)
+	}
 }
 
 func (s *acmeSource) Waiting() []string {

@@ -71,12 +71,7 @@ func (s *fileSource) readFiles() error {
 // the replacement of one and that of the other.
 func (s *fileSource) Run(ctx context.Context) error {
 	loggedError := ""
-	for tick := time.Tick(refreshInterval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-tick:
-		}
+	for waitForRefresh(ctx) {
 		if err := s.readFiles(); err == nil {
 			loggedError = ""
 		} else if err.Error() != loggedError {
@@ -84,6 +79,17 @@ func (s *fileSource) Run(ctx context.Context) error {
 			slog.Warn("keeping the previous public certificate", "error", err)
 		}
 	}
+	return nil
 }
 
 func (s *fileSource) Waiting() []string { return nil }
+
+// waitForRefresh reports whether refreshInterval passed before ctx ended.
+func waitForRefresh(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(refreshInterval):
+		return true
+	}
+}

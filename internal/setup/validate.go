@@ -62,6 +62,7 @@ func (f *clusterFile) validateNodes(p *config.Problems, nodes []config.Node) {
 			p.Require(earlier.Name != node.Name, prefix+"name", "%q is listed twice", node.Name)
 			p.Require(f.Nodes[j].Address != address || max(distance, -distance) >= 4, prefix+"address", "node %s has the same address and ports", earlier.Name)
 		}
+		node.ApplyDefaults()
 		for _, problem := range node.Validate() {
 			if nodeFieldPattern.MatchString(problem.Field) {
 				problem.Field = prefix + problem.Field

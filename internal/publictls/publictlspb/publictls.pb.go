@@ -21,27 +21,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type EntryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+type KeyPairRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the response to the pending tls-alpn-01 challenge, not the certificate in use.
+	Challenge     bool `protobuf:"varint,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EntryRequest) Reset() {
-	*x = EntryRequest{}
+func (x *KeyPairRequest) Reset() {
+	*x = KeyPairRequest{}
 	mi := &file_internal_publictls_publictlspb_publictls_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EntryRequest) String() string {
+func (x *KeyPairRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EntryRequest) ProtoMessage() {}
+func (*KeyPairRequest) ProtoMessage() {}
 
-func (x *EntryRequest) ProtoReflect() protoreflect.Message {
+func (x *KeyPairRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_publictls_publictlspb_publictls_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,40 +54,40 @@ func (x *EntryRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EntryRequest.ProtoReflect.Descriptor instead.
-func (*EntryRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use KeyPairRequest.ProtoReflect.Descriptor instead.
+func (*KeyPairRequest) Descriptor() ([]byte, []int) {
 	return file_internal_publictls_publictlspb_publictls_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *EntryRequest) GetName() string {
+func (x *KeyPairRequest) GetChallenge() bool {
 	if x != nil {
-		return x.Name
+		return x.Challenge
 	}
-	return ""
+	return false
 }
 
-type Entry struct {
+type KeyPair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A PEM private key, and any certificates.
-	Content       []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// A private key and its certificate chain, or empty.
+	Pem           []byte `protobuf:"bytes,1,opt,name=pem,proto3" json:"pem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Entry) Reset() {
-	*x = Entry{}
+func (x *KeyPair) Reset() {
+	*x = KeyPair{}
 	mi := &file_internal_publictls_publictlspb_publictls_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Entry) String() string {
+func (x *KeyPair) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Entry) ProtoMessage() {}
+func (*KeyPair) ProtoMessage() {}
 
-func (x *Entry) ProtoReflect() protoreflect.Message {
+func (x *KeyPair) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_publictls_publictlspb_publictls_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -98,14 +99,14 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
-func (*Entry) Descriptor() ([]byte, []int) {
+// Deprecated: Use KeyPair.ProtoReflect.Descriptor instead.
+func (*KeyPair) Descriptor() ([]byte, []int) {
 	return file_internal_publictls_publictlspb_publictls_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Entry) GetContent() []byte {
+func (x *KeyPair) GetPem() []byte {
 	if x != nil {
-		return x.Content
+		return x.Pem
 	}
 	return nil
 }
@@ -114,13 +115,14 @@ var File_internal_publictls_publictlspb_publictls_proto protoreflect.FileDescrip
 
 const file_internal_publictls_publictlspb_publictls_proto_rawDesc = "" +
 	"\n" +
-	".internal/publictls/publictlspb/publictls.proto\x12\x14tilelog.publictls.v1\"\"\n" +
-	"\fEntryRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"!\n" +
-	"\x05Entry\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent2T\n" +
-	"\x05Cache\x12K\n" +
-	"\bGetEntry\x12\".tilelog.publictls.v1.EntryRequest\x1a\x1b.tilelog.publictls.v1.EntryB=Z;navarretrust.example/tilelog/internal/publictls/publictlspbb\x06proto3"
+	".internal/publictls/publictlspb/publictls.proto\x12\x14tilelog.publictls.v1\".\n" +
+	"\x0eKeyPairRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\bR\tchallenge\"\x1b\n" +
+	"\aKeyPair\x12\x10\n" +
+	"\x03pem\x18\x01 \x01(\fR\x03pem2a\n" +
+	"\fCertificates\x12Q\n" +
+	"\n" +
+	"GetKeyPair\x12$.tilelog.publictls.v1.KeyPairRequest\x1a\x1d.tilelog.publictls.v1.KeyPairB=Z;navarretrust.example/tilelog/internal/publictls/publictlspbb\x06proto3"
 
 var (
 	file_internal_publictls_publictlspb_publictls_proto_rawDescOnce sync.Once
@@ -136,12 +138,12 @@ func file_internal_publictls_publictlspb_publictls_proto_rawDescGZIP() []byte {
 
 var file_internal_publictls_publictlspb_publictls_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_publictls_publictlspb_publictls_proto_goTypes = []any{
-	(*EntryRequest)(nil), // 0: tilelog.publictls.v1.EntryRequest
-	(*Entry)(nil),        // 1: tilelog.publictls.v1.Entry
+	(*KeyPairRequest)(nil), // 0: tilelog.publictls.v1.KeyPairRequest
+	(*KeyPair)(nil),        // 1: tilelog.publictls.v1.KeyPair
 }
 var file_internal_publictls_publictlspb_publictls_proto_depIdxs = []int32{
-	0, // 0: tilelog.publictls.v1.Cache.GetEntry:input_type -> tilelog.publictls.v1.EntryRequest
-	1, // 1: tilelog.publictls.v1.Cache.GetEntry:output_type -> tilelog.publictls.v1.Entry
+	0, // 0: tilelog.publictls.v1.Certificates.GetKeyPair:input_type -> tilelog.publictls.v1.KeyPairRequest
+	1, // 1: tilelog.publictls.v1.Certificates.GetKeyPair:output_type -> tilelog.publictls.v1.KeyPair
 	1, // [1:2] is the sub-list for method output_type
 	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name

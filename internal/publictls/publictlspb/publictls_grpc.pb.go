@@ -19,107 +19,107 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Cache_GetEntry_FullMethodName = "/tilelog.publictls.v1.Cache/GetEntry"
+	Certificates_GetKeyPair_FullMethodName = "/tilelog.publictls.v1.Certificates/GetKeyPair"
 )
 
-// CacheClient is the client API for Cache service.
+// CertificatesClient is the client API for Certificates service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Cache shares ACME certificates, challenge responses and the account key among
-// the nodes with a public listener. It needs the submit or the read role.
-type CacheClient interface {
-	GetEntry(ctx context.Context, in *EntryRequest, opts ...grpc.CallOption) (*Entry, error)
+// Certificates shares ACME results among the nodes with a public listener. It
+// needs the submit or the read role.
+type CertificatesClient interface {
+	GetKeyPair(ctx context.Context, in *KeyPairRequest, opts ...grpc.CallOption) (*KeyPair, error)
 }
 
-type cacheClient struct {
+type certificatesClient struct {
 	cc grpc.ClientConnInterface
 }
 
-func NewCacheClient(cc grpc.ClientConnInterface) CacheClient {
-	return &cacheClient{cc}
+func NewCertificatesClient(cc grpc.ClientConnInterface) CertificatesClient {
+	return &certificatesClient{cc}
 }
 
-func (c *cacheClient) GetEntry(ctx context.Context, in *EntryRequest, opts ...grpc.CallOption) (*Entry, error) {
+func (c *certificatesClient) GetKeyPair(ctx context.Context, in *KeyPairRequest, opts ...grpc.CallOption) (*KeyPair, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Entry)
-	err := c.cc.Invoke(ctx, Cache_GetEntry_FullMethodName, in, out, cOpts...)
+	out := new(KeyPair)
+	err := c.cc.Invoke(ctx, Certificates_GetKeyPair_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-// CacheServer is the server API for Cache service.
-// All implementations must embed UnimplementedCacheServer
+// CertificatesServer is the server API for Certificates service.
+// All implementations must embed UnimplementedCertificatesServer
 // for forward compatibility.
 //
-// Cache shares ACME certificates, challenge responses and the account key among
-// the nodes with a public listener. It needs the submit or the read role.
-type CacheServer interface {
-	GetEntry(context.Context, *EntryRequest) (*Entry, error)
-	mustEmbedUnimplementedCacheServer()
+// Certificates shares ACME results among the nodes with a public listener. It
+// needs the submit or the read role.
+type CertificatesServer interface {
+	GetKeyPair(context.Context, *KeyPairRequest) (*KeyPair, error)
+	mustEmbedUnimplementedCertificatesServer()
 }
 
-// UnimplementedCacheServer must be embedded to have
+// UnimplementedCertificatesServer must be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
 // pointer dereference when methods are called.
-type UnimplementedCacheServer struct{}
+type UnimplementedCertificatesServer struct{}
 
-func (UnimplementedCacheServer) GetEntry(context.Context, *EntryRequest) (*Entry, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetEntry not implemented")
+func (UnimplementedCertificatesServer) GetKeyPair(context.Context, *KeyPairRequest) (*KeyPair, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetKeyPair not implemented")
 }
-func (UnimplementedCacheServer) mustEmbedUnimplementedCacheServer() {}
-func (UnimplementedCacheServer) testEmbeddedByValue()               {}
+func (UnimplementedCertificatesServer) mustEmbedUnimplementedCertificatesServer() {}
+func (UnimplementedCertificatesServer) testEmbeddedByValue()                      {}
 
-// UnsafeCacheServer may be embedded to opt out of forward compatibility for this service.
-// Use of this interface is not recommended, as added methods to CacheServer will
+// UnsafeCertificatesServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to CertificatesServer will
 // result in compilation errors.
-type UnsafeCacheServer interface {
-	mustEmbedUnimplementedCacheServer()
+type UnsafeCertificatesServer interface {
+	mustEmbedUnimplementedCertificatesServer()
 }
 
-func RegisterCacheServer(s grpc.ServiceRegistrar, srv CacheServer) {
-	// If the following call panics, it indicates UnimplementedCacheServer was
+func RegisterCertificatesServer(s grpc.ServiceRegistrar, srv CertificatesServer) {
+	// If the following call panics, it indicates UnimplementedCertificatesServer was
 	// embedded by pointer and is nil.  This will cause panics if an
 	// unimplemented method is ever invoked, so we test this at initialization
 	// time to prevent it from happening at runtime later due to I/O.
 	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
 		t.testEmbeddedByValue()
 	}
-	s.RegisterService(&Cache_ServiceDesc, srv)
+	s.RegisterService(&Certificates_ServiceDesc, srv)
 }
 
-func _Cache_GetEntry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(EntryRequest)
+func _Certificates_GetKeyPair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeyPairRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CacheServer).GetEntry(ctx, in)
+		return srv.(CertificatesServer).GetKeyPair(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Cache_GetEntry_FullMethodName,
+		FullMethod: Certificates_GetKeyPair_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CacheServer).GetEntry(ctx, req.(*EntryRequest))
+		return srv.(CertificatesServer).GetKeyPair(ctx, req.(*KeyPairRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-// Cache_ServiceDesc is the grpc.ServiceDesc for Cache service.
+// Certificates_ServiceDesc is the grpc.ServiceDesc for Certificates service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
-var Cache_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "tilelog.publictls.v1.Cache",
-	HandlerType: (*CacheServer)(nil),
+var Certificates_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "tilelog.publictls.v1.Certificates",
+	HandlerType: (*CertificatesServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "GetEntry",
-			Handler:    _Cache_GetEntry_Handler,
+			MethodName: "GetKeyPair",
+			Handler:    _Certificates_GetKeyPair_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
