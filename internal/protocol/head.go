@@ -21,6 +21,10 @@ const (
 	Retired
 )
 
+// Importing marks the genesis head of a shard whose key belongs to another log's
+// tree. No other head has it. The value is stored.
+const Importing Lifecycle = 3
+
 // Head describes the whole log after one batch. A sequencer authenticates it with
 // a MAC, which is no signature: it proves nothing outside the cluster.
 type Head struct {
@@ -80,6 +84,9 @@ func (h Head) IsAuthentic(signer *ct.Signer) bool {
 
 // Exists distinguishes a head from the zero value.
 func (h Head) Exists() bool { return h.Encoded != nil }
+
+// IsCreated reports whether the head exists and is more than an import's reservation.
+func (h Head) IsCreated() bool { return h.Exists() && h.Lifecycle != Importing }
 
 // IsAfter orders heads by epoch and then by timestamp, which increases with every
 // batch. Any head is after no head.

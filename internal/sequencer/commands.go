@@ -90,14 +90,18 @@ func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Comma
 
 // sendToStandby sends command to the shard's first reachable standby.
 func (c *Client) sendToStandby(ctx context.Context, command *sequencerpb.Command) error {
-	index := slices.Index(c.options.Shards, ct.ShardName(command.Shard))
+	return c.callStandby(ct.ShardName(command.Shard), func(node topology.NodeName) error { return sendCommand(ctx, c.options.Pool, node, command) })
+}
+
+func (c *Client) callStandby(shard ct.ShardName, call func(topology.NodeName) error) error {
+	index := slices.Index(c.options.Shards, shard)
 	if index < 0 {
-		return fmt.Errorf("shard %q is not configured", command.Shard)
+		return fmt.Errorf("shard %q is not configured", shard)
 	}
 	err := errors.New("no node has the sequencer role")
 	standbys, _ := machine.ListStandbys(c.options.Nodes(), index, len(c.options.Shards))
 	for _, standby := range standbys {
-		if err = sendCommand(ctx, c.options.Pool, standby, command); status.Code(err) != codes.Unavailable {
+		if err = call(standby); status.Code(err) != codes.Unavailable {
 			break
 		}
 	}

@@ -30,6 +30,7 @@ var errorsByCode = map[codes.Code]error{
 	codes.AlreadyExists:      ErrAlreadyExists,
 	codes.FailedPrecondition: ErrNotSequencer,
 	codes.DataLoss:           ErrHalted,
+	codes.InvalidArgument:    ErrInvalidImport,
 }
 
 // Register serves submissions and commands from other nodes.
@@ -99,12 +100,16 @@ func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (
 	response, err := callMachine(ctx, s.service, func(respond func(*sequencerpb.CommandResponse, error)) {
 		dispatchCommand(s.service.machine, command, func(err error) { respond(&sequencerpb.CommandResponse{}, err) })
 	})
+	return response, encodeCommandError(err)
+}
+
+func encodeCommandError(err error) error {
 	for code, sentinel := range errorsByCode {
 		if errors.Is(err, sentinel) {
-			return nil, status.Error(code, err.Error())
+			return status.Error(code, err.Error())
 		}
 	}
-	return response, err
+	return err
 }
 
 func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func(error)) {
@@ -112,6 +117,8 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 	switch action := command.Action.(type) {
 	case *sequencerpb.Command_Create_:
 		m.Create(shard, done)
+	case *sequencerpb.Command_ReserveImport_:
+		m.ReserveImport(shard, done)
 	case *sequencerpb.Command_Recover_:
 		m.Recover(shard, action.Recover.Checkpoint, done)
 	case *sequencerpb.Command_Freeze_:

@@ -119,7 +119,7 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 			startOperation(func() func() {
 				record, err := s.readLockRecord(ctx)
 				return func() {
-					isAbsentFromLock = err == nil && !record.Exists()
+					isAbsentFromLock = err == nil && !record.Head.IsCreated()
 					startCalls(read.Query(record.Head.Membership.Members()))
 				}
 			})

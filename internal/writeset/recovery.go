@@ -88,9 +88,11 @@ func (w *RecoveryWatcher) confirmStanding(ctx context.Context, s *shard) (_ stan
 		return unconfirmed, "the lock, to learn the write set"
 	case membership.Next == nil && slices.Contains(members, name) && s.local.IsFollowing():
 		return confirmedMember, ""
+	case !record.Head.IsCreated():
+		return "", true
 	case slices.Contains(members, name):
 		return unconfirmed, "the sequencer, to install the tail in a new epoch"
-	case record.Exists() && len(members) < w.writeSetSize && w.isEligible(s, members):
+	case len(members) < w.writeSetSize && w.isEligible(s, members):
 		return unconfirmed, fmt.Sprintf("the sequencer, to add a member to the write set %v", members)
 	default:
 		return confirmedOutside, ""

@@ -35,6 +35,9 @@ func (m *Machine) runCommand(name ct.ShardName, done func(error), start func(*sh
 // Create creates an empty shard with this node as its sequencer.
 func (m *Machine) Create(name ct.ShardName, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
+		if s.latestHead.Lifecycle == protocol.Importing {
+			return errReserved
+		}
 		if s.latestHead.Exists() {
 			return ErrAlreadyExists
 		}

@@ -35,7 +35,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 			ErrHalted, evidence, describeMembers(reports, adopted.Membership))
 	}
 	// While the lock holds the genesis head, nothing was ever committed.
-	isNew := t.record.Head.Epoch.Counter == 0 && adopted.Size == 0
+	isNew := t.record.Head.Epoch.Counter == 0 && (adopted.Size == 0 || !t.record.Head.IsCreated() && adopted.CommittedSize == 0)
 	if stored := reports.FindLatestHead(protocol.Head{}); !isNew && (t.record.Head.IsAfter(stored) || !stored.Covers(t.record.Head.TreeHead)) {
 		return halt(fmt.Sprintf("no member's tail extends the lock's tree of size %d", t.record.Head.Size))
 	}

@@ -43,6 +43,10 @@ func (s *shard) watchSequencer() {
 	if !s.isStandby() {
 		return
 	}
+	if s.latestHead.Lifecycle == protocol.Importing {
+		s.setProblem("")
+		return
+	}
 	now := s.env.Now()
 	if !s.isSequencerMissing() {
 		rank := slices.Index(s.plan.standbys, s.machine.Name)

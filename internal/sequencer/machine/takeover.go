@@ -42,6 +42,11 @@ func (t *term) takeOver() error {
 	}
 	// The latest tail is adopted, committed or not: the lock may have forgotten.
 	adopted := reports.FindLatestHead(t.record.Head)
+	if adopted.Lifecycle == protocol.Importing {
+		if adopted, err = t.adoptImportedTree(adopted); err != nil {
+			return err
+		}
+	}
 	if err := t.checkForRollback(reports, adopted); err != nil {
 		return err
 	}
@@ -66,7 +71,7 @@ func (t *term) readRecord() error {
 	case !t.record.Exists():
 		return t.substituteRecord()
 	case t.cause == CauseCreation:
-		return ErrAlreadyExists
+		return t.resumeImport()
 	case t.cause == CauseOperatorRecovery:
 	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
 		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
@@ -87,16 +92,15 @@ func (t *term) substituteRecord() error {
 	switch {
 	case t.err != nil:
 		return t.err
-	case t.cause == CauseCreation && t.latestHead.Exists():
+	case t.cause == CauseCreation && t.latestHead.IsCreated():
 		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
 	case t.cause == CauseCreation:
 		writeSet := t.selectWriteSet(nil)
 		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
-		genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}}
-		t.record.Head = genesis.Authenticate(t.signer)
-	case t.latestHead.Exists():
+		t.record.Head = t.newGenesisHead(writeSet)
+	case t.latestHead.IsCreated():
 		// The latest head may be uncommitted, so only its membership is kept.
 		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
 		t.record.Head = pointer.Authenticate(t.signer)

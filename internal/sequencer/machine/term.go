@@ -48,6 +48,8 @@ type term struct {
 	yield          func(struct{}) bool
 	// onTakeover receives the takeover's result. It may be nil.
 	onTakeover func(error)
+	// imported is set only for the cutover of an import.
+	imported *ImportedTree
 
 	// probedMembers are polled in addition to the write set, during probePeers.
 	probedMembers protocol.WriteSet

@@ -176,6 +176,7 @@ type Command struct {
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Command_Create_
+	//	*Command_ReserveImport_
 	//	*Command_Recover_
 	//	*Command_Freeze_
 	//	*Command_Retire_
@@ -239,6 +240,15 @@ func (x *Command) GetCreate() *Command_Create {
 	return nil
 }
 
+func (x *Command) GetReserveImport() *Command_ReserveImport {
+	if x != nil {
+		if x, ok := x.Action.(*Command_ReserveImport_); ok {
+			return x.ReserveImport
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecover() *Command_Recover {
 	if x != nil {
 		if x, ok := x.Action.(*Command_Recover_); ok {
@@ -292,6 +302,10 @@ type Command_Create_ struct {
 	Create *Command_Create `protobuf:"bytes,2,opt,name=create,proto3,oneof"`
 }
 
+type Command_ReserveImport_ struct {
+	ReserveImport *Command_ReserveImport `protobuf:"bytes,11,opt,name=reserve_import,json=reserveImport,proto3,oneof"`
+}
+
 type Command_Recover_ struct {
 	Recover *Command_Recover `protobuf:"bytes,3,opt,name=recover,proto3,oneof"`
 }
@@ -313,6 +327,8 @@ type Command_TakeOverFrom struct {
 }
 
 func (*Command_Create_) isCommand_Action() {}
+
+func (*Command_ReserveImport_) isCommand_Action() {}
 
 func (*Command_Recover_) isCommand_Action() {}
 
@@ -360,6 +376,76 @@ func (*CommandResponse) Descriptor() ([]byte, []int) {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
 }
 
+// The first message of an import has no chunk, and the others have nothing else.
+type ImportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The final tree head. The note is a checkpoint of it or of a prefix.
+	Final         *protocolpb.Checkpoint `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
+	IsFrozen      bool                   `protobuf:"varint,3,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	Chunk         *protocolpb.Chunk      `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequest) ProtoMessage() {}
+
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetFinal() *protocolpb.Checkpoint {
+	if x != nil {
+		return x.Final
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
+	}
+	return false
+}
+
+func (x *ImportRequest) GetChunk() *protocolpb.Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 type Command_Create struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -368,7 +454,7 @@ type Command_Create struct {
 
 func (x *Command_Create) Reset() {
 	*x = Command_Create{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +466,7 @@ func (x *Command_Create) String() string {
 func (*Command_Create) ProtoMessage() {}
 
 func (x *Command_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,6 +482,42 @@ func (*Command_Create) Descriptor() ([]byte, []int) {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 0}
 }
 
+type Command_ReserveImport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command_ReserveImport) Reset() {
+	*x = Command_ReserveImport{}
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command_ReserveImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command_ReserveImport) ProtoMessage() {}
+
+func (x *Command_ReserveImport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command_ReserveImport.ProtoReflect.Descriptor instead.
+func (*Command_ReserveImport) Descriptor() ([]byte, []int) {
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 1}
+}
+
 type Command_Recover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: a signed checkpoint that the recovered tree must cover.
@@ -406,7 +528,7 @@ type Command_Recover struct {
 
 func (x *Command_Recover) Reset() {
 	*x = Command_Recover{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +540,7 @@ func (x *Command_Recover) String() string {
 func (*Command_Recover) ProtoMessage() {}
 
 func (x *Command_Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +553,7 @@ func (x *Command_Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command_Recover.ProtoReflect.Descriptor instead.
 func (*Command_Recover) Descriptor() ([]byte, []int) {
-	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 1}
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 2}
 }
 
 func (x *Command_Recover) GetCheckpoint() []byte {
@@ -449,7 +571,7 @@ type Command_Freeze struct {
 
 func (x *Command_Freeze) Reset() {
 	*x = Command_Freeze{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +583,7 @@ func (x *Command_Freeze) String() string {
 func (*Command_Freeze) ProtoMessage() {}
 
 func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +596,7 @@ func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command_Freeze.ProtoReflect.Descriptor instead.
 func (*Command_Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 2}
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 3}
 }
 
 type Command_Retire struct {
@@ -485,7 +607,7 @@ type Command_Retire struct {
 
 func (x *Command_Retire) Reset() {
 	*x = Command_Retire{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +619,7 @@ func (x *Command_Retire) String() string {
 func (*Command_Retire) ProtoMessage() {}
 
 func (x *Command_Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +632,7 @@ func (x *Command_Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command_Retire.ProtoReflect.Descriptor instead.
 func (*Command_Retire) Descriptor() ([]byte, []int) {
-	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 3}
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 4}
 }
 
 var File_internal_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescriptor
@@ -534,17 +656,19 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\xd4\x03\n" +
+	"_sequencer\"\xbb\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
-	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12A\n" +
+	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
+	"\x0ereserve_import\x18\v \x01(\v2+.tilelog.sequencer.v1.Command.ReserveImportH\x00R\rreserveImport\x12A\n" +
 	"\arecover\x18\x03 \x01(\v2%.tilelog.sequencer.v1.Command.RecoverH\x00R\arecover\x12>\n" +
 	"\x06freeze\x18\x04 \x01(\v2$.tilelog.sequencer.v1.Command.FreezeH\x00R\x06freeze\x12>\n" +
 	"\x06retire\x18\n" +
 	" \x01(\v2$.tilelog.sequencer.v1.Command.RetireH\x00R\x06retire\x12\x19\n" +
 	"\amove_to\x18\x05 \x01(\tH\x00R\x06moveTo\x12B\n" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x1a\b\n" +
-	"\x06Create\x1a)\n" +
+	"\x06Create\x1a\x0f\n" +
+	"\rReserveImport\x1a)\n" +
 	"\aRecover\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
@@ -552,11 +676,17 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06Freeze\x1a\b\n" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
-	"\x0fCommandResponse2\xb4\x01\n" +
+	"\x0fCommandResponse\"\xab\x01\n" +
+	"\rImportRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
+	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
+	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x120\n" +
+	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk2\x8c\x02\n" +
 	"\tSequencer\x12S\n" +
 	"\x06Submit\x12#.tilelog.sequencer.v1.SubmitRequest\x1a$.tilelog.sequencer.v1.SubmitResponse\x12R\n" +
 	"\n" +
-	"RunCommand\x12\x1d.tilelog.sequencer.v1.Command\x1a%.tilelog.sequencer.v1.CommandResponseB=Z;navarretrust.example/tilelog/internal/sequencer/sequencerpbb\x06proto3"
+	"RunCommand\x12\x1d.tilelog.sequencer.v1.Command\x1a%.tilelog.sequencer.v1.CommandResponse\x12V\n" +
+	"\x06Import\x12#.tilelog.sequencer.v1.ImportRequest\x1a%.tilelog.sequencer.v1.CommandResponse(\x01B=Z;navarretrust.example/tilelog/internal/sequencer/sequencerpbb\x06proto3"
 
 var (
 	file_internal_sequencer_sequencerpb_sequencer_proto_rawDescOnce sync.Once
@@ -570,33 +700,42 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []byte {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
-	(*SubmitRequest)(nil),    // 0: tilelog.sequencer.v1.SubmitRequest
-	(*SubmitResponse)(nil),   // 1: tilelog.sequencer.v1.SubmitResponse
-	(*Command)(nil),          // 2: tilelog.sequencer.v1.Command
-	(*CommandResponse)(nil),  // 3: tilelog.sequencer.v1.CommandResponse
-	(*Command_Create)(nil),   // 4: tilelog.sequencer.v1.Command.Create
-	(*Command_Recover)(nil),  // 5: tilelog.sequencer.v1.Command.Recover
-	(*Command_Freeze)(nil),   // 6: tilelog.sequencer.v1.Command.Freeze
-	(*Command_Retire)(nil),   // 7: tilelog.sequencer.v1.Command.Retire
-	(*protocolpb.Epoch)(nil), // 8: tilelog.protocol.v1.Epoch
+	(*SubmitRequest)(nil),         // 0: tilelog.sequencer.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 1: tilelog.sequencer.v1.SubmitResponse
+	(*Command)(nil),               // 2: tilelog.sequencer.v1.Command
+	(*CommandResponse)(nil),       // 3: tilelog.sequencer.v1.CommandResponse
+	(*ImportRequest)(nil),         // 4: tilelog.sequencer.v1.ImportRequest
+	(*Command_Create)(nil),        // 5: tilelog.sequencer.v1.Command.Create
+	(*Command_ReserveImport)(nil), // 6: tilelog.sequencer.v1.Command.ReserveImport
+	(*Command_Recover)(nil),       // 7: tilelog.sequencer.v1.Command.Recover
+	(*Command_Freeze)(nil),        // 8: tilelog.sequencer.v1.Command.Freeze
+	(*Command_Retire)(nil),        // 9: tilelog.sequencer.v1.Command.Retire
+	(*protocolpb.Epoch)(nil),      // 10: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil), // 11: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),      // 12: tilelog.protocol.v1.Chunk
 }
 var file_internal_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	4, // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
-	5, // 1: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
-	6, // 2: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	7, // 3: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	8, // 4: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	0, // 5: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
-	2, // 6: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	1, // 7: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
-	3, // 8: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5,  // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
+	6,  // 1: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
+	7,  // 2: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
+	8,  // 3: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
+	9,  // 4: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	10, // 5: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	11, // 6: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	12, // 7: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	0,  // 8: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
+	2,  // 9: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	4,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	1,  // 11: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
+	3,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 13: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_sequencer_sequencerpb_sequencer_proto_init() }
@@ -607,6 +746,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 	file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Create_)(nil),
+		(*Command_ReserveImport_)(nil),
 		(*Command_Recover_)(nil),
 		(*Command_Freeze_)(nil),
 		(*Command_Retire_)(nil),
@@ -619,7 +759,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

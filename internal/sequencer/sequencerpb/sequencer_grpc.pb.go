@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Sequencer_Submit_FullMethodName     = "/tilelog.sequencer.v1.Sequencer/Submit"
 	Sequencer_RunCommand_FullMethodName = "/tilelog.sequencer.v1.Sequencer/RunCommand"
+	Sequencer_Import_FullMethodName     = "/tilelog.sequencer.v1.Sequencer/Import"
 )
 
 // SequencerClient is the client API for Sequencer service.
@@ -31,6 +32,8 @@ type SequencerClient interface {
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// RunCommand needs the operator role, or for take_over the sequencer role.
 	RunCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResponse, error)
+	// Import needs the operator role.
+	Import(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportRequest, CommandResponse], error)
 }
 
 type sequencerClient struct {
@@ -61,6 +64,19 @@ func (c *sequencerClient) RunCommand(ctx context.Context, in *Command, opts ...g
 	return out, nil
 }
 
+func (c *sequencerClient) Import(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportRequest, CommandResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Sequencer_ServiceDesc.Streams[0], Sequencer_Import_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ImportRequest, CommandResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Sequencer_ImportClient = grpc.ClientStreamingClient[ImportRequest, CommandResponse]
+
 // SequencerServer is the server API for Sequencer service.
 // All implementations must embed UnimplementedSequencerServer
 // for forward compatibility.
@@ -69,6 +85,8 @@ type SequencerServer interface {
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// RunCommand needs the operator role, or for take_over the sequencer role.
 	RunCommand(context.Context, *Command) (*CommandResponse, error)
+	// Import needs the operator role.
+	Import(grpc.ClientStreamingServer[ImportRequest, CommandResponse]) error
 	mustEmbedUnimplementedSequencerServer()
 }
 
@@ -84,6 +102,9 @@ func (UnimplementedSequencerServer) Submit(context.Context, *SubmitRequest) (*Su
 }
 func (UnimplementedSequencerServer) RunCommand(context.Context, *Command) (*CommandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RunCommand not implemented")
+}
+func (UnimplementedSequencerServer) Import(grpc.ClientStreamingServer[ImportRequest, CommandResponse]) error {
+	return status.Error(codes.Unimplemented, "method Import not implemented")
 }
 func (UnimplementedSequencerServer) mustEmbedUnimplementedSequencerServer() {}
 func (UnimplementedSequencerServer) testEmbeddedByValue()                   {}
@@ -142,6 +163,13 @@ func _Sequencer_RunCommand_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Sequencer_Import_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(SequencerServer).Import(&grpc.GenericServerStream[ImportRequest, CommandResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Sequencer_ImportServer = grpc.ClientStreamingServer[ImportRequest, CommandResponse]
+
 // Sequencer_ServiceDesc is the grpc.ServiceDesc for Sequencer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +186,12 @@ var Sequencer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Sequencer_RunCommand_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Import",
+			Handler:       _Sequencer_Import_Handler,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "internal/sequencer/sequencerpb/sequencer.proto",
 }
