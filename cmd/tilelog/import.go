@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/importer"
+	"navarretrust.example/tilelog/internal/importer/fence"
+	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/staticlog"
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import",
+		Short: "Move an existing static-ct-api log into the cluster",
+		Long: "Move an existing static-ct-api log into the cluster.\n\n" +
+			"Configure a shard with the log's key and origin, but do not create it. Run `copy` while\n" +
+			"the log serves, then `cutover`. SOURCE is the log's monitoring URL or its directory.",
+	}
+	command.AddCommand(newImportCopyCommand(), newImportCutoverCommand(), newImportKeyCommand())
+	return command
+}
+
+// runAsImporter completes a command that takes the arguments SHARD and SOURCE.
+func runAsImporter(command *cobra.Command, run func(context.Context, *importer.Importer) error) *cobra.Command {
+	getWorkerCount := addWorkersFlag(command)
+	command.Args = cobra.ExactArgs(2)
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) (err error) {
+		options := importer.Options{
+			Cluster: connection, StartPhase: showPhases(command.ErrOrStderr()), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+		}
+		if options.WorkerCount, err = getWorkerCount(); err != nil {
+			return err
+		}
+		if options.Log, err = connection.FindLog(ct.ShardName(arguments[0])); err != nil {
+			return err
+		}
+		if options.Source, err = staticlog.Open(arguments[1]); err != nil {
+			return err
+		}
+		migration, err := importer.New(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		return run(command.Context(), migration)
+	})
+}
+
+func newImportCopyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "copy SHARD SOURCE",
+		Short: "Copy, verify and index a running log; resumes an earlier run",
+	}
+	follow := command.Flags().Bool("follow", false, "keep copying until a signal or the cutover")
+	partIndex := command.Flags().Uint16("part", 0, "with --parts, the `number` of this importer, from 0")
+	partCount := command.Flags().Uint16("parts", 1, "`count` of importers that share the copy; above 1, a later copy or the cutover builds the index")
+	command.MarkFlagsRequiredTogether("part", "parts")
+	command.MarkFlagsMutuallyExclusive("follow", "parts")
+	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
+		if *partIndex >= *partCount {
+			return fmt.Errorf("--part is %d, expected less than --parts %d", *partIndex, *partCount)
+		}
+		size, err := migration.Copy(ctx, importer.Part{Index: ct.SegmentIndex(*partIndex), Count: ct.SegmentIndex(*partCount)})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Copied up to tree size %d. The cluster signs nothing until `tilelog import cutover`.\n", size)
+		if *follow {
+			if err = migration.Follow(ctx); errors.Is(err, importer.ErrCreated) || errors.Is(err, context.Canceled) {
+				return nil
+			}
+		}
+		return err
+	})
+}
+
+func newImportCutoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cutover SHARD SOURCE",
+		Short: "Fence the old log for good, and continue its tree in the cluster",
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	sunlightLock := flags.String("sunlight-lock", "", "fence Sunlight through its SQLite checkpoints `file`; needs sqlite3")
+	tesseractDirectory := flags.String("tesseract-directory", "", "fence TesseraCT through its POSIX storage `directory`")
+	var key fence.Key
+	flags.StringVar(&key.File, "source-key", "", "fence any other stopped log by renaming this key `file`")
+	flags.StringVar(&key.Address, "source-address", "", "with --source-key: `host:port` on which the stopped log listened")
+	flags.StringVar(&key.FinalCheckpointFile, "final-checkpoint", "", "with --source-key: `file` with the checkpoint of all that the log committed")
+	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source does not change")
+	command.MarkFlagsRequiredTogether("source-key", "source-address", "final-checkpoint")
+	command.MarkFlagsMutuallyExclusive("sunlight-lock", "tesseract-directory", "source-key")
+	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
+		var applyFence fence.Fence
+		switch {
+		case *sunlightLock != "":
+			applyFence = fence.Sunlight(*sunlightLock)
+		case *tesseractDirectory != "":
+			applyFence = fence.TesseraCT(*tesseractDirectory)
+		case key.File != "":
+			applyFence = key.Apply
+		case *readOnly:
+			applyFence = fence.Unchanging
+		default:
+			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
+		}
+		outcome, err := migration.CutOver(ctx, applyFence, *readOnly)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Shard %s took over at tree size %d (%d entries were unpublished) in %v. Send its traffic to the cluster now.\n",
+				migration.Log.Name, outcome.Final.Size, outcome.UnpublishedCount, outcome.Duration.Round(time.Millisecond))
+		}
+		return err
+	})
+}
+
+func newImportKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "sunlight-key SECRET_FILE NEW_PEM_FILE",
+		Short: "Derive the PEM log key from a Sunlight secret",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			key, err := fence.ReadSunlightKey(arguments[0])
+			if err != nil {
+				return err
+			}
+			der, err := x509.MarshalPKCS8PrivateKey(key)
+			if err != nil {
+				return err
+			}
+			file, err := os.OpenFile(arguments[1], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return err
+			}
+			return errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Close())
+		},
+	}
+}

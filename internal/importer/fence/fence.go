@@ -1,0 +1,58 @@
+// Package fence stops another log implementation from extending its tree, now and
+// after any restart, and reads the last tree that it committed. It deletes nothing.
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/staticlog"
+)
+
+const (
+	// Marker is prepended to a source's commit record, which the source then cannot parse.
+	Marker = "fenced by tilelog import v1\n"
+	// observationDuration spans several checkpoints of a running source.
+	observationDuration = 5 * time.Second
+)
+
+// FinalTree is the last tree that a fenced source committed, published or not.
+type FinalTree struct {
+	// TreeHead has the timestamp of the last checkpoint, which entries may exceed.
+	ct.TreeHead
+	// Source has the unpublished tiles too.
+	Source staticlog.Source
+}
+
+// Fence fences the log that publishes to source. It can be repeated, with the same result.
+type Fence func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error)
+
+// Unchanging fences nothing. It is for a copy whose log no longer exists, and
+// takes its checkpoint as final if it does not change.
+func Unchanging(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+	first, err := source.ReadCheckpoint(ctx, log)
+	if err != nil {
+		return FinalTree{}, err
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(observationDuration):
+	}
+	second, err := source.ReadCheckpoint(ctx, log)
+	if err == nil && second.TreeHead != first.TreeHead {
+		err = errors.New("the source still publishes checkpoints; stop it first")
+	}
+	return FinalTree{TreeHead: first.TreeHead, Source: source}, err
+}
+
+// verifyCovers refuses a commit record that is older than a checkpoint which was
+// read before it. committed may lack a timestamp.
+func verifyCovers(committed, published ct.TreeHead) error {
+	if committed.Size < published.Size || committed.Timestamp != 0 && committed.Timestamp < published.Timestamp {
+		return fmt.Errorf("its tree of size %d is older than the published checkpoint of size %d, so it is not what the source uses", committed.Size, published.Size)
+	}
+	return nil
+}
