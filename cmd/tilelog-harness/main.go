@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&space.keep, "keep", false, "keep data, logs and records after a successful run too")
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
-		newColdStartsCommand(space), newBenchmarkCommand(space), newStressCommand(space))
+		newColdStartsCommand(space), newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
 	return root
 }
 

@@ -27,6 +27,8 @@ func newRootCommand() *cobra.Command {
 		newShardCommand(),
 		newNodeCommand(),
 		newRecoverCommand(),
+		newImportCommand(),
+		newFsckCommand(),
 		newLoadCommand(),
 		newVerifyHistoryCommand(),
 		newVerifierKeysCommand(),

@@ -62,6 +62,9 @@ func (k *Keys) AddShard(shard Shard) error {
 // ReadPrivateKey reads a log key from a PEM file.
 func ReadPrivateKey(path string) (*ecdsa.PrivateKey, error) { return readKey[*ecdsa.PrivateKey](path) }
 
+// ReadPublicKey reads a log's public key from a PEM file.
+func ReadPublicKey(path string) (*ecdsa.PublicKey, error) { return readKey[*ecdsa.PublicKey](path) }
+
 // readKey returns the first key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
 func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error) {
 	content, err := ReadTextFile(path)

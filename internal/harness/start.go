@@ -25,6 +25,8 @@ type Options struct {
 	NodeCount, ShardCount int
 	// ExternalEtcd replaces the embedded lock with three etcd processes.
 	ExternalEtcd bool
+	// SkipCreation leaves the shards to an import.
+	SkipCreation bool
 }
 
 // Start runs a new cluster whose machines reach each other through proxies, and
@@ -73,6 +75,9 @@ func (cluster *Cluster) startProcesses(ctx context.Context, options Options) err
 	// Unlike shard creation, this wait ends at once if a node exits.
 	if err := WaitForStatus(ctx, cluster.Nodes, "any status", func(Status) bool { return true }); err != nil {
 		return err
+	}
+	if options.SkipCreation {
+		return WaitUntilReady(ctx, cluster.Nodes...)
 	}
 	createContext, cancel := context.WithTimeout(ctx, RecoveryTimeout)
 	defer cancel()

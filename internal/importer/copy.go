@@ -29,7 +29,9 @@ type Part struct{ Index, Count ct.SegmentIndex }
 // AllSegments is the Part that selects every segment.
 var AllSegments = Part{Count: 1}
 
-func (p Part) countBelow(end ct.SegmentIndex) ct.SegmentIndex { return (end + p.Count - 1 - p.Index) / p.Count }
+func (p Part) countBelow(end ct.SegmentIndex) ct.SegmentIndex {
+	return (end + p.Count - 1 - p.Index) / p.Count
+}
 
 // Copy reserves the shard and stores the source's full segments in part. For
 // AllSegments it also has them indexed. It returns the size that they reach.

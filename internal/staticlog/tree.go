@@ -200,6 +200,23 @@ func (t *Tree) ReadEntries(ctx context.Context, index uint64) ([]byte, []ct.Leaf
 	return content, leaves, nil
 }
 
+// VerifyCopy returns an error unless other has tile, at its width in the tree.
+func (t *Tree) VerifyCopy(ctx context.Context, other Source, tile ct.Tile) error {
+	read := other.readHashes
+	if tile.Kind == ct.DataTile {
+		read = other.recomputeHashes
+	}
+	actual, err := read(ctx, tile)
+	if err != nil {
+		return err
+	}
+	expected, err := t.ReadHashes(ctx, tile.Level, tile.Index)
+	if err == nil && !slices.Equal(actual, expected) {
+		return &ObjectError{tile.Path(), errWrongHashes}
+	}
+	return err
+}
+
 // ReadLeaves returns a well-formed, unauthenticated data tile and its leaves.
 func (s Source) ReadLeaves(ctx context.Context, tile ct.Tile) ([]byte, []ct.Leaf, error) {
 	content, err := s.readTile(ctx, tile)

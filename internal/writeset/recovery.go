@@ -89,7 +89,7 @@ func (w *RecoveryWatcher) confirmStanding(ctx context.Context, s *shard) (_ stan
 	case membership.Next == nil && slices.Contains(members, name) && s.local.IsFollowing():
 		return confirmedMember, ""
 	case !record.Head.IsCreated():
-		return "", true
+		return confirmedOutside, ""
 	case slices.Contains(members, name):
 		return unconfirmed, "the sequencer, to install the tail in a new epoch"
 	case len(members) < w.writeSetSize && w.isEligible(s, members):

@@ -1,0 +1,222 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/staticlog/synthetic"
+	"navarretrust.example/tilelog/internal/testca"
+)
+
+const certificateInterval = 512
+
+// importFixture is a cluster whose only shard awaits an import.
+type importFixture struct {
+	fixture
+	shard   string
+	options synthetic.Options
+}
+
+func startImportCluster(t *testing.T) *importFixture {
+	cluster := &importFixture{fixture: startIdleCluster(t, harness.Options{SkipCreation: true})}
+	log := cluster.Target.Logs[0]
+	node, err := config.Load(cluster.GetBundles().ConfigFile("n1"))
+	require.NoError(t, err)
+	keys, err := node.LoadKeys()
+	require.NoError(t, err)
+	authority, err := testca.Open(cluster.Target.CADirectory)
+	require.NoError(t, err)
+	cluster.shard = log.Name
+	cluster.options = synthetic.Options{Signer: keys.Signers[0], CA: authority, CertificateInterval: certificateInterval, NotAfter: log.NotAfterLimit.Add(-time.Hour)}
+	return cluster
+}
+
+func (cluster *importFixture) generateSource(size ct.TreeSize) *synthetic.Log {
+	options := cluster.options
+	options.Size = size
+	log, err := synthetic.New(cluster.t.Context(), options)
+	require.NoError(cluster.t, err)
+	return log
+}
+
+// writeTesseraCT writes a log that has committed more than it has published.
+func (cluster *importFixture) writeTesseraCT(publishedSize, committedSize ct.TreeSize) (directory string) {
+	directory, committed := cluster.t.TempDir(), cluster.generateSource(committedSize)
+	require.NoError(cluster.t, committed.WriteDirectory(cluster.t.Context(), directory))
+	require.NoError(cluster.t, cluster.generateSource(publishedSize).WriteDirectory(cluster.t.Context(), directory))
+	state, err := json.Marshal(map[string]any{"size": committedSize, "root": committed.Checkpoint.Root[:]})
+	require.NoError(cluster.t, err)
+	require.NoError(cluster.t, os.Mkdir(filepath.Join(directory, ".state"), 0o700))
+	for name, content := range map[string][]byte{"treeState": state, "treeState.lock": nil, "publish.lock": nil} {
+		require.NoError(cluster.t, os.WriteFile(filepath.Join(directory, ".state", name), content, 0o600))
+	}
+	return directory
+}
+
+// runOnShard runs a command, such as "import copy", whose first argument is the shard.
+func (cluster *importFixture) runOnShard(command string, arguments ...string) (string, error) {
+	prefix := append(strings.Fields(command), "--operator", cluster.GetBundles().OperatorDirectory(), cluster.shard)
+	return cluster.RunCommand(cluster.t.Context(), append(prefix, arguments...)...)
+}
+
+func (cluster *importFixture) requireOutput(expected, command string, arguments ...string) {
+	output, err := cluster.runOnShard(command, arguments...)
+	require.NoError(cluster.t, err)
+	require.Contains(cluster.t, output, expected)
+}
+
+func (cluster *importFixture) requireFailure(expected, command string, arguments ...string) {
+	_, err := cluster.runOnShard(command, arguments...)
+	require.ErrorContains(cluster.t, err, expected)
+}
+
+func (cluster *importFixture) requireNothingSigned() {
+	cluster.submitRefusedChains(len(cluster.Nodes), cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		_, err := node.ReadCheckpoint(cluster.t.Context())
+		require.Error(cluster.t, err)
+	}
+}
+
+func (cluster *importFixture) requireOriginalIndexes(indexes ...ct.LeafIndex) {
+	for i, index := range indexes {
+		_, err := cluster.options.Resubmit(cluster.t.Context(), http.DefaultClient, cluster.Nodes[i%len(cluster.Nodes)].GetShardURL(""), index)
+		require.NoError(cluster.t, err)
+	}
+}
+
+func TestImportFollowsResumesAndCutsOver(t *testing.T) {
+	const publishedSize, committedSize = 2*segmentSize + 1000, 2*segmentSize + 1100
+	cluster := startImportCluster(t)
+	// Within a segment, across segments, from a segment to the tail, and within the tail.
+	cluster.options.Duplicates = map[ct.LeafIndex]ct.LeafIndex{7: 0, segmentSize + 1: 512, committedSize - 1: 1024, committedSize - 2: 2 * segmentSize}
+	var live atomic.Pointer[synthetic.Log]
+	var firstTileReadCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/tile/data/000" {
+			firstTileReadCount.Add(1)
+		}
+		live.Load().ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	live.Store(cluster.generateSource(segmentSize + 10))
+	cluster.requireOutput("tree size 65536", "import copy", server.URL)
+	cluster.restartNodes(cluster.Nodes[0])
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.requireNothingSigned()
+
+	followed := make(chan error, 1)
+	go func() {
+		_, err := cluster.runOnShard("import copy", server.URL, "--follow")
+		followed <- err
+	}()
+	live.Store(cluster.generateSource(publishedSize))
+	directory := cluster.writeTesseraCT(publishedSize, committedSize)
+	cluster.waitUntil(func() error {
+		if files := cluster.listSegmentFiles(cluster.Nodes[1]); len(files) < 2 {
+			return fmt.Errorf("expected two segments, got %v", files)
+		}
+		return nil
+	})
+	cluster.requireFailure("needs a fence", "import cutover", server.URL)
+	cluster.requireOutput("(100 entries were unpublished)", "import cutover", server.URL, "--tesseract-directory", directory)
+	require.NoError(t, <-followed)
+	require.EqualValues(t, 1, firstTileReadCount.Load())
+	require.EqualValues(t, committedSize, cluster.readCheckpoint(cluster.Nodes[0]).TreeSize)
+
+	cluster.requireOriginalIndexes(0, 512, 1024, segmentSize, 2*segmentSize, 2*segmentSize+1024)
+	require.EqualValues(t, committedSize, cluster.logChain(cluster.Nodes[1], cluster.issueChain()))
+	cluster.requireOutput("took over", "import cutover", server.URL, "--tesseract-directory", directory)
+	cluster.requireFailure("exists already", "import copy", server.URL)
+	cluster.requireOutput(" 0 problems", "fsck")
+	_, err := cluster.RunCommand(t.Context(), "fsck", cluster.Nodes[2].GetShardURL(""), "--public-key", cluster.GetBundles().PublicKeyFile(ct.ShardName(cluster.shard)))
+	require.NoError(t, err)
+
+	file := cluster.listSegmentFiles(cluster.Nodes[1])[1]
+	flipByte(t, file, 100_000)
+	cluster.requireFailure("segment 1 on node n2", "fsck")
+	cluster.waitUntil(func() error {
+		_, err := cluster.runOnShard("fsck")
+		return err
+	})
+}
+
+func (cluster *importFixture) listSegmentFiles(node *harness.Node) (files []string) {
+	require.NoError(cluster.t, filepath.WalkDir(node.DataDirectory, func(path string, _ os.DirEntry, _ error) error {
+		if filepath.Ext(path) == ".seg" {
+			files = append(files, path)
+		}
+		return nil
+	}))
+	return files
+}
+
+func flipByte(t *testing.T, path string, offset int64) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	var value [1]byte
+	_, err = file.ReadAt(value[:], offset)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{^value[0]}, offset)
+	require.NoError(t, err)
+}
+
+func TestImportRefusesBadSources(t *testing.T) {
+	const size = segmentSize + 600
+	cluster := startImportCluster(t)
+	directory := cluster.writeTesseraCT(size, size)
+	flipByte(t, filepath.Join(directory, "tile/data/017"), 100)
+	cluster.requireFailure("tile/data/017", "import cutover", directory, "--tesseract-directory", directory)
+	state, err := os.ReadFile(filepath.Join(directory, ".state/treeState"))
+	require.NoError(t, err)
+	require.True(t, json.Valid(state), "a failed copy must not fence the source")
+	flipByte(t, filepath.Join(directory, "tile/data/017"), 100)
+	for _, part := range []string{"0", "1"} {
+		cluster.requireOutput("Copied", "import copy", directory, "--parts", "2", "--part", part)
+	}
+
+	rolledBack := cluster.writeTesseraCT(size-1, size-1)
+	cluster.requireFailure("older than the published checkpoint", "import cutover", directory, "--tesseract-directory", rolledBack)
+	cluster.requireFailure("does not hold its signed tree", "import cutover", rolledBack, "--tesseract-directory", rolledBack)
+	cluster.options.Duplicates = map[ct.LeafIndex]ct.LeafIndex{size - 1: 1}
+	forked := cluster.writeTesseraCT(size+5, size+5)
+	cluster.requireFailure("is a fork", "import cutover", forked, "--tesseract-directory", forked)
+	cluster.requireFailure("is a fork", "import cutover", directory, "--tesseract-directory", forked)
+	cluster.requireNothingSigned()
+
+	cluster.requireOutput("took over", "import cutover", directory, "--read-only")
+	cluster.requireOriginalIndexes(512, segmentSize+512)
+	response, err := cluster.Nodes[0].SubmitChain(t.Context(), cluster.issueChain())
+	require.NoError(t, err)
+	require.Equal(t, 4, response.StatusCode/100, "a frozen shard answered %v", response)
+	require.EqualValues(t, size, cluster.readCheckpoint(cluster.Nodes[0]).TreeSize)
+}
+
+func TestImportAtTreeBoundaries(t *testing.T) {
+	t.Parallel()
+	for _, size := range []ct.TreeSize{0, segmentSize} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			cluster := startImportCluster(t)
+			directory := cluster.writeTesseraCT(size, size)
+			cluster.requireOutput("took over", "import cutover", directory, "--tesseract-directory", directory)
+			require.EqualValues(t, size, cluster.logChain(cluster.Nodes[0], cluster.issueChain()))
+			cluster.restartNodes(cluster.Nodes...)
+			cluster.waitUntilReady(cluster.Nodes...)
+			cluster.requireOutput(" 0 problems", "fsck")
+		})
+	}
+}
