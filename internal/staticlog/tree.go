@@ -162,7 +162,7 @@ func (t *Tree) ReadHash(ctx context.Context, level int, hashIndex uint64) (ct.Ha
 	return hashes[hashIndex%ct.TileWidth], nil
 }
 
-// VerifyPrefix returns an error unless the tree equals or extends earlier.
+// VerifyPrefix returns an error unless the tree equals or extends earlier, which may be zero.
 func (t *Tree) VerifyPrefix(ctx context.Context, earlier ct.TreeHead) error {
 	if earlier.Size > t.Size {
 		return fmt.Errorf("the tree of size %d is behind the checkpoint of size %d", t.Size, earlier.Size)
@@ -176,7 +176,7 @@ func (t *Tree) VerifyPrefix(ctx context.Context, earlier ct.TreeHead) error {
 		}
 		prefix[level] = hashes[:tile.Width]
 	}
-	if prefix.computeRoot() != earlier.Root {
+	if earlier.Size > 0 && prefix.computeRoot() != earlier.Root {
 		return fmt.Errorf("the tree of size %d is a fork of the checkpoint of size %d", t.Size, earlier.Size)
 	}
 	return nil
