@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		newLoadCommand(),
 		newVerifyHistoryCommand(),
 		newVerifierKeysCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

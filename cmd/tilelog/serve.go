@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 func newServeCommand() *cobra.Command {
 	var options node.Options
+	var useJSONLogs bool
 	command := &cobra.Command{
 		Use:   "serve --config FILE",
 		Short: "Run one node",
@@ -23,11 +25,15 @@ before it votes or answers. On SIGINT or SIGTERM it hands over its work and exit
 			if options.ConfigFile == "" {
 				return errors.New("--config is required")
 			}
+			if useJSONLogs {
+				slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			}
 			// The handover has its own timeout, so a repeated signal must not interrupt it.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGTERM)
 			return node.Serve(command.Context(), options)
 		},
 	}
 	command.Flags().StringVar(&options.ConfigFile, "config", "", "the node's configuration `file`")
+	command.Flags().BoolVar(&useJSONLogs, "log-json", false, "log one JSON object per line instead of text")
 	return command
 }

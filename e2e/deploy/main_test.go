@@ -71,3 +71,10 @@ func startCluster(t *testing.T, shardCount int) *harness.Cluster {
 	closeAfterTest(t, cluster)
 	return cluster
 }
+
+func findSequencer(t *testing.T, nodes []*harness.Node) *harness.Node {
+	t.Helper()
+	sequencer, err := harness.FindSequencer(t.Context(), nodes...)
+	require.NoError(t, err)
+	return sequencer
+}

@@ -13,20 +13,17 @@ import (
 
 // Options configures the admin server.
 type Options struct {
-	ReadStatus func(context.Context) Status
-	Gatherer   prometheus.Gatherer
+	ReadStatus   func(context.Context) Status
+	ReadOverview func(context.Context) Overview
+	Gatherer     prometheus.Gatherer
 }
 
 // NewServer returns the server for the admin listener. No endpoint changes anything.
 func NewServer(options Options) *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /status.json", func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		writer.Header().Set("Cache-Control", "no-store")
-		encoder := json.NewEncoder(writer)
-		encoder.SetIndent("", "  ")
-		_ = encoder.Encode(options.ReadStatus(request.Context())) // It fails only if the client disconnected.
-	})
+	mux.HandleFunc("GET /", servePage)
+	mux.Handle("GET /status.json", newJSONHandler(options.ReadStatus))
+	mux.Handle("GET /overview.json", newJSONHandler(options.ReadOverview))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(options.Gatherer, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -37,5 +34,15 @@ func NewServer(options Options) *http.Server {
 		WriteTimeout:      30 * time.Second, // pprof extends it by the profile's duration.
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    16 << 10,
+	}
+}
+
+func newJSONHandler[Document any](readDocument func(context.Context) Document) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		writer.Header().Set("Cache-Control", "no-store")
+		encoder := json.NewEncoder(writer)
+		encoder.SetIndent("", "  ")
+		_ = encoder.Encode(readDocument(request.Context())) // It fails only if the client disconnected.
 	}
 }

@@ -1,5 +1,5 @@
 // Package admin serves a node's read-only administrative endpoints:
-// status.json, Prometheus metrics and profiles.
+// the status page, status.json, Prometheus metrics and profiles.
 package admin
 
 import (

@@ -31,6 +31,7 @@ import (
 	"navarretrust.example/tilelog/internal/submit"
 	"navarretrust.example/tilelog/internal/tiles"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wal"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -94,7 +95,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
-		n.openPublicTLS, n.openOperatorService,
+		n.openPublicTLS, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
 			return nil, err
@@ -135,7 +136,7 @@ func (n *node) openReplicas(c *components) error {
 	c.replicas, err = replica.Open(replica.Options{
 		Name:      n.config.Name,
 		Logs:      n.keys.Logs,
-		FS:        n.options.FS,
+		FS:        wal.MeasureSyncs(n.options.FS, n.metrics),
 		Directory: n.joinDataPath(walDirectory),
 		WasCopied: wasCopied,
 		WallClock: n.options.Now,
@@ -172,6 +173,7 @@ func (n *node) openWriteSets(c *components) error {
 			Nodes:         c.registry.Nodes,
 			WallClock:     n.options.Now,
 			FetchEvidence: c.fetchEvidence,
+			Registerer:    n.metrics,
 			Logger:        slog.Default(),
 		})
 		c.sequencer.Register(c.peerServer)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/version"
 )
 
 func (n *node) registerMetrics() {
@@ -13,6 +14,10 @@ func (n *node) registerMetrics() {
 	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
 	}
+	addGauge("tilelog_build_info", "Always 1.", prometheus.Labels{"node": string(n.config.Name), "version": version.Get()}, func() float64 { return 1 })
+	addGauge("tilelog_clock_timestamp_seconds", "This node's wall clock.", nil, func() float64 { return float64(n.options.Now().UnixMilli()) / 1000 })
+	bootTime := float64(n.options.Now().Unix())
+	addGauge("tilelog_node_boot_timestamp_seconds", "Start of this boot. A restart after a disk fault keeps the process.", nil, func() float64 { return bootTime })
 	addGauge("tilelog_node_ready", "1 if this node is ready.", nil, func() float64 {
 		return n.countNodes(func(member topology.Node) bool {
 			return member.Name == n.config.Name && member.State == topology.StateReady

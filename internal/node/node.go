@@ -67,7 +67,9 @@ func loadNode(options Options) (n *node, err error) {
 // run starts the node, serves until ctx ends, and stops it in order.
 func (n *node) run(ctx context.Context) error {
 	n.setStartupStep("the lock on the data directory")
-	adminServer := admin.NewServer(admin.Options{ReadStatus: n.readStatus, Gatherer: n.metrics})
+	adminServer := admin.NewServer(admin.Options{
+		ReadStatus: n.readStatus, ReadOverview: n.readOverview, Gatherer: prometheus.Gatherers{n.metrics, prometheus.GathererFunc(n.gatherShardMetrics)},
+	})
 	if err := n.startListener("listen.admin", n.config.Listen.Admin, adminServer.Serve); err != nil {
 		return err
 	}

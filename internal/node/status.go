@@ -72,6 +72,8 @@ func (n *node) reportState(ctx context.Context, c *components) {
 	}
 }
 
+func (c *components) isLockLeader() bool { return c.lockMember != nil && c.lockMember.IsLeader() }
+
 func (n *node) readStatus(ctx context.Context) admin.Status {
 	status := admin.Status{Name: n.config.Name, PID: os.Getpid()}
 	for _, shard := range n.config.Shards {
@@ -86,7 +88,7 @@ func (n *node) readStatus(ctx context.Context) admin.Status {
 
 	ownState, waiting := c.refreshState()
 	status.BootID, status.Waiting, status.Nodes = string(c.registry.BootID()), waiting, slices.Clone(c.registry.Nodes())
-	status.LockLeader = c.lockMember != nil && c.lockMember.IsLeader()
+	status.LockLeader = c.isLockLeader()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var group sync.WaitGroup

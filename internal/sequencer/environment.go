@@ -49,7 +49,10 @@ func (e environment) GetRecord(id ct.LogID, timeout time.Duration, callback func
 
 func (e environment) SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
 	startOperation(e, timeout, callback, func(ctx context.Context) ([]byte, error) {
-		return e.options.Lock.CompareAndSwap(ctx, id, expected, next)
+		startTime := time.Now()
+		record, err := e.options.Lock.CompareAndSwap(ctx, id, expected, next)
+		e.metrics.observeSwap(startTime, err)
+		return record, err
 	})
 }
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/topology"
@@ -39,6 +41,7 @@ type Options struct {
 	// FetchEvidence returns the newest verified tree head known outside the
 	// cluster, or zero. It is nil if no source is configured.
 	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
+	Registerer    prometheus.Registerer
 	Logger        *slog.Logger
 }
 
@@ -46,6 +49,7 @@ type Options struct {
 type Service struct {
 	options Options
 	machine *machine.Machine
+	metrics metrics
 	events  chan func()
 	// lifetime ends when Run returns.
 	lifetime context.Context
@@ -54,11 +58,11 @@ type Service struct {
 
 // NewService returns a standby for every shard.
 func NewService(options Options) *Service {
-	s := &Service{options: options, events: make(chan func(), 256)}
+	s := &Service{options: options, metrics: newMetrics(options), events: make(chan func(), 256)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize, FreezeTimes: options.FreezeTimes,
-		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger,
+		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.metrics.countTakeover,
 	})
 	return s
 }

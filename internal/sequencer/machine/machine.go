@@ -56,6 +56,8 @@ type Options struct {
 	Limits       Limits
 	Environment  Environment
 	Logger       *slog.Logger
+	// CountTakeover is called after each completed takeover. It may be nil.
+	CountTakeover func(ct.ShardName, Cause)
 }
 
 // Machine is one node's sequencer or standby for every shard. It is not safe for
@@ -136,6 +138,9 @@ type Takeover struct {
 	Epoch    protocol.Epoch
 	Cause    Cause
 	Duration time.Duration
+	// Predecessor wrote the adopted tail, CommitGap before the first batch of Epoch.
+	Predecessor topology.NodeName
+	CommitGap   time.Duration
 }
 
 // Status describes every shard.

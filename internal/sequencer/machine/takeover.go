@@ -208,7 +208,7 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 	if t.frontier.Root() != adopted.Root {
 		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
 	}
-	t.head, t.lifecycle = adopted, adopted.Lifecycle
+	t.adopted, t.head, t.lifecycle = adopted, adopted, adopted.Lifecycle
 	if !adopted.Membership.HasMajority(reports.Contains) {
 		// Only in an operator's recovery. The fenced members intersect every old
 		// majority, so they alone can become the write set.

@@ -57,6 +57,7 @@ type term struct {
 	epoch     protocol.Epoch
 	followers []*follower
 	bindings  protocol.Bindings
+	adopted   protocol.Head
 
 	// head is that of the newest batch; it exists once a tail is adopted. Each of
 	// head, record.Head, checkpoint and published is at least as new as the next.
@@ -136,7 +137,13 @@ func (t *term) finishTakeover(err error) {
 
 func (t *term) recordTakeover() {
 	const maxRecordedTakeovers = 16
-	takeover := Takeover{Time: t.env.WallClock(), Epoch: t.epoch, Cause: t.cause, Duration: t.env.Now().Sub(t.startTime)}
+	takeover := Takeover{
+		Time: t.env.WallClock(), Epoch: t.epoch, Cause: t.cause, Duration: t.env.Now().Sub(t.startTime),
+		Predecessor: t.adopted.Epoch.Owner, CommitGap: t.published.Timestamp.Time().Sub(t.adopted.Timestamp.Time()),
+	}
+	if t.machine.CountTakeover != nil {
+		t.machine.CountTakeover(t.signer.Name, t.cause)
+	}
 	t.takeovers = append(t.takeovers[max(0, len(t.takeovers)+1-maxRecordedTakeovers):], takeover)
 	t.logger.Info("took over", "epoch", t.epoch.Counter, "cause", t.cause, "duration", takeover.Duration,
 		"tree_size", t.head.Size, "write_set", t.head.Membership.Members())

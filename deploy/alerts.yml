@@ -1,0 +1,184 @@
+# Prometheus alert rules for one cluster. Test: promtool test rules alerts_test.yml
+# runbook_url names the manual as the Debian package installs it.
+groups:
+  - name: tilelog
+    rules:
+      - alert: TilelogShardUnavailable
+        expr: max by (shard) (tilelog_shard_available) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can read the checkpoint of shard {{ $labels.shard }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardunavailable
+
+      - alert: TilelogShardStalled
+        expr: min by (shard) (tilelog_shard_checkpoint_age_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has stopped committing."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardstalled
+
+      - alert: TilelogSubmissionsRefused
+        expr: |
+          sum(rate(tilelog_http_refusals_total{endpoint=~"add-chain|add-pre-chain", code="503"}[2m]))
+            > 0.01 * sum(rate(tilelog_receipt_duration_seconds_count[2m]))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1 submission is refused per 100 receipts."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogsubmissionsrefused
+
+      - alert: TilelogReadsRefused
+        expr: |
+          sum(rate(tilelog_http_refusals_total{endpoint!~"add-chain|add-pre-chain|health|other", code="503"}[2m]))
+            > 0.01 * (sum(rate(tilelog_read_responses_total[2m])) or vector(0))
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1 read is refused per 100 responses."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogreadsrefused
+
+      - alert: TilelogLastCopy
+        expr: min by (shard, data) (tilelog_shard_copies < 2 < tilelog_shard_expected_copies)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} live copies of its {{ $labels.data }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloglastcopy
+
+      - alert: TilelogDiskAlmostFull
+        expr: tilelog_disk_free_bytes < 10e9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has under 10 GB of free disk space."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdiskalmostfull
+
+      - alert: TilelogMetricsMissing
+        expr: absent(up{job="tilelog"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus reaches no node."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogmetricsmissing
+
+      - alert: TilelogRedundancyLost
+        expr: min by (shard, data) (tilelog_shard_copies < tilelog_shard_expected_copies)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} live copies of its {{ $labels.data }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogredundancylost
+
+      - alert: TilelogNodeDown
+        expr: up{job="tilelog"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodedown
+
+      - alert: TilelogNodeNotReady
+        expr: tilelog_node_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodenotready
+
+      - alert: TilelogNodeRestarting
+        expr: changes(tilelog_node_boot_timestamp_seconds[30m]) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognoderestarting
+
+      - alert: TilelogFrequentFailovers
+        expr: sum by (shard) (increase(tilelog_takeovers_total{cause="missing heartbeats"}[30m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} loses its sequencer repeatedly."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogfrequentfailovers
+
+      - alert: TilelogReceiptsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tilelog_receipt_duration_seconds_bucket{kind="precertificate"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of precertificates exceeds 250 ms."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogreceiptsslow
+
+      - alert: TilelogDiskSlow
+        expr: histogram_quantile(0.9, rate(tilelog_wal_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p90 fsync latency of {{ $labels.instance }} exceeds 100 ms."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdiskslow
+
+      - alert: TilelogDiskFullWithin30Days
+        expr: predict_linear(tilelog_disk_free_bytes[1d], 30 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 30 days."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdiskfullwithin30days
+
+      - alert: TilelogDataDamaged
+        # Damage found at start precedes the first scrape, so it is no increase.
+        expr: |
+          increase(tilelog_segments_damaged_total[1h]) > 0
+            or increase(tilelog_dedup_discarded_stores_total[1h]) > 0
+            or (tilelog_segments_damaged_total + tilelog_dedup_discarded_stores_total > 0 and time() - tilelog_node_boot_timestamp_seconds < 3600)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data on its disk."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdatadamaged
+
+      - alert: TilelogEvidenceLagging
+        expr: max by (shard, source) (tilelog_evidence_lag_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.source }} lags behind shard {{ $labels.shard }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogevidencelagging
+
+      - alert: TilelogClockSkew
+        expr: abs(tilelog_clock_timestamp_seconds - timestamp(tilelog_clock_timestamp_seconds)) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from that of Prometheus by over 1 s."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogclockskew
+
+      - alert: TilelogNodeCertificateExpiring
+        expr: tilelog_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster certificate of {{ $labels.instance }} expires within 30 days."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodecertificateexpiring
+
+      - alert: TilelogPublicCertificateExpiring
+        expr: tilelog_public_certificate_expiry_timestamp_seconds - time() < 10 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The public certificate of {{ $labels.instance }} is missing or expires within 10 days."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogpubliccertificateexpiring
+
+      - alert: TilelogFutureShardMissing
+        expr: max(tilelog_shard_not_after_limit_timestamp_seconds * (1 - tilelog_shard_frozen)) - time() < 3 * 365 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No active shard accepts certificates that expire in three years."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogfutureshardmissing
+
+      - alert: TilelogRootsUpdateFailing
+        expr: tilelog_roots_update_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot update its roots at step {{ $labels.step }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogrootsupdatefailing

@@ -1,0 +1,218 @@
+# Each expectation lists every alert that fires at eval_time.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a shard is unavailable only if no node reads it
+    interval: 1m
+    input_series:
+      - &up {series: 'up{job="tilelog"}', values: 1x200}
+      - {series: 'tilelog_shard_available{instance="n1",shard="a"}', values: '0x10'}
+      - {series: 'tilelog_shard_available{instance="n2",shard="a"}', values: '1x5 0x5'}
+    promql_expr_test:
+      - {expr: &firing 'group by (alertname) (ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogShardUnavailable"}', value: 1}]}
+
+  - name: one fast clock does not make a shard stalled
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_checkpoint_age_seconds{instance="n1",shard="a"}', values: '900x10'}
+      - {series: 'tilelog_shard_checkpoint_age_seconds{instance="n2",shard="a"}', values: '1x5 60+60x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogShardStalled"}', value: 1}]}
+
+  - name: invalid chains and one burst of refusals do not count
+    interval: 30s
+    input_series:
+      - *up
+      - {series: 'tilelog_receipt_duration_seconds_count', values: '0+1000x40'}
+      - {series: 'tilelog_http_refusals_total{endpoint="add-chain",code="400"}', values: '0+5000x40'}
+      - {series: 'tilelog_http_refusals_total{endpoint="add-pre-chain",code="503"}', values: '0 0 900x18 900+50x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="TilelogSubmissionsRefused"}', value: 1}]}
+
+  - name: reads are refused before any has succeeded
+    interval: 30s
+    input_series:
+      - *up
+      - {series: 'tilelog_http_refusals_total{endpoint="health",code="503"}', values: '0+300x40'}
+      - {series: 'tilelog_http_refusals_total{endpoint="checkpoint",code="503"}', values: '0x20 0+50x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 18m, exp_samples: [{labels: '{alertname="TilelogReadsRefused"}', value: 1}]}
+
+  - name: lost redundancy stays pending across a change of sequencer
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_copies{instance="n1",shard="a",data="segments"}', values: '3x19 2x9 stale'}
+      - {series: 'tilelog_shard_expected_copies{instance="n1",shard="a",data="segments"}', values: '3x29 stale'}
+      - {series: 'tilelog_shard_copies{instance="n2",shard="a",data="segments"}', values: '_x30 2x9 1x5'}
+      - {series: 'tilelog_shard_expected_copies{instance="n2",shard="a",data="segments"}', values: '_x30 3x15'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 19m, exp_samples: []}
+      - {expr: *firing, eval_time: 34m, exp_samples: []}
+      - {expr: *firing, eval_time: 36m, exp_samples: [{labels: '{alertname="TilelogRedundancyLost"}', value: 1}]}
+      - {expr: *firing, eval_time: 43m, exp_samples: [{labels: '{alertname="TilelogRedundancyLost"}', value: 1}, {labels: '{alertname="TilelogLastCopy"}', value: 1}]}
+
+  - name: nodes stop answering
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tilelog",instance="n1"}', values: '1 0x20'}
+      - {series: 'up{job="tilelog",instance="n2"}', values: '1x10 0x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogNodeDown"}', value: 1}]}
+      - {expr: *firing, eval_time: 15m, exp_samples: [{labels: '{alertname="TilelogNodeDown"}', value: 1}, {labels: '{alertname="TilelogMetricsMissing"}', value: 1}]}
+
+  - name: a long recovery
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_ready', values: '1x19 0x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 30m, exp_samples: []}
+      - {expr: *firing, eval_time: 36m, exp_samples: [{labels: '{alertname="TilelogNodeNotReady"}', value: 1}]}
+
+  - name: the three restarts of a CA rotation are no restart loop
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_boot_timestamp_seconds', values: '1 2 3 4x5 5 6'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="TilelogNodeRestarting"}', value: 1}]}
+
+  - name: handovers are no failovers
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_takeovers_total{instance="n1",shard="a",cause="handover"}', values: '0+1x60'}
+      - {series: 'tilelog_takeovers_total{instance="n1",shard="a",cause="missing heartbeats"}', values: '0x30 1x10 2x20'}
+      - {series: 'tilelog_takeovers_total{instance="n2",shard="a",cause="missing heartbeats"}', values: '0x30 1x10 2x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+      - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{alertname="TilelogFrequentFailovers"}', value: 1}]}
+
+  - name: slow receipts
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="0.25"}', values: '0+100x20 2095+95x20'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="1"}', values: '0+100x41'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="+Inf"}', values: '0+100x41'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="TilelogReceiptsSlow"}', value: 1}]}
+
+  - name: a slow disk
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_wal_sync_duration_seconds_bucket{le="0.064"}', values: '0+100x20 2050+50x20'}
+      - {series: 'tilelog_wal_sync_duration_seconds_bucket{le="0.512"}', values: '0+100x41'}
+      - {series: 'tilelog_wal_sync_duration_seconds_bucket{le="+Inf"}', values: '0+100x41'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="TilelogDiskSlow"}', value: 1}]}
+
+  - name: a disk with 35 days left
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_disk_free_bytes', values: '1008e9-1e8x100'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8h, exp_samples: []}
+
+  - name: a disk with 25 days left
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_disk_free_bytes', values: '720e9-1e8x100'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5h, exp_samples: []}
+      - {expr: *firing, eval_time: 8h, exp_samples: [{labels: '{alertname="TilelogDiskFullWithin30Days"}', value: 1}]}
+
+  - name: a nearly full disk
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_disk_free_bytes', values: '11e9x9 9e9x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="TilelogDiskAlmostFull"}', value: 1}]}
+
+  - name: damage found at start, and later
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_boot_timestamp_seconds', values: '0x200'}
+      - {series: 'tilelog_segments_damaged_total', values: '1x70 2x130'}
+      - {series: 'tilelog_dedup_discarded_stores_total', values: '0x150 1x50'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
+      - {expr: *firing, eval_time: 65m, exp_samples: []}
+      - {expr: *firing, eval_time: 75m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
+      - {expr: *firing, eval_time: 140m, exp_samples: []}
+      - {expr: *firing, eval_time: 155m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
+
+  - name: a lagging mirror
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_evidence_lag_seconds{shard="a",source="mirror"}', values: '1.5x5 3x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogEvidenceLagging"}', value: 1}]}
+
+  - name: a clock falls 3 s behind
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_clock_timestamp_seconds', values: '0.2+60x9 597+60x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="TilelogClockSkew"}', value: 1}]}
+
+  - name: a cluster certificate expires after 30 days and 10 minutes
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_certificate_expiry_timestamp_seconds', values: '2592600x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="TilelogNodeCertificateExpiring"}', value: 1}]}
+
+  - name: a public certificate expires after 10 days and 10 minutes
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_public_certificate_expiry_timestamp_seconds', values: '864600x30'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 27m, exp_samples: [{labels: '{alertname="TilelogPublicCertificateExpiring"}', value: 1}]}
+
+  - name: the only shard beyond three years is frozen
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_not_after_limit_timestamp_seconds{shard="a"}', values: '86400000x40'}
+      - {series: 'tilelog_shard_not_after_limit_timestamp_seconds{shard="b"}', values: '101952000x40'}
+      - {series: 'tilelog_shard_frozen{shard="a"}', values: '0x40'}
+      - {series: 'tilelog_shard_frozen{shard="b"}', values: '0x20 1x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 90m, exp_samples: []}
+      - {expr: *firing, eval_time: 3h, exp_samples: [{labels: '{alertname="TilelogFutureShardMissing"}', value: 1}]}
+
+  - name: a roots update fails
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_roots_update_failing{step="files"}', values: '0x9 1x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 45m, exp_samples: []}
+      - {expr: *firing, eval_time: 90m, exp_samples: [{labels: '{alertname="TilelogRootsUpdateFailing"}', value: 1}]}

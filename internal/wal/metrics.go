@@ -1,0 +1,38 @@
+package wal
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// MeasureSyncs returns a file system for Open that times the fsync of each record.
+func MeasureSyncs(fs vfs.FS, registerer prometheus.Registerer) vfs.FS {
+	return measuredFS{fs, promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+		Name: "tilelog_wal_sync_duration_seconds", Help: "Duration of an fsync of a write-ahead log.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15),
+	})}
+}
+
+type measuredFS struct {
+	vfs.FS
+	duration prometheus.Observer
+}
+
+func (fs measuredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return measuredFile{file, fs.duration}, nil
+}
+
+type measuredFile struct {
+	vfs.File
+	duration prometheus.Observer
+}
+
+func (file measuredFile) SyncData() error {
+	defer prometheus.NewTimer(file.duration).ObserveDuration()
+	return file.File.SyncData()
+}
