@@ -37,7 +37,9 @@ such a head. The leader swaps each record for itself every 5 s, so that it is in
 
 That removed the need for attempt IDs and stored member lists:
 
-- A cluster serves only once a majority of the lock nodes votes in it, and a member of a smaller cluster joins the larger.
+- A cluster serves only once a majority of the lock nodes votes in it, and of two clusters the older survives. At first the larger
+  survived, and only leaders announced theirs. The clone test then hung: a cut-off node and a clone had founded a second
+  cluster of equal size, and that node could not see the other leader, because it knew that name at the clone's address.
 - A cold start waits 3 s for all lock nodes, and then proceeds with a majority. If one of those has a stale disk, the
   lock may have gone back. That is the case that storage has to handle for an external etcd anyway, and storage still waits for all of
   *its* members. So the lock needs no manual recovery.

@@ -62,12 +62,15 @@ type Status struct {
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The node runs no member, or its member has had no leader for a while.
 	IsIdle bool `protobuf:"varint,2,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
-	// The remaining fields are set only by the leader of a cluster.
-	ClusterId     uint64   `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MemberIds     []uint64 `protobuf:"fixed64,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
-	VoterCount    uint32   `protobuf:"varint,5,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields are set only by a voter that has a leader.
+	ClusterId uint64   `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberIds []uint64 `protobuf:"fixed64,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
+	IsLeader  bool     `protobuf:"varint,5,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// A majority of the lock nodes has voted in the cluster.
+	IsOpen                bool  `protobuf:"varint,6,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	ClusterAgeNanoseconds int64 `protobuf:"varint,7,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -128,9 +131,23 @@ func (x *Status) GetMemberIds() []uint64 {
 	return nil
 }
 
-func (x *Status) GetVoterCount() uint32 {
+func (x *Status) GetIsLeader() bool {
 	if x != nil {
-		return x.VoterCount
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *Status) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *Status) GetClusterAgeNanoseconds() int64 {
+	if x != nil {
+		return x.ClusterAgeNanoseconds
 	}
 	return 0
 }
@@ -190,9 +207,10 @@ func (x *JoinRequest) GetPeerUrl() string {
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the format of etcd's --initial-cluster.
-	InitialCluster string `protobuf:"bytes,1,opt,name=initial_cluster,json=initialCluster,proto3" json:"initial_cluster,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	InitialCluster        string `protobuf:"bytes,1,opt,name=initial_cluster,json=initialCluster,proto3" json:"initial_cluster,omitempty"`
+	ClusterAgeNanoseconds int64  `protobuf:"varint,2,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -230,6 +248,13 @@ func (x *JoinResponse) GetInitialCluster() string {
 		return x.InitialCluster
 	}
 	return ""
+}
+
+func (x *JoinResponse) GetClusterAgeNanoseconds() int64 {
+	if x != nil {
+		return x.ClusterAgeNanoseconds
+	}
+	return 0
 }
 
 type CollectRequest struct {
@@ -317,21 +342,23 @@ var File_internal_lock_lockpb_lock_proto protoreflect.FileDescriptor
 const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/lock/lockpb/lock.proto\x12\x0ftilelog.lock.v1\"\x0f\n" +
-	"\rStatusRequest\"\x99\x01\n" +
+	"\rStatusRequest\"\xe6\x01\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\ais_idle\x18\x02 \x01(\bR\x06isIdle\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
-	"member_ids\x18\x04 \x03(\x06R\tmemberIds\x12\x1f\n" +
-	"\vvoter_count\x18\x05 \x01(\rR\n" +
-	"voterCount\"A\n" +
+	"member_ids\x18\x04 \x03(\x06R\tmemberIds\x12\x1b\n" +
+	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x17\n" +
+	"\ais_open\x18\x06 \x01(\bR\x06isOpen\x126\n" +
+	"\x17cluster_age_nanoseconds\x18\a \x01(\x03R\x15clusterAgeNanoseconds\"A\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x19\n" +
-	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"7\n" +
+	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"o\n" +
 	"\fJoinResponse\x12'\n" +
-	"\x0finitial_cluster\x18\x01 \x01(\tR\x0einitialCluster\"\x10\n" +
+	"\x0finitial_cluster\x18\x01 \x01(\tR\x0einitialCluster\x126\n" +
+	"\x17cluster_age_nanoseconds\x18\x02 \x01(\x03R\x15clusterAgeNanoseconds\"\x10\n" +
 	"\x0eCollectRequest\"\x82\x01\n" +
 	"\aRecords\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.tilelog.lock.v1.Records.ValuesEntryR\x06values\x1a9\n" +

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -57,6 +58,7 @@ func (m *Member) foundCluster(ctx context.Context, views []peerView) error {
 	m.stopInstance()
 	m.readRecords(records)
 	err := m.startInstance(ctx, embed.ClusterStateFlagNew, fmt.Sprintf("%s=%s", m.options.Name, m.getPeerURL()), func(founder *instance) error {
+		founder.foundingTime = time.Now()
 		for key, value := range records {
 			if _, err := founder.runTransaction(ctx, lock.NewSwap([]byte(key), nil, value)); err != nil {
 				return err

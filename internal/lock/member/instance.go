@@ -32,10 +32,10 @@ func init() {
 // instance is one run of etcd, under a new member ID and in a new directory.
 type instance struct {
 	*embed.Etcd
-	// voterTime is when it became a voter.
-	voterTime      time.Time
-	rewriteTime    time.Time
-	lastLeaderTime atomic.Pointer[time.Time]
+	// foundingTime is when its cluster began, and voterTime when it became a voter.
+	foundingTime, voterTime time.Time
+	rewriteTime             time.Time
+	lastLeaderTime          atomic.Pointer[time.Time]
 	// isOpen is set once a majority of the lock nodes votes in the cluster. Until
 	// then a write would be on too few disks, and another founder might be at work.
 	isOpen atomic.Bool
@@ -149,16 +149,24 @@ func (i *instance) refreshState(majority int) {
 }
 
 func (i *instance) describeCluster() *lockpb.Status {
-	status := &lockpb.Status{ClusterId: uint64(i.Server.Cluster().ID()), VoterCount: uint32(len(i.listVoters()))}
+	status := &lockpb.Status{
+		ClusterId: uint64(i.Server.Cluster().ID()), IsLeader: i.isLeader(), IsOpen: i.isOpen.Load(),
+		ClusterAgeNanoseconds: int64(time.Since(i.foundingTime)),
+	}
 	for _, member := range i.Server.Cluster().Members() {
 		status.MemberIds = append(status.MemberIds, uint64(member.ID))
 	}
 	return status
 }
 
-// isOutrankedBy reports whether the member must give up its state to join leader:
-// it was removed, or its own cluster has no leader or is the smaller of two.
-func (i *instance) isOutrankedBy(leader *peerView) bool {
-	return leader.statusTime.After(i.voterTime) && !slices.Contains(leader.status.MemberIds, uint64(i.Server.MemberID())) &&
-		(!i.hasLeader() || compareClusters(leader.status, i.describeCluster()) > 0)
+// isSupersededBy reports whether view shows that the member was removed, or that
+// another cluster has replaced its own.
+func (i *instance) isSupersededBy(view peerView) bool {
+	if view.status.GetClusterId() == 0 || !view.statusTime.After(i.voterTime) {
+		return false
+	}
+	if view.status.ClusterId == uint64(i.Server.Cluster().ID()) {
+		return view.status.IsLeader && !i.hasLeader() && !slices.Contains(view.status.MemberIds, uint64(i.Server.MemberID()))
+	}
+	return !i.hasLeader() || outranks(view.status, i.describeCluster())
 }

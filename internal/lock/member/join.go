@@ -35,6 +35,7 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 	response, err := m.peers.newClient(leader).Join(ctx, &lockpb.JoinRequest{BootId: m.bootID, PeerUrl: m.getPeerURL().String()})
 	if err == nil {
 		err = m.startInstance(ctx, embed.ClusterStateFlagExisting, response.InitialCluster, func(learner *instance) error {
+			learner.foundingTime = time.Now().Add(-time.Duration(response.ClusterAgeNanoseconds))
 			return learner.awaitPromotion(ctx)
 		})
 	}
@@ -64,7 +65,7 @@ func (i *instance) awaitPromotion(ctx context.Context) (err error) {
 
 // admitLearner runs on the leader, and returns the learner's initial cluster. It
 // also removes unreachable members, whose timeouts would delay the learner's start.
-func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerURL string) (string, error) {
+func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerURL string) (*lockpb.JoinResponse, error) {
 	m.membershipMutex.Lock()
 	defer m.membershipMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
@@ -72,23 +73,23 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 	urls, err := types.NewURLs([]string{peerURL})
 	current := m.current.Load()
 	if err != nil || current == nil || !current.isLeader() {
-		return "", errors.Join(fmt.Errorf("%s cannot admit a learner", m.options.Name), err)
+		return nil, errors.Join(fmt.Errorf("%s cannot admit a learner", m.options.Name), err)
 	}
 	// A learner fails to start if the member list changes after its admission.
 	if time.Since(m.admissionTime) < proposalTimeout && slices.ContainsFunc(current.Server.Cluster().Members(), func(member *membership.Member) bool {
 		return member.IsLearner && member.Name != string(name)
 	}) {
-		return "", status.Error(codes.Unavailable, "another learner is starting")
+		return nil, status.Error(codes.Unavailable, "another learner is starting")
 	}
 	if err := current.removeMembers(ctx, 0, func(member *membership.Member) bool {
 		return member.Name == string(name) || member.PeerURLs[0] == peerURL
 	}); err != nil {
-		return "", err
+		return nil, err
 	}
 	if err := current.removeMembers(ctx, len(lock.ListNodes(m.options.Nodes()))/2+1, func(member *membership.Member) bool {
 		return !m.peers.isReachable(topology.NodeName(member.Name))
 	}); err != nil {
-		return "", err
+		return nil, err
 	}
 	members, err := current.Server.AddMember(ctx, *membership.NewMemberAsLearner(string(name), urls, rand.Text(), nil))
 	m.admissionTime = time.Now()
@@ -96,7 +97,7 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 	for _, member := range members {
 		entries = append(entries, member.Name+"="+member.PeerURLs[0])
 	}
-	return strings.Join(entries, ","), err
+	return &lockpb.JoinResponse{InitialCluster: strings.Join(entries, ","), ClusterAgeNanoseconds: int64(time.Since(current.foundingTime))}, err
 }
 
 // removeMembers removes the other members that match, but leaves minVoterCount voters.

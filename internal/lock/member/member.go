@@ -6,7 +6,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,7 +110,10 @@ func (m *Member) runStep(ctx context.Context) error {
 	}
 	leader := findLeader(views)
 	switch {
-	case leader != nil && (current == nil || current.isOutrankedBy(leader)):
+	case current != nil && slices.ContainsFunc(views, current.isSupersededBy):
+		m.stopInstance()
+		return errors.New("leaving a superseded membership")
+	case leader != nil && current == nil:
 		return m.logFailure(m.joinCluster(ctx, leader.name))
 	case leader == nil && m.isIdle():
 		if err := checkColdStart(m.options.Name, views, majority); err != nil {
@@ -136,19 +138,26 @@ func (m *Member) logFailure(err error) error {
 	return err
 }
 
-// findLeader returns the leader of the largest cluster, or nil.
+// findLeader returns the leader of the cluster that outranks the others, or nil.
 func findLeader(views []peerView) (leader *peerView) {
 	for i, view := range views {
-		if view.status.GetClusterId() != 0 && (leader == nil || compareClusters(view.status, leader.status) > 0) {
+		if view.status.GetIsLeader() && (leader == nil || outranks(view.status, leader.status)) {
 			leader = &views[i]
 		}
 	}
 	return leader
 }
 
-// compareClusters decides which cluster survives overlapping cold starts.
-func compareClusters(x, y *lockpb.Status) int {
-	return cmp.Or(cmp.Compare(x.VoterCount, y.VoterCount), cmp.Compare(x.ClusterId, y.ClusterId))
+// outranks decides which of two clusters survives. Age comes before the arbitrary
+// ID, so that a cluster founded with a clone yields to the original's.
+func outranks(x, y *lockpb.Status) bool {
+	if x.IsOpen != y.IsOpen {
+		return x.IsOpen
+	}
+	if difference := time.Duration(x.ClusterAgeNanoseconds - y.ClusterAgeNanoseconds); difference.Abs() > absenceTimeout {
+		return difference > 0
+	}
+	return x.ClusterId > y.ClusterId
 }
 
 func (m *Member) isIdle() bool {

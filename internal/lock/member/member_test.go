@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/harness/ports"
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/lockpb"
 	"navarretrust.example/tilelog/internal/peer"
@@ -33,6 +33,7 @@ import (
 // one whose swap was acknowledged.
 type testCluster struct {
 	*testing.T
+	ports  ports.Allocator
 	peers  *peertest.Cluster
 	nodes  []*testNode
 	client *lock.Client
@@ -57,6 +58,7 @@ func (c *testCluster) checkError(err error) {
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	c := &testCluster{T: t, peers: peertest.New(t, 3)}
+	t.Cleanup(c.ports.Close)
 	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32))
 	c.checkError(err)
 	c.signer, err = ct.NewSigner("shard", "log.example/shard", key)
@@ -74,10 +76,9 @@ func startCluster(t *testing.T) *testCluster {
 
 // startNode starts a member at a new Raft address.
 func (c *testCluster) startNode(node *testNode) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := c.ports.Reserve(1)
 	c.checkError(err)
-	c.checkError(listener.Close())
-	address := listener.Addr().String()
+	address := ports.FormatAddress(port)
 	node.member = New(Options{
 		Name: node.Name, Directory: node.directory, ListenAddress: address, AdvertisedAddress: address, TLS: node.Credentials.Files,
 		Pool: node.Pool, Server: node.Server, Nodes: c.peers.Nodes, Fail: func(err error) { c.Error(err) },

@@ -22,7 +22,7 @@ func (s *memberServer) GetStatus(ctx context.Context, _ *lockpb.StatusRequest) (
 		return nil, err
 	}
 	status := &lockpb.Status{}
-	if current := s.member.current.Load(); current != nil && current.isLeader() {
+	if current := s.member.current.Load(); current != nil && current.hasLeader() {
 		status = current.describeCluster()
 	}
 	status.BootId, status.IsIdle = s.member.bootID, s.member.isIdle()
@@ -38,8 +38,7 @@ func (s *memberServer) Join(ctx context.Context, request *lockpb.JoinRequest) (*
 	if s.member.peers.pollPeer(ctx, name).GetBootId() != request.BootId {
 		return nil, status.Errorf(codes.Unavailable, "the caller does not answer at the registered address of %s", name)
 	}
-	initialCluster, err := s.member.admitLearner(ctx, name, request.PeerUrl)
-	return &lockpb.JoinResponse{InitialCluster: initialCluster}, err
+	return s.member.admitLearner(ctx, name, request.PeerUrl)
 }
 
 func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*lockpb.Records, error) {
