@@ -42,9 +42,8 @@ search for moves when no node is overloaded. A log whose catalog and nodes have 
    removal. That makes trimming wait for the lock, which costs nothing: the WAL does not grow while the lock is down.
 2. **Publishing the inventory at start erases the evidence.** A second restart would find record and disk in agreement.
    So the record has a second bitmap of lost segments, and is read before it is first written.
-3. **The catalog can be restored together with the disk.** Both then agree on the old state. In clusters of up to 16
-   storage nodes, a starting node reads its peers' inventories and takes responsibility for any segment that fewer than
-   f+1 hosts account for. Larger clusters rely on republication and ordinary repair. The first idea, "not ready while
+3. **The catalog can be restored together with the disk.** Both then agree on the old state. A starting node therefore takes
+   responsibility for any segment that fewer than f+1 hosts account for (see "The survey"). The first idea, "not ready while
    any segment has fewer than f+1 live copies", was wrong: with f = 2 and one node down, no restarted node would become
    ready before terabytes were repaired.
 4. **Two nodes can each delete a copy on the strength of the other's.** A node therefore stops confirming its copy
@@ -68,8 +67,26 @@ node start and two catalog polls.
 The first run never ended at 12 nodes. Placement used binary search on a table that it assumed sorted, and the test
 listed n10 after n9. Placement now sorts its own table.
 
+## The survey
+
+The first version of the check in hole 3 had each starting node read every peer's inventory, and was skipped above 16
+storage nodes because it is quadratic. A cold start empties the catalog, so a stale disk in a larger cluster reported
+ready with a segment on one host. The count now runs on the coordinator, once for all nodes that are waiting for it.
+
+- The embedded lock loses records but never returns old ones, so its records are trusted, and only nodes without one are
+  called. An ordinary restart costs one catalog read per shard. An external etcd
+  can be restored from a backup, so there the coordinator calls every live node.
+- A segment whose holders were all stale or silent appeared in no inventory. The survey now takes the sealed size from
+  the write set, and fails without it if f or more hosts are silent.
+- A node no longer skips a segment because another lists it as lost: that may be a presumption about this node's copy.
+
+## Unverified copies
+
+While the write set was unreachable, a copy used to pass if its entries matched its own header, so that a halted shard
+would not decay. Two files of an abandoned import could then end a recovery, or be replicated. Requiring f+1 hosts to agree
+on the root was rejected, since an abandoned import leaves three that agree. Verification now fails without the published
+root, which any one member supplies. The header pass at start compares roots too; before, that took a full scrub.
+
 ## Accepted limits
 
-- A copy is compared with the published root whenever the write set answers. Otherwise (import, halted shard) repair
-  accepts a file whose entries match its own header, because refusing would let a halted shard's data decay.
 - Readiness after a restart does not cover damage inside older files; reading 12 TB first would take days.

@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ func toCloneError(err error) error {
 func (r *Registry) keepAnnounced(ctx context.Context) error {
 	// Rounds overlap, so that a frozen recipient delays no other.
 	group, ctx := errgroup.WithContext(ctx)
-	for delay := retryInterval; sleep(ctx, delay); delay = min(2*delay, 2*r.getProbeInterval()) {
+	for delay := retryInterval; wait.Sleep(ctx, delay); delay = min(2*delay, 2*r.getProbeInterval()) {
 		if r.Synced() && r.isFollowing.Load() {
 			continue
 		}

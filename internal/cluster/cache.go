@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // cache is the content of Options.CacheFile.
@@ -61,7 +62,7 @@ func (r *Registry) keepCache(ctx context.Context) error {
 			if err := r.writeCache(r.Nodes()); err != nil {
 				r.options.Logger.Warn("cannot cache the membership table", "error", err)
 			}
-			sleep(ctx, r.getProbeInterval()+100*r.getPublishDelay())
+			wait.Sleep(ctx, r.getProbeInterval()+100*r.getPublishDelay())
 		}
 		select {
 		case <-ctx.Done():

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // delayPerNode scales the delay of publication and of reloads with the table,
@@ -39,7 +41,7 @@ func (r *Registry) followTable(ctx context.Context) error {
 		}
 		r.isFollowing.Store(false)
 		r.options.Logger.Debug("reading the membership table again", "error", err)
-		if !sleep(ctx, retryInterval/2+rand.N(10*r.getPublishDelay())) {
+		if !wait.Sleep(ctx, retryInterval/2+rand.N(10*r.getPublishDelay())) {
 			return nil
 		}
 	}

@@ -213,13 +213,3 @@ func (r *Registry) publishSnapshot() {
 
 // getProbeInterval returns the period from which the other intervals derive.
 func (r *Registry) getProbeInterval() time.Duration { return r.options.DownAfter / 10 }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

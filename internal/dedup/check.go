@@ -36,8 +36,8 @@ func (r *replica) checkKey(ctx context.Context, key ct.DedupKey) error {
 }
 
 func (r *replica) isLogged(ctx context.Context, record segment.IndexedKey) (bool, error) {
-	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, r.log.Name)
-	if err != nil || ct.TreeSize(record.Index) >= checkpoint.Size {
+	_, publishedSize, err := r.writeSet.ReadBounds(ctx, r.log.Name)
+	if err != nil || ct.TreeSize(record.Index) >= publishedSize {
 		return false, err
 	}
 	entries, err := r.writeSet.ReadKeys(ctx, r.log.Name, record.Index, 1)

@@ -73,13 +73,13 @@ func (l *fakeLog) getSize() int {
 	return len(l.entries)
 }
 
-func (l *fakeLog) ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error) {
+func (l *fakeLog) ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isAbsent {
-		return ct.Checkpoint{}, writeset.ErrNotCreated
+		return 0, 0, writeset.ErrNotCreated
 	}
-	return ct.Checkpoint{TreeHead: ct.TreeHead{Size: ct.TreeSize(len(l.entries))}}, nil
+	return ct.TreeSize(len(l.segments)) * ct.SegmentSize, ct.TreeSize(len(l.entries)), nil
 }
 
 // LatestCheckpoint is zero, as on a node that has read no checkpoint.

@@ -43,7 +43,7 @@ type Pool interface {
 
 // WriteSet is the part of *writeset.Client that an Index uses.
 type WriteSet interface {
-	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
+	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
 	LatestCheckpoint(ct.ShardName) ct.Checkpoint
 	// ReadKeys may block for a few seconds while no entry is published at start.
 	ReadKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error)

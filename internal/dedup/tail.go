@@ -39,24 +39,16 @@ func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
 func (r *replica) readBounds(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, writeSetTimeout)
 	defer cancel()
-	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, r.log.Name)
+	sealedSize, publishedSize, err := r.writeSet.ReadBounds(ctx, r.log.Name)
 	if err != nil {
 		return err
-	}
-	sealedSize := checkpoint.Size - checkpoint.Size%ct.SegmentSize
-	for ; sealedSize > 0; sealedSize -= ct.SegmentSize {
-		if _, err := r.writeSet.ReadKeys(ctx, r.log.Name, ct.LeafIndex(sealedSize-1), 1); errors.Is(err, writeset.ErrSealed) {
-			break
-		} else if err != nil {
-			return err
-		}
 	}
 	r.updateState(func(state *replicaState) {
 		// Members trim at different times. An import's target, however, is replaced.
 		if state.isCreated {
 			sealedSize = max(sealedSize, state.sealedSize)
 		}
-		state.hasCheckpoint, state.isCreated, state.checkpointSize, state.sealedSize = true, true, checkpoint.Size, sealedSize
+		state.hasCheckpoint, state.isCreated, state.checkpointSize, state.sealedSize = true, true, publishedSize, sealedSize
 	})
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -28,17 +30,6 @@ var errNotFound = errors.New("status 404")
 // JoinURL appends path to a prefix with or without a trailing slash.
 func JoinURL(prefix, path string) string {
 	return strings.TrimSuffix(prefix, "/") + "/" + path
-}
-
-// Sleep waits for duration and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // fetcher downloads one log's final tree, spreading requests over the
@@ -81,7 +72,7 @@ func (f *fetcher) fetchPublished(ctx context.Context, path string) ([]byte, erro
 		if missing {
 			return nil, errNotFound
 		}
-		if !Sleep(ctx, time.Duration(round)*retryInterval) {
+		if !wait.Sleep(ctx, time.Duration(round)*retryInterval) {
 			return nil, fmt.Errorf("no endpoint served %s: %w", path, errors.Join(lastErr, ctx.Err()))
 		}
 	}

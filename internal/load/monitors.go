@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // The kinds of reader, which are the keys of Report.Readers.
@@ -78,10 +79,10 @@ func (r *reader) downloadRepeatedly(ctx context.Context, phase float64) {
 		size, _ := r.readTreeSize(ctx)
 		tileCount := size / history.TileWidth
 		if tileCount == 0 {
-			history.Sleep(ctx, readRetryInterval)
+			wait.Sleep(ctx, readRetryInterval)
 		}
 		first := int64(phase * float64(tileCount))
-		for i := int64(0); i < tileCount && history.Sleep(ctx, limiter.Reserve().Delay()); i++ {
+		for i := int64(0); i < tileCount && wait.Sleep(ctx, limiter.Reserve().Delay()); i++ {
 			r.readTile(ctx, tlog.Tile{H: history.TileHeight, N: (first + i) % tileCount, W: history.TileWidth})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -83,7 +84,7 @@ func (r *reader) readTile(ctx context.Context, tile tlog.Tile) {
 		}
 		switch {
 		case !ok && !event.IsFinalError():
-			history.Sleep(ctx, readRetryInterval)
+			wait.Sleep(ctx, readRetryInterval)
 		case tile.L == 0:
 			tile.L = history.DataLevel
 		default:

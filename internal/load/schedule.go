@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // maxPendingSubmissions bounds the client's memory. Beyond it the schedule
@@ -30,7 +30,7 @@ func (r *run) scheduleSubmissions(ctx context.Context, pending *sync.WaitGroup, 
 }
 
 func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
-	return history.Sleep(ctx, offset-time.Since(r.start))
+	return wait.Sleep(ctx, offset-time.Since(r.start))
 }
 
 // runOpenLoop follows a Poisson process that does not depend on responses. A

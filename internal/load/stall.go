@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 func (r *run) keepConnectionStalled(ctx context.Context, number int) {
 	endpoints := r.logs[0].Endpoints
 	delay := time.Second * time.Duration(number) / time.Duration(r.options.StalledConnections)
-	for ; history.Sleep(ctx, delay); delay = time.Second {
+	for ; wait.Sleep(ctx, delay); delay = time.Second {
 		// A log may refuse or close these connections at any time.
 		_ = r.stallConnection(ctx, endpoints[number%len(endpoints)], number/len(endpoints)%stallPatternCount)
 	}
@@ -66,7 +67,7 @@ func (r *run) stallConnection(ctx context.Context, endpoint history.Endpoint, pa
 	}
 	r.stalledCount.Add(1)
 	if unread {
-		history.Sleep(ctx, unreadDuration)
+		wait.Sleep(ctx, unreadDuration)
 		return nil
 	}
 	_, err = io.Copy(io.Discard, connection)

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		event := r.sendAttempt(s, policy.endpoint, timeout)
 		r.statistics.addAttempt(s, event)
 		if event.Receipt == nil && !event.IsFinalError() {
-			if delay := policy.planRetry(event); delay < deadline-event.End && history.Sleep(ctx, delay) {
+			if delay := policy.planRetry(event); delay < deadline-event.End && wait.Sleep(ctx, delay) {
 				r.recordEvent(event)
 				continue
 			}

@@ -184,15 +184,16 @@ func (n *node) openWriteSets(c *components) error {
 
 func (n *node) openSegments(c *components) (err error) {
 	options := storage.Options{
-		Name:         n.config.Name,
-		Logs:         n.keys.Logs,
-		Registry:     c.registry,
-		Pool:         c.pool,
-		Server:       c.peerServer,
-		Etcd:         c.lock.Etcd(),
-		Tiles:        c.writeSets,
-		WriteSetSize: func() int { return n.config.WriteSetSize },
-		GetReplica:   func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
+		Name:               n.config.Name,
+		Logs:               n.keys.Logs,
+		Registry:           c.registry,
+		Pool:               c.pool,
+		Server:             c.peerServer,
+		Etcd:               c.lock.Etcd(),
+		WriteSet:           c.writeSets,
+		LockNeverRollsBack: len(n.config.ExternalLock.Endpoints) == 0,
+		WriteSetSize:       func() int { return n.config.WriteSetSize },
+		GetReplica:         func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
 		ReadWriteSet: func(ctx context.Context, shard ct.ShardName) ([]topology.NodeName, error) {
 			description, err := c.writeSets.Describe(ctx, shard)
 			return description.WriteSet, err

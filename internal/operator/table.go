@@ -16,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -130,7 +131,7 @@ func (t *Table) waitForSeed(ctx context.Context) error {
 }
 
 func (t *Table) keepCurrent(ctx context.Context) {
-	for sleep(ctx, refreshInterval) == nil {
+	for wait.Sleep(ctx, refreshInterval) {
 		_ = t.Refresh(ctx) // The previous table stays in use; calls to its nodes report their own errors.
 	}
 }
@@ -152,13 +153,4 @@ func describeCallError(name topology.NodeName, err error) error {
 		return nil
 	}
 	return fmt.Errorf("node %s: %s", name, status.Convert(err).Message())
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -38,7 +40,7 @@ func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() (
 			fmt.Fprintf(progress, "Waiting (%s):%s\n", elapsed.Round(time.Second), formatList(latest))
 			reported, reportTime = latest, time.Now()
 		}
-		_ = sleep(ctx, min(pollInterval+elapsed/50, progressInterval)) // The next iteration reports the end of ctx.
+		wait.Sleep(ctx, min(pollInterval+elapsed/50, progressInterval)) // The next iteration reports the end of ctx.
 	}
 }
 

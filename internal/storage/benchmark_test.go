@@ -82,7 +82,7 @@ func BenchmarkRestart(b *testing.B) {
 		}
 	}
 	cluster.configure = func(options *storage.Options) {
-		options.Logs, options.Directory, options.Tiles, options.RepairDelay = logs, node.directory, uncreatedShard{}, 0
+		options.Logs, options.Directory, options.WriteSet, options.RepairDelay = logs, node.directory, uncreatedShard{}, 0
 	}
 	cluster.startAll()
 	for b.Loop() {

@@ -3,11 +3,13 @@ package storage_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,8 +37,9 @@ const (
 )
 
 var (
-	testLog     = &ct.Log{Name: testShard, ID: ct.LogID{1}}
-	testContent segmenttest.Log
+	testLog         = &ct.Log{Name: testShard, ID: ct.LogID{1}}
+	errWriteSetDown = errors.New("write set is unreachable")
+	testContent     segmenttest.Log
 	// builtSegments maps a ct.SegmentIndex to a func() []byte.
 	builtSegments sync.Map
 )
@@ -73,13 +76,15 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 // testCluster is a set of storage nodes with real disks, gRPC and etcd, and
 // with a fake membership table and fake WALs.
 type testCluster struct {
-	t         testing.TB
-	peers     *peertest.Cluster
-	nodes     []*testNode
-	etcd      *faultyKV
-	content   *segmenttest.Log
-	table     atomic.Pointer[[]topology.Node]
-	configure func(*storage.Options)
+	t              testing.TB
+	peers          *peertest.Cluster
+	nodes          []*testNode
+	etcd           *faultyKV
+	content        *segmenttest.Log
+	table          atomic.Pointer[[]topology.Node]
+	configure      func(*storage.Options)
+	isWriteSetDown atomic.Bool
+	sealedSize     atomic.Uint64
 }
 
 type testNode struct {
@@ -113,7 +118,18 @@ func (c *testCluster) Nodes() []topology.Node { return *c.table.Load() }
 func (c *testCluster) Synced() bool           { return true }
 
 func (c *testCluster) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]byte, error) {
+	if c.isWriteSetDown.Load() {
+		return nil, errWriteSetDown
+	}
 	return c.content.ReadTile(tile)
+}
+
+func (c *testCluster) ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	if c.isWriteSetDown.Load() {
+		return 0, 0, errWriteSetDown
+	}
+	sealed = ct.TreeSize(c.sealedSize.Load())
+	return sealed, sealed, nil
 }
 
 func (c *testCluster) startAll() {
@@ -172,7 +188,7 @@ func (n *testNode) start() {
 	n.Peer = c.peers.Add(n.Name, n.Roles...)
 	n.metrics = prometheus.NewRegistry()
 	options := c.getClientOptions(n.Pool)
-	options.Name, options.Directory, options.Server, options.Tiles = n.Name, n.directory, n.Server, c
+	options.Name, options.Directory, options.Server, options.WriteSet = n.Name, n.directory, n.Server, c
 	options.Registerer, options.RepairDelay = n.metrics, repairDelay
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)
 	options.Fail = func(err error) { c.t.Errorf("node %s failed: %v", n.Name, err) }
@@ -215,6 +231,18 @@ func (n *testNode) wipe() {
 func (n *testNode) waitUntilReady() {
 	n.cluster.t.Helper()
 	waitUntil(n.cluster.t, fmt.Sprintf("node %s is ready", n.Name), func() bool { return len(n.store.Waiting()) == 0 })
+}
+
+// waitUntilBlockedBy fails the test if the node becomes ready before it reports reason.
+func (n *testNode) waitUntilBlockedBy(reason string) {
+	n.cluster.t.Helper()
+	waitUntil(n.cluster.t, fmt.Sprintf("node %s reports %q", n.Name, reason), func() bool {
+		waiting := n.store.Waiting()
+		if len(waiting) == 0 {
+			n.cluster.t.Fatalf("node %s is ready, expected it to report %q", n.Name, reason)
+		}
+		return strings.Contains(waiting[0], reason)
+	})
 }
 
 func (n *testNode) waitUntilTrimmed(size ct.TreeSize) {

@@ -16,12 +16,17 @@ import (
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 type uncreatedShard struct{}
 
 func (uncreatedShard) ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error) {
-	return nil, errors.New("shard has not been created")
+	return nil, writeset.ErrNotCreated
+}
+
+func (uncreatedShard) ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	return 0, 0, writeset.ErrNotCreated
 }
 
 // buildForeignSegment returns a well-formed segment 0 with other timestamps.
@@ -43,7 +48,7 @@ func buildForeignSegment(t *testing.T) []byte {
 func TestStoreSegmentBeforeShardIsCreated(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 4)
-	cluster.configure = func(options *storage.Options) { options.Tiles = uncreatedShard{} }
+	cluster.configure = func(options *storage.Options) { options.WriteSet = uncreatedShard{} }
 	cluster.startAll()
 	ctx, id, file, root := t.Context(), getID(0), getSegmentFile(t, 0), getRoot(t, 0)
 	operator := cluster.openClient(pki.RoleOperator)

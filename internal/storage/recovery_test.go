@@ -65,13 +65,7 @@ func TestLossSurvivesRestartsUntilEnoughCopiesAreVerified(t *testing.T) {
 	for range 2 {
 		wiped.wipe()
 		wiped.start()
-		waitUntil(t, "the node reports its loss", func() bool {
-			waiting := wiped.store.Waiting()
-			if len(waiting) == 0 {
-				t.Fatal("node is ready although no copy of its lost segment is reachable")
-			}
-			return strings.Contains(waiting[0], storage.ErrUnavailable.Error())
-		})
+		wiped.waitUntilBlockedBy(storage.ErrUnavailable.Error())
 	}
 	cluster.nodes[1].start()
 	wiped.waitUntilReady()
@@ -102,6 +96,70 @@ func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
 	if first.holds(1) {
 		t.Fatal("node copied a segment that it never lost")
 	}
+}
+
+func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 20)
+	cluster.configure = func(options *storage.Options) {
+		disableRepair(options)
+		options.LockNeverRollsBack = true
+	}
+	writeCopies(0, cluster.nodes[:2]...)
+	cluster.startAll()
+	stale := cluster.nodes[0]
+	stale.wipe()
+	cluster.wipeCatalog()
+	stale.start()
+	stale.waitUntilReady()
+	if copyCount := len(cluster.listHolders(0)); copyCount < 2 {
+		t.Fatalf("node is ready while the segment has %d copies", copyCount)
+	}
+}
+
+func TestSealedSegmentThatNoNodeReportsIsPresumedLost(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	cluster.configure = disableRepair
+	cluster.sealedSize.Store(ct.SegmentSize)
+	cluster.isWriteSetDown.Store(true)
+	stale, holder := cluster.nodes[0], cluster.nodes[2]
+	writeCopies(0, holder)
+	cluster.nodes[1].start()
+	stale.start()
+	stale.waitUntilBlockedBy(errWriteSetDown.Error())
+	cluster.isWriteSetDown.Store(false)
+	stale.waitUntilBlockedBy("[n3]")
+	holder.start()
+	stale.waitUntilReady()
+	if copyCount := len(cluster.listHolders(0)); copyCount < 2 {
+		t.Fatalf("node is ready while the segment has %d copies", copyCount)
+	}
+}
+
+func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.isWriteSetDown.Store(true)
+	wiped, intact := cluster.nodes[0], cluster.nodes[1]
+	writeCopies(0, wiped, intact)
+	foreign := buildForeignSegment(t)
+	for _, node := range cluster.nodes[2:] {
+		node.writeFile(getID(0), foreign)
+	}
+	cluster.startAll()
+	intact.stop()
+	wiped.wipe()
+	wiped.start()
+	wiped.waitUntilBlockedBy(errWriteSetDown.Error())
+	time.Sleep(observationPeriod)
+	if _, err := os.Stat(wiped.getPath(getID(0))); err == nil || len(wiped.store.Waiting()) == 0 {
+		t.Fatalf("node accepted an unverified copy (Stat error %v)", err)
+	}
+	cluster.isWriteSetDown.Store(false)
+	intact.start()
+	wiped.waitUntilReady()
+	cluster.waitForCopies(0, 3)
 }
 
 func TestCorruptCopyIsNotServedAndIsReplaced(t *testing.T) {

@@ -14,6 +14,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -35,6 +36,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/sealing"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 const (
@@ -57,9 +59,10 @@ type Registry interface {
 	Synced() bool
 }
 
-// TileReader reads published tiles of level ct.SegmentLevel from the write set.
-type TileReader interface {
+// WriteSet is the part of *writeset.Client that a Store uses. Its calls time out by themselves.
+type WriteSet interface {
 	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
 }
 
 // Options configures a Store. A node without the storage role, or an operator's
@@ -78,7 +81,11 @@ type Options struct {
 	Name       topology.NodeName
 	Server     grpc.ServiceRegistrar
 	GetReplica func(ct.ShardName) Replica
-	Tiles      TileReader
+	WriteSet   WriteSet
+	// LockNeverRollsBack is set for the embedded lock, which may lose a catalog
+	// record but never returns an old one. A starting node then causes no call to
+	// every other node. See journal/segment-catalog.md.
+	LockNeverRollsBack bool
 	// ReadWriteSet returns the members of a shard's write set.
 	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
 	// Fail is called after an unrecoverable disk error.
@@ -148,6 +155,7 @@ func Open(options Options) (*Store, error) {
 	})
 	s.repair = repair.NewService(repair.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
+		ReadBounds: s.readBounds, LockNeverRollsBack: options.LockNeverRollsBack,
 		Delay: cmp.Or(options.RepairDelay, defaultRepairDelay), Etcd: options.Etcd, Client: s.client, Logger: logger,
 	})
 	storagepb.RegisterSegmentsServer(options.Server, server)
@@ -213,8 +221,15 @@ func (s *Store) findLogID(shard ct.ShardName) (ct.LogID, error) {
 func (s *Store) readRoot(ctx context.Context, id segment.ID) (ct.Hash, error) {
 	for _, log := range s.options.Logs {
 		if log.ID == id.Log {
-			return id.ReadRoot(func(tile ct.Tile) ([]byte, error) { return s.options.Tiles.ReadTile(ctx, log.Name, tile) })
+			return id.ReadRoot(func(tile ct.Tile) ([]byte, error) { return s.options.WriteSet.ReadTile(ctx, log.Name, tile) })
 		}
 	}
 	return ct.Hash{}, fmt.Errorf("log %x is not configured", id.Log[:])
+}
+
+func (s *Store) readBounds(ctx context.Context, shard ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	if sealed, published, err = s.options.WriteSet.ReadBounds(ctx, shard); errors.Is(err, writeset.ErrNotCreated) {
+		return 0, 0, nil
+	}
+	return sealed, published, err
 }

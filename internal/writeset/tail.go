@@ -137,3 +137,20 @@ func (c *Client) ReadKeys(ctx context.Context, name ct.ShardName, start ct.LeafI
 	}
 	return protocol.ParseKeyRecords(response.Content)
 }
+
+// ReadBounds returns the size below which a member has trimmed its entries, which
+// are therefore in segments, and the size of the current checkpoint.
+func (c *Client) ReadBounds(ctx context.Context, name ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	checkpoint, err := c.ReadCheckpoint(ctx, name)
+	if err != nil {
+		return 0, 0, err
+	}
+	for sealed = checkpoint.Size - checkpoint.Size%ct.SegmentSize; sealed > 0; sealed -= ct.SegmentSize {
+		if _, err := c.ReadKeys(ctx, name, ct.LeafIndex(sealed-1), 1); errors.Is(err, ErrSealed) {
+			break
+		} else if err != nil {
+			return 0, 0, err
+		}
+	}
+	return sealed, checkpoint.Size, nil
+}

@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/harness"
 	"navarretrust.example/tilelog/internal/harness/disk"
 	"navarretrust.example/tilelog/internal/load"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // MaxFailoverGap is the limit for writes to resume after a sequencer is killed or paused.
@@ -123,9 +124,6 @@ func (run *runner) selectTargets(ctx context.Context, round Round, event *Event)
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, time.Until(deadline))
 	return ctx.Err()
 }

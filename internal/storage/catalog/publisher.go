@@ -93,7 +93,8 @@ func (p *Publisher) Publish(ctx context.Context) error {
 			p.disk.Expect(logID, recorded)
 		}
 		inventories[logID] = p.disk.GetInventory(logID)
-		if isMalformed || !recorded.Equal(inventories[logID]) {
+		// An empty record is written too, because a missing one may have been lost.
+		if revision == 0 || isMalformed || !recorded.Equal(inventories[logID]) {
 			value, err := proto.Marshal(inventories[logID].Encode())
 			if err != nil {
 				return err

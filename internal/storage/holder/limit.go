@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -79,7 +79,7 @@ func (q *transferQueue) acquire(ctx context.Context, priority storagepb.Priority
 		ctx, cancel := context.WithTimeout(ctx, maxDeferral)
 		defer cancel()
 		for q.urgentCount.Load() > 0 && ctx.Err() == nil {
-			remote.Sleep(ctx, deferralPollInterval)
+			wait.Sleep(ctx, deferralPollInterval)
 		}
 	}
 	return func() {

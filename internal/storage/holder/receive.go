@@ -96,9 +96,13 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 // installCopy stores the file that receive writes, after recomputing its hashes
 // and keys from its entries. It never replaces a copy that has another root.
 func (s *Server) installCopy(ctx context.Context, id segment.ID, receive func(io.Writer) error) error {
+	verifyRoot, err := s.newRootVerifier(ctx, id)
+	if err != nil {
+		return err
+	}
 	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
 	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
-		if err := s.verifyRoot(ctx, id, reader); err != nil {
+		if err := verifyRoot(reader); err != nil {
 			return err
 		}
 		if err := reader.VerifyEntries(func(ct.Tile, []byte) error { return ctx.Err() }); err != nil {

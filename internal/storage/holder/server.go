@@ -9,7 +9,6 @@ import (
 	"math"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -30,7 +29,6 @@ import (
 )
 
 const (
-	rootTimeout = 500 * time.Millisecond
 	// verifyRateFactor relates the rate of verification, which only reads the
 	// local disk, to the rate of transfers.
 	verifyRateFactor = 4
@@ -41,7 +39,7 @@ type Options struct {
 	Disk      *disk.Disk
 	Publisher *catalog.Publisher
 	Client    *remote.Client
-	// ReadRoot returns the published root of a segment.
+	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
 	// IsSealing reports whether this node is building or distributing a segment.
 	IsSealing func(segment.ID) bool

@@ -12,6 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 // Stat implements the Segments service. A missing copy is not an error.
@@ -55,7 +56,11 @@ func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Li
 		if _, err := reader.WriteTo(limitRate(ctx, io.Discard, limiter)); err != nil {
 			return err
 		}
-		return s.verifyRoot(ctx, id, reader)
+		verifyRoot, err := s.newRootVerifier(ctx, id)
+		if err != nil {
+			return err
+		}
+		return verifyRoot(reader)
 	})
 }
 
@@ -80,15 +85,16 @@ func (s *Server) confirmCopy(id segment.ID, check func(*segment.Reader) error) (
 	return &report, nil
 }
 
-// verifyRoot compares the root of a copy with the published root. If the log
-// has none to offer, because it is being imported or its write set is down, the
-// copy passes: repair must not depend on writes, its root was checked when it
-// was built, and scrubbing checks it again.
-func (s *Server) verifyRoot(ctx context.Context, id segment.ID, reader *segment.Reader) error {
-	ctx, cancel := context.WithTimeout(ctx, rootTimeout)
-	defer cancel()
-	if root, err := s.options.ReadRoot(ctx, id); err == nil {
-		return reader.VerifyRoot(root)
+// newRootVerifier returns a function that compares a copy's root with the published
+// root. It fails while the write set is unreachable, so no copy is then received or
+// reported as verified. A shard that is being imported has published nothing; the
+// importer compares the roots itself.
+func (s *Server) newRootVerifier(ctx context.Context, id segment.ID) (func(*segment.Reader) error, error) {
+	root, err := s.options.ReadRoot(ctx, id)
+	if errors.Is(err, writeset.ErrNotCreated) {
+		return func(*segment.Reader) error { return nil }, nil
+	} else if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return nil
+	return func(reader *segment.Reader) error { return reader.VerifyRoot(root) }, nil
 }

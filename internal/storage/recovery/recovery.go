@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -23,21 +22,19 @@ import (
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/holder"
-	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
-	retryInterval = 100 * time.Millisecond
+	retryInterval        = 100 * time.Millisecond
+	retryIntervalPerNode = time.Millisecond
 	// An unchanged node rechecks its records every minPublishInterval plus
 	// publishIntervalPerNode for each storage node, so that the whole cluster
 	// sends the lock fewer than 50 reads a second.
 	minPublishInterval     = 2 * time.Second
 	publishIntervalPerNode = 20 * time.Millisecond
-	// maxCrossCheckNodes is the size of the largest cluster in which a starting
-	// node reads the inventories of all others.
-	maxCrossCheckNodes = 16
 	// silentPeerTimeout is how long a starting node waits for a peer without a
 	// catalog record before it presumes that the peer holds nothing.
 	silentPeerTimeout = 10 * time.Second
@@ -51,7 +48,7 @@ type Options struct {
 	IsRegistered func() bool
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
-	// ReadRoot returns the published root of a segment.
+	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot            func(context.Context, segment.ID) (ct.Hash, error)
 	ScrubBytesPerSecond int
 	Etcd                clientv3.KV
@@ -67,6 +64,8 @@ type Recovery struct {
 	options Options
 	// publishedAt is when the first Publish succeeded. Only the assessment uses it.
 	publishedAt time.Time
+	// presumedLost has the losses without a record. It is constant after the assessment.
+	presumedLost map[ct.LogID]*roaring.Bitmap
 	// isAssessed is set once the inventory lists everything lost before this boot.
 	isAssessed atomic.Bool
 	// lastFailure is the latest error of the current phase, for Waiting.
@@ -74,7 +73,9 @@ type Recovery struct {
 }
 
 // New returns a Recovery that is waiting until it has run.
-func New(options Options) *Recovery { return &Recovery{options: options} }
+func New(options Options) *Recovery {
+	return &Recovery{options: options, presumedLost: make(map[ct.LogID]*roaring.Bitmap)}
+}
 
 // Waiting is empty once everything that the node lost has f+1 verified copies.
 func (r *Recovery) Waiting() []string {
@@ -96,7 +97,7 @@ func (r *Recovery) Waiting() []string {
 func (r *Recovery) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.scrubNewest(ctx) })
-	for delay := time.Duration(0); remote.Sleep(ctx, delay); delay = retryInterval {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = retryInterval + time.Duration(len(r.options.Client.GetTable()))*retryIntervalPerNode {
 		if !r.options.IsRegistered() {
 			continue
 		}
@@ -113,6 +114,7 @@ func (r *Recovery) Run(ctx context.Context) {
 	r.isAssessed.Store(true)
 
 	group.Go(func() { r.runPublisher(ctx) })
+	group.Go(func() { r.runHeaderScrubber(ctx) })
 	group.Go(func() { r.runScrubber(ctx) })
 	group.Go(func() { r.runRestorer(ctx) })
 	group.Wait()
@@ -125,61 +127,44 @@ func (r *Recovery) assessLosses(ctx context.Context) error {
 	if r.publishedAt.IsZero() {
 		r.publishedAt = time.Now()
 	}
-	table := r.options.Client.GetTable()
-	if len(table) > maxCrossCheckNodes {
-		return nil
-	}
+	deficient := make([]*roaring.Bitmap, len(r.options.Logs))
 	var group errgroup.Group
-	for _, log := range r.options.Logs {
-		group.Go(func() error { return r.crossCheck(ctx, log.ID, table) })
+	for i, log := range r.options.Logs {
+		group.Go(func() (err error) {
+			deficient[i], err = r.listUnrecordedLosses(ctx, log.ID)
+			return err
+		})
 	}
-	return group.Wait()
-}
-
-// crossCheck covers a catalog that was rolled back together with this disk. A
-// segment that fewer than f+1 hosts account for has lost a copy unnoticed, and
-// this node must assume that the copy was its own.
-func (r *Recovery) crossCheck(ctx context.Context, logID ct.LogID, table placement.Table) error {
-	view, err := catalog.ReadView(ctx, r.options.Etcd, logID)
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	peers := table.Filter(func(node topology.Node) bool { return node.Name != r.options.Name })
-	isUnaccounted := func(node topology.Node) bool {
-		_, found := view[node.Name]
-		return !found
+	for i, log := range r.options.Logs {
+		r.presumedLost[log.ID] = deficient[i]
+		r.options.Disk.Expect(log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient[i]})
 	}
-	// After a cold start the catalog is empty and running peers may be marked down.
-	asked := peers.Filter(func(node topology.Node) bool { return placement.IsLive(node) || isUnaccounted(node) })
-	maps.Copy(view, r.options.Client.ReadInventories(ctx, logID, asked.Names()))
-	held := r.options.Disk.GetInventory(logID).Held
-	for name, inventory := range view {
-		view[name] = catalog.Inventory{Held: roaring.AndNot(inventory.Held, held), Lost: inventory.Lost}
-	}
-	suspects := catalog.NewInventory()
-	requiredCopies := r.options.GetRequiredCopies()
-	for index, holders := range view.ListHolders() {
-		if table.Select(holders).CountHosts() < requiredCopies {
-			suspects.Lost.Add(uint32(index))
-		}
-	}
-	suspects.Lost.AndNot(held)
-	for name, inventory := range view {
-		if _, isMember := table.Find(name); isMember {
-			suspects.Lost.AndNot(inventory.Lost) // That node knows, and is not ready.
-		}
-	}
-	if silent := peers.Filter(isUnaccounted); len(silent) > 0 && !suspects.Lost.IsEmpty() && time.Since(r.publishedAt) < silentPeerTimeout {
-		return fmt.Errorf("nodes %v have not reported their segments", silent.Names())
-	}
-	r.options.Disk.Expect(logID, suspects)
 	return nil
+}
+
+// listUnrecordedLosses covers a catalog that was emptied or rolled back together
+// with this disk. A segment that fewer than f+1 hosts account for has lost a copy,
+// and this node must assume that the copy was its own.
+func (r *Recovery) listUnrecordedLosses(ctx context.Context, logID ct.LogID) (*roaring.Bitmap, error) {
+	deficient, silentNodes, err := r.options.Client.Survey(ctx, logID)
+	if err != nil {
+		return nil, err
+	}
+	own := r.options.Disk.GetInventory(logID)
+	deficient.AndNot(roaring.Or(own.Held, own.Lost))
+	if len(silentNodes) > 0 && !deficient.IsEmpty() && time.Since(r.publishedAt) < silentPeerTimeout {
+		return nil, fmt.Errorf("nodes %v have not reported their segments", silentNodes)
+	}
+	return deficient, nil
 }
 
 // runPublisher publishes each change of the inventory, and periodically repairs
 // records that the lock has lost.
 func (r *Recovery) runPublisher(ctx context.Context) {
-	for remote.Sleep(ctx, retryInterval) {
+	for wait.Sleep(ctx, retryInterval) {
 		interval := minPublishInterval + publishIntervalPerNode*time.Duration(len(r.options.Client.GetTable()))
 		if r.options.Publisher.Publish(ctx) != nil {
 			interval /= 16

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 )
 
 func (r *Recovery) runRestorer(ctx context.Context) {
-	for delay := time.Duration(0); remote.Sleep(ctx, delay); {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		var hasFailed atomic.Bool
 		var group errgroup.Group
 		group.SetLimit(restoreConcurrency)
@@ -39,7 +40,7 @@ func (r *Recovery) runRestorer(ctx context.Context) {
 						err = fmt.Errorf("shard %s: %w", log.Name, err)
 						r.lastFailure.Store(&err)
 						hasFailed.Store(true)
-						remote.Sleep(ctx, retryInterval)
+						wait.Sleep(ctx, retryInterval)
 					}
 					return nil
 				})
@@ -57,6 +58,9 @@ func (r *Recovery) runRestorer(ctx context.Context) {
 func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
 	client := r.options.Client
 	holders := remote.ListHolders(client.FindCopies(ctx, id, r.options.Name))
+	if r.presumedLost[id.Log].Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
+		return r.options.Disk.DismissLoss(id) // Its holders were only late to start.
+	}
 	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, false))
 	if len(holders) == 0 {
 		if err := r.salvageSegment(ctx, id); err != nil {
@@ -78,9 +82,7 @@ func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
 // salvageSegment rebuilds a segment of which every copy is damaged, from the
 // data tiles that are intact in one copy or another.
 func (r *Recovery) salvageSegment(ctx context.Context, id segment.ID) error {
-	rootContext, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	root, err := r.options.ReadRoot(rootContext, id)
+	root, err := r.options.ReadRoot(ctx, id)
 	if err != nil {
 		return fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -12,14 +13,15 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/holder"
-	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
 	// startupScrubTimeout bounds the scrubbing that precedes readiness.
 	startupScrubTimeout = 300 * time.Millisecond
 	headersPerSecond    = 1000
+	rootRetryInterval   = 5 * time.Second
 	// scrubInterval is the shortest time between the starts of two full passes.
 	scrubInterval = 6 * time.Hour
 )
@@ -38,21 +40,39 @@ func (r *Recovery) scrubNewest(ctx context.Context) {
 	})
 }
 
-// runScrubber finds missing and truncated files in a quick pass over the
-// headers, and then reads every byte. Each pass starts at a random position, so
-// that a node that restarts often still covers its whole disk.
+// runHeaderScrubber finds missing, truncated and foreign files. It repeats a pass
+// in which the published roots of some log were unavailable.
+func (r *Recovery) runHeaderScrubber(ctx context.Context) {
+	limiter := rate.NewLimiter(headersPerSecond, 1)
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+		for logs := r.options.Logs; len(logs) > 0 && ctx.Err() == nil; wait.Sleep(ctx, rootRetryInterval) {
+			logs = slices.DeleteFunc(slices.Clone(logs), func(log *ct.Log) bool { return r.scrubHeaders(ctx, log.ID, limiter) == nil })
+		}
+		delay = scrubInterval
+	}
+}
+
+func (r *Recovery) scrubHeaders(ctx context.Context, logID ct.LogID, limiter *rate.Limiter) error {
+	for index := range roaring.Values(r.options.Disk.GetInventory(logID).Held) {
+		id := segment.ID{Log: logID, Index: ct.SegmentIndex(index)}
+		root, err := r.options.ReadRoot(ctx, id)
+		if err := errors.Join(err, limiter.Wait(ctx)); err != nil {
+			return err
+		}
+		// Inspect sets a bad copy aside, and the full scrub logs other errors.
+		_ = r.options.Disk.Inspect(id, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
+	}
+	return nil
+}
+
+// runScrubber reads every byte. Each pass starts at a random position, so that a
+// node that restarts often still covers its whole disk.
 func (r *Recovery) runScrubber(ctx context.Context) {
-	headerLimiter, byteLimiter := rate.NewLimiter(headersPerSecond, 1), holder.NewLimiter(r.options.ScrubBytesPerSecond)
+	limiter := holder.NewLimiter(r.options.ScrubBytesPerSecond)
 	for ctx.Err() == nil {
 		nextPass := time.Now().Add(scrubInterval)
-		r.visitHeld(ctx, 0, func(id segment.ID) {
-			if headerLimiter.Wait(ctx) == nil {
-				// Inspect sets a bad copy aside, and the next pass logs other errors.
-				_ = r.options.Disk.Inspect(id, func(*segment.Reader) error { return nil })
-			}
-		})
-		r.visitHeld(ctx, rand.Uint32(), func(id segment.ID) { r.scrubSegment(ctx, id, byteLimiter) })
-		remote.Sleep(ctx, time.Until(nextPass))
+		r.visitHeld(ctx, rand.Uint32(), func(id segment.ID) { r.scrubSegment(ctx, id, limiter) })
+		wait.Sleep(ctx, time.Until(nextPass))
 	}
 }
 

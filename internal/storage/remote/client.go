@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // ErrUnavailable reports that no intact copy of a segment could be reached. It
@@ -109,7 +110,7 @@ func callAll[T any](ctx context.Context, c *Client, names []topology.NodeName, t
 			replies[i] = Reply[T]{Node: name, Value: value, Err: err}
 		})
 		group.Go(func() {
-			for Sleep(ctx, time.Second) {
+			for wait.Sleep(ctx, time.Second) {
 				if node, found := c.GetTable().Find(name); found && !placement.IsLive(node) {
 					cancel()
 				}
@@ -118,15 +119,6 @@ func callAll[T any](ctx context.Context, c *Client, names []topology.NodeName, t
 	}
 	group.Wait()
 	return replies
-}
-
-// Sleep waits for duration, and returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }
 
 // receiveChunks passes each chunk of stream to consume, which may retain it.

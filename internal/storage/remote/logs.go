@@ -6,9 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -17,6 +21,10 @@ const (
 	inventoryTimeout = 500 * time.Millisecond
 	// maxBroadcastCalls bounds the concurrency of a call to every node.
 	maxBroadcastCalls = 64
+	// A survey is requested from the coordinator and then from its successors.
+	surveyorCount    = 3
+	surveyHedgeDelay = time.Second
+	surveyTimeout    = time.Minute
 )
 
 // ReadInventories returns a log's inventories from those nodes that answer.
@@ -29,12 +37,34 @@ func (c *Client) ReadInventories(ctx context.Context, logID ct.LogID, names []to
 		return catalog.ParseInventory(response)
 	}
 	view := make(catalog.View)
-	for _, reply := range callAll(ctx, c, names, inventoryTimeout, read) {
-		if reply.Err == nil {
-			view[reply.Node] = reply.Value
+	for batch := range slices.Chunk(names, maxBroadcastCalls) {
+		for _, reply := range callAll(ctx, c, batch, inventoryTimeout, read) {
+			if reply.Err == nil {
+				view[reply.Node] = reply.Value
+			}
 		}
 	}
 	return view
+}
+
+// Survey returns the segments of a log that are on fewer than f+1 hosts, and
+// some of the nodes whose copies are unknown.
+func (c *Client) Survey(ctx context.Context, logID ct.LogID) (deficient *roaring.Bitmap, silentNodes []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var surveyors []topology.NodeName
+	for remaining := c.GetTable().Filter(placement.IsLive); len(remaining) > 0 && len(surveyors) < surveyorCount; {
+		surveyors = append(surveyors, remaining.ChooseCoordinator(logID))
+		remaining = remaining.Filter(func(node topology.Node) bool { return !slices.Contains(surveyors, node.Name) })
+	}
+	result, err := hedge.Read(ctx, surveyors, surveyHedgeDelay, func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
+		return storagepb.NewCoordinatorClient(c.options.Pool.Conn(name, peer.Repair)).Survey(ctx, &storagepb.LogRequest{LogId: logID[:]})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	inventory, err := catalog.ParseInventory(result.GetDeficient())
+	return inventory.Lost, result.GetSilentNodes(), err
 }
 
 // ReadRedundancy asks a log's coordinator for its latest figures.

@@ -17,6 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -133,7 +134,7 @@ func (s *search) runAttempt(ctx context.Context, name topology.NodeName, read fu
 		return errAlreadyTried
 	}
 	for s.runningCount.Load() > 0 && !s.client.hedgeLimiter.Allow() {
-		if !Sleep(ctx, s.hedgeDelay) {
+		if !wait.Sleep(ctx, s.hedgeDelay) {
 			return ctx.Err()
 		}
 	}

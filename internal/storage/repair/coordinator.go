@@ -20,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -98,7 +99,7 @@ func (c *coordinator) run(ctx context.Context) {
 			c.latest.Store(nil)
 			c.downSince = nil
 		}
-		remote.Sleep(ctx, interval-time.Since(startedAt))
+		wait.Sleep(ctx, interval-time.Since(startedAt))
 	}
 }
 
@@ -209,7 +210,7 @@ func (c *coordinator) executeTask(ctx context.Context, planned task) outcome {
 		result.err = errors.Join(result.err, c.options.Client.RemoveCopies(ctx, id, surplus.Names(), keepers))
 	}
 	if result.err != nil {
-		remote.Sleep(ctx, failureDelay)
+		wait.Sleep(ctx, failureDelay)
 	}
 	return result
 }

@@ -33,6 +33,10 @@ type Options struct {
 	IsRegistered func() bool
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
+	// ReadBounds returns a shard's sealed and published sizes, or zeros if it is not created.
+	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	// LockNeverRollsBack means that a catalog record is either current or absent.
+	LockNeverRollsBack bool
 	// Delay is how long a node is down before its copies are replaced.
 	Delay  time.Duration
 	Etcd   clientv3.KV
@@ -45,13 +49,15 @@ type Options struct {
 type Service struct {
 	storagepb.UnimplementedCoordinatorServer
 	coordinators map[ct.LogID]*coordinator
+	surveyors    map[ct.LogID]*surveyor
 }
 
 // NewService returns a service, which the caller registers.
 func NewService(options Options) *Service {
-	service := &Service{coordinators: make(map[ct.LogID]*coordinator)}
+	service := &Service{coordinators: make(map[ct.LogID]*coordinator), surveyors: make(map[ct.LogID]*surveyor)}
 	for _, log := range options.Logs {
 		service.coordinators[log.ID] = newCoordinator(options, log)
+		service.surveyors[log.ID] = &surveyor{options: options, log: log}
 	}
 	return service
 }

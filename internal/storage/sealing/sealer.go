@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -102,7 +103,7 @@ func (s *Sealer) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	var running sync.Map
-	for remote.Sleep(ctx, pollInterval) {
+	for wait.Sleep(ctx, pollInterval) {
 		for _, log := range s.options.Logs {
 			replica := s.options.GetReplica(log.Name)
 			first, limit := getPendingRange(replica)
@@ -131,7 +132,7 @@ type job struct {
 
 // run returns once the segment has left the WAL, by trimming or otherwise.
 func (j *job) run(ctx context.Context) {
-	for delay := time.Duration(0); remote.Sleep(ctx, delay); {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
 		if first, limit := getPendingRange(j.replica); j.id.Index < first || j.id.Index >= limit {
 			return
 		}

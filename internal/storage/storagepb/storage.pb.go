@@ -820,6 +820,60 @@ func (x *Redundancy) GetSegmentsByCopyCount() []uint64 {
 	return nil
 }
 
+type SurveyResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its lost set has the segments with copies on fewer than f+1 hosts.
+	Deficient *Inventory `protobuf:"bytes,1,opt,name=deficient,proto3" json:"deficient,omitempty"`
+	// Some of the nodes that have no catalog record and did not answer.
+	SilentNodes   []string `protobuf:"bytes,2,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResult) Reset() {
+	*x = SurveyResult{}
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResult) ProtoMessage() {}
+
+func (x *SurveyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
+func (*SurveyResult) Descriptor() ([]byte, []int) {
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SurveyResult) GetDeficient() *Inventory {
+	if x != nil {
+		return x.Deficient
+	}
+	return nil
+}
+
+func (x *SurveyResult) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
 var File_internal_storage_storagepb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
@@ -875,7 +929,10 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1d.tilelog.storage.v1.InventoryR\x05value:\x028\x01\"A\n" +
 	"\n" +
 	"Redundancy\x123\n" +
-	"\x16segments_by_copy_count\x18\x01 \x03(\x04R\x13segmentsByCopyCount*N\n" +
+	"\x16segments_by_copy_count\x18\x01 \x03(\x04R\x13segmentsByCopyCount\"n\n" +
+	"\fSurveyResult\x12;\n" +
+	"\tdeficient\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.InventoryR\tdeficient\x12!\n" +
+	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes*N\n" +
 	"\bPriority\x12\x17\n" +
 	"\x13PRIORITY_BACKGROUND\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x14\n" +
@@ -890,10 +947,11 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x06Upload\x12!.tilelog.storage.v1.UploadRequest\x1a\x1e.tilelog.storage.v1.CopyStatus(\x01\x12F\n" +
 	"\x06Remove\x12!.tilelog.storage.v1.RemoveRequest\x1a\x19.tilelog.storage.v1.Empty\x12N\n" +
 	"\rReadInventory\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x1d.tilelog.storage.v1.Inventory\x12F\n" +
-	"\tDeleteLog\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x19.tilelog.storage.v1.Empty2\xa7\x01\n" +
+	"\tDeleteLog\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x19.tilelog.storage.v1.Empty2\xf3\x01\n" +
 	"\vCoordinator\x12F\n" +
 	"\x06Locate\x12\x1d.tilelog.storage.v1.SegmentID\x1a\x1d.tilelog.storage.v1.Locations\x12P\n" +
-	"\x0eReadRedundancy\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x1e.tilelog.storage.v1.RedundancyB9Z7navarretrust.example/tilelog/internal/storage/storagepbb\x06proto3"
+	"\x0eReadRedundancy\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x1e.tilelog.storage.v1.Redundancy\x12J\n" +
+	"\x06Survey\x12\x1e.tilelog.storage.v1.LogRequest\x1a .tilelog.storage.v1.SurveyResultB9Z7navarretrust.example/tilelog/internal/storage/storagepbb\x06proto3"
 
 var (
 	file_internal_storage_storagepb_storage_proto_rawDescOnce sync.Once
@@ -908,7 +966,7 @@ func file_internal_storage_storagepb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(Priority)(0),           // 0: tilelog.storage.v1.Priority
 	(*Empty)(nil),           // 1: tilelog.storage.v1.Empty
@@ -925,7 +983,8 @@ var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(*Inventory)(nil),       // 12: tilelog.storage.v1.Inventory
 	(*Locations)(nil),       // 13: tilelog.storage.v1.Locations
 	(*Redundancy)(nil),      // 14: tilelog.storage.v1.Redundancy
-	nil,                     // 15: tilelog.storage.v1.Locations.InventoriesEntry
+	(*SurveyResult)(nil),    // 15: tilelog.storage.v1.SurveyResult
+	nil,                     // 16: tilelog.storage.v1.Locations.InventoriesEntry
 }
 var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 0: tilelog.storage.v1.ReadTileRequest.segment:type_name -> tilelog.storage.v1.SegmentID
@@ -935,37 +994,40 @@ var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 4: tilelog.storage.v1.VerifyRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	2,  // 5: tilelog.storage.v1.UploadRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	2,  // 6: tilelog.storage.v1.RemoveRequest.segment:type_name -> tilelog.storage.v1.SegmentID
-	15, // 7: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
-	12, // 8: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
-	5,  // 9: tilelog.storage.v1.Segments.ReadTile:input_type -> tilelog.storage.v1.ReadTileRequest
-	6,  // 10: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
-	7,  // 11: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
-	2,  // 12: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
-	8,  // 13: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
-	7,  // 14: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
-	9,  // 15: tilelog.storage.v1.Segments.Upload:input_type -> tilelog.storage.v1.UploadRequest
-	10, // 16: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
-	3,  // 17: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
-	3,  // 18: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
-	2,  // 19: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
-	3,  // 20: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
-	4,  // 21: tilelog.storage.v1.Segments.ReadTile:output_type -> tilelog.storage.v1.Chunk
-	4,  // 22: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
-	4,  // 23: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
-	11, // 24: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 25: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 26: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 27: tilelog.storage.v1.Segments.Upload:output_type -> tilelog.storage.v1.CopyStatus
-	1,  // 28: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
-	12, // 29: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
-	1,  // 30: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
-	13, // 31: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
-	14, // 32: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
-	21, // [21:33] is the sub-list for method output_type
-	9,  // [9:21] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 7: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
+	12, // 8: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
+	12, // 9: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
+	5,  // 10: tilelog.storage.v1.Segments.ReadTile:input_type -> tilelog.storage.v1.ReadTileRequest
+	6,  // 11: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
+	7,  // 12: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
+	2,  // 13: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
+	8,  // 14: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
+	7,  // 15: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
+	9,  // 16: tilelog.storage.v1.Segments.Upload:input_type -> tilelog.storage.v1.UploadRequest
+	10, // 17: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
+	3,  // 18: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 19: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
+	2,  // 20: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
+	3,  // 21: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 22: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
+	4,  // 23: tilelog.storage.v1.Segments.ReadTile:output_type -> tilelog.storage.v1.Chunk
+	4,  // 24: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
+	4,  // 25: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
+	11, // 26: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
+	11, // 27: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
+	11, // 28: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
+	11, // 29: tilelog.storage.v1.Segments.Upload:output_type -> tilelog.storage.v1.CopyStatus
+	1,  // 30: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
+	12, // 31: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
+	1,  // 32: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
+	13, // 33: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
+	14, // 34: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
+	15, // 35: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_storagepb_storage_proto_init() }
@@ -979,7 +1041,7 @@ func file_internal_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_storagepb_storage_proto_rawDesc), len(file_internal_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

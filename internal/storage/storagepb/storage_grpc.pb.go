@@ -485,6 +485,7 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 const (
 	Coordinator_Locate_FullMethodName         = "/tilelog.storage.v1.Coordinator/Locate"
 	Coordinator_ReadRedundancy_FullMethodName = "/tilelog.storage.v1.Coordinator/ReadRedundancy"
+	Coordinator_Survey_FullMethodName         = "/tilelog.storage.v1.Coordinator/Survey"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -496,6 +497,8 @@ type CoordinatorClient interface {
 	// Locate lists the holders within the group of 256 segments around a segment.
 	Locate(ctx context.Context, in *SegmentID, opts ...grpc.CallOption) (*Locations, error)
 	ReadRedundancy(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*Redundancy, error)
+	// Survey counts the copies of every segment now. Any storage node answers.
+	Survey(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*SurveyResult, error)
 }
 
 type coordinatorClient struct {
@@ -526,6 +529,16 @@ func (c *coordinatorClient) ReadRedundancy(ctx context.Context, in *LogRequest, 
 	return out, nil
 }
 
+func (c *coordinatorClient) Survey(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*SurveyResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SurveyResult)
+	err := c.cc.Invoke(ctx, Coordinator_Survey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -535,6 +548,8 @@ type CoordinatorServer interface {
 	// Locate lists the holders within the group of 256 segments around a segment.
 	Locate(context.Context, *SegmentID) (*Locations, error)
 	ReadRedundancy(context.Context, *LogRequest) (*Redundancy, error)
+	// Survey counts the copies of every segment now. Any storage node answers.
+	Survey(context.Context, *LogRequest) (*SurveyResult, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -550,6 +565,9 @@ func (UnimplementedCoordinatorServer) Locate(context.Context, *SegmentID) (*Loca
 }
 func (UnimplementedCoordinatorServer) ReadRedundancy(context.Context, *LogRequest) (*Redundancy, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadRedundancy not implemented")
+}
+func (UnimplementedCoordinatorServer) Survey(context.Context, *LogRequest) (*SurveyResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -608,6 +626,24 @@ func _Coordinator_ReadRedundancy_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_Survey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).Survey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_Survey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).Survey(ctx, req.(*LogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -622,6 +658,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadRedundancy",
 			Handler:    _Coordinator_ReadRedundancy_Handler,
+		},
+		{
+			MethodName: "Survey",
+			Handler:    _Coordinator_Survey_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

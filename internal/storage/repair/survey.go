@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// surveyor finds the segments of one log that a starting node may have lost
+// without knowing it, because the lock lost the record of its copies.
+type surveyor struct {
+	options Options
+	log     *ct.Log
+
+	// mutex is held during a survey. The fields after it describe the latest one.
+	mutex     sync.Mutex
+	startedAt time.Time
+	result    *storagepb.SurveyResult
+	err       error
+}
+
+// Survey implements the Coordinator service. Concurrent callers share a survey
+// that starts after their calls, so the load does not grow with their number.
+func (s *Service) Survey(ctx context.Context, request *storagepb.LogRequest) (*storagepb.SurveyResult, error) {
+	if err := peer.RequireRole(ctx, topology.RoleStorage); err != nil {
+		return nil, err
+	}
+	logID, err := storagepb.ParseLogID(request.GetLogId())
+	if err != nil {
+		return nil, err
+	}
+	target, calledAt := s.surveyors[logID], time.Now()
+	if target == nil || !target.options.IsRegistered() {
+		return nil, status.Errorf(codes.FailedPrecondition, "node has not joined a cluster with log %x", logID[:])
+	}
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if target.startedAt.Before(calledAt) {
+		target.startedAt = time.Now()
+		target.result, target.err = target.runSurvey(context.WithoutCancel(ctx)) // Each step has a timeout.
+	}
+	return target.result, target.err
+}
+
+func (s *surveyor) runSurvey(ctx context.Context) (*storagepb.SurveyResult, error) {
+	// A WAL is trimmed after the catalog lists the copies, so the size is read first.
+	sealedSize, _, boundsErr := s.options.ReadBounds(ctx, s.log.Name)
+	view, err := catalog.ReadView(ctx, s.options.Etcd, s.log.ID)
+	if err != nil {
+		return nil, err
+	}
+	table, requiredCopies := s.options.Client.GetTable(), s.options.GetRequiredCopies()
+	isSilent := func(node topology.Node) bool {
+		_, found := view[node.Name]
+		return !found
+	}
+	deficient := listDeficient(view, table, sealedSize, requiredCopies)
+	asked := table.Filter(func(node topology.Node) bool {
+		if placement.IsLive(node) {
+			return isSilent(node) || !s.options.LockNeverRollsBack
+		}
+		// After a cold start, running nodes may be marked down.
+		return isSilent(node) && (!deficient.IsEmpty() || boundsErr != nil)
+	})
+	if len(asked) > 0 {
+		maps.Copy(view, s.options.Client.ReadInventories(ctx, s.log.ID, asked.Names()))
+		deficient = listDeficient(view, table, sealedSize, requiredCopies)
+	}
+	silent := table.Filter(isSilent)
+	if boundsErr != nil && silent.CountHosts() >= max(1, requiredCopies-1) {
+		// The caller and the silent nodes may have had every copy of the newest segment.
+		return nil, boundsErr
+	}
+	const maxSilentNames = 16
+	return &storagepb.SurveyResult{
+		Deficient:   catalog.Inventory{Held: roaring.New(), Lost: deficient}.Encode(),
+		SilentNodes: storagepb.EncodeNames(silent[:min(len(silent), maxSilentNames)].Names()),
+	}, nil
+}
+
+// listDeficient returns the sealed or stored segments that are on fewer than
+// requiredCopies hosts.
+func listDeficient(view catalog.View, table placement.Table, sealedSize ct.TreeSize, requiredCopies int) *roaring.Bitmap {
+	deficient := roaring.New()
+	deficient.AddRange(0, uint64(sealedSize/ct.SegmentSize))
+	for index, holders := range view.ListHolders() {
+		if table.Select(holders).CountHosts() < requiredCopies {
+			deficient.Add(uint32(index))
+		} else {
+			deficient.Remove(uint32(index))
+		}
+	}
+	return deficient
+}
