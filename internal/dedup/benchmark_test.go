@@ -56,22 +56,27 @@ func BenchmarkBuild(b *testing.B) {
 	var usage syscall.Rusage
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(size)/time.Duration(usage.Utime.Nano()+usage.Stime.Nano()).Seconds(), "keys/cpu-s")
-	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 
 	node.stop()
+	evictRuns(b, node.directory)
 	started = time.Now()
 	c.startNodes(node)
 	waitUntil(b, "the store is open", isIndexed)
 	b.ReportMetric(float64(time.Since(started).Milliseconds()), "restart-ms")
 
+	measureLookups(b, "cold-miss", node.Index, 1000, size, false)
+	// Each page of filters covers 2,048 entries, so these lookups load nearly all of them.
+	measureLookups(b, "warming-miss", node.Index, 1000+int(size/256), size, false)
 	measureLookups(b, "local-miss", node.Index, 50_000, size, false)
 	waitUntil(b, "the client has reconnected", func() bool {
 		_, err := c.client.Build(b.Context(), testShard, size)
 		return err == nil
 	})
 	measureLookups(b, "remote-miss", c.client, 5000, size, false)
-	b.ReportMetric(float64(evictTables(b, node.directory))/float64(size), "bytes/key")
+	b.ReportMetric(float64(evictRuns(b, node.directory))/float64(size), "bytes/key")
 	measureLookups(b, "cold-hit", node.Index, 1000, size, true)
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 }
 
 func measureLookups(b *testing.B, name string, index *Index, lookupCount int, size ct.TreeSize, isPresent bool) {
@@ -93,9 +98,9 @@ func measureLookups(b *testing.B, name string, index *Index, lookupCount int, si
 	b.ReportMetric(float64(durations[lookupCount*99/100]), name+"-p99-ns")
 }
 
-// evictTables removes the tables from the page cache and returns their total size.
-func evictTables(b *testing.B, directory string) (byteCount int64) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.sst"))
+// evictRuns removes the runs from the page cache and returns their total size.
+func evictRuns(b *testing.B, directory string) (byteCount int64) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.run"))
 	requireNoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)

@@ -21,15 +21,15 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 )
 
-// A partition is built in runs: one key range, read from every segment and sorted in memory.
+// A partition is built in chunks: one key range, read from every segment and sorted in memory.
 const (
-	// preferredRunKeys takes 48 MiB. Runs grow up to maxRunKeys so that they span
+	// preferredChunkKeys takes 48 MiB. Chunks grow up to maxChunkKeys so that they span
 	// prefixesPerBlock, the unit in which a segment's keys are read from disk.
-	preferredRunKeys = 1 << 20
-	maxRunKeys       = 4 << 20
-	prefixesPerBlock = 256
-	// Runs up to maxSmallRunKeys, as after a restart, do not wait for other shards' builds.
-	maxSmallRunKeys    = 128 << 10
+	preferredChunkKeys = 1 << 20
+	maxChunkKeys       = 4 << 20
+	prefixesPerBlock   = 256
+	// Chunks up to maxSmallChunkKeys, as after a restart, do not wait for other shards' builds.
+	maxSmallChunkKeys  = 128 << 10
 	segmentReaderCount = 8
 	warningInterval    = time.Minute
 )
@@ -48,7 +48,7 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 		case state.held == state.released:
 			return errNothingHeld
 		case state.released != 0:
-			if store.Drop(ctx, state.released) == nil {
+			if store.Drop(state.released) == nil {
 				r.updateState(func(next *replicaState) {
 					next.held, next.released = next.held&^state.released|next.assigned, next.released&^state.released
 					next.rewriteCount++
@@ -71,15 +71,15 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 
 // buildPartition indexes the sealed entries [start, end) of partition.
 func (r *replica) buildPartition(ctx context.Context, store *keystore.Store, partition keystore.Partition, start, end ct.TreeSize) error {
-	prefixCount := choosePrefixesPerRun(int(ct.LeafIndex(end).Segment() - ct.LeafIndex(start).Segment()))
+	prefixCount := choosePrefixesPerChunk(int(ct.LeafIndex(end).Segment() - ct.LeafIndex(start).Segment()))
 	bounds, warnings := partition.KeyRange(), rate.Sometimes{Interval: warningInterval}
-	return store.Ingest(ctx, partition, start, end, func(writeRun func([]segment.IndexedKey) error) error {
+	return store.Ingest(ctx, partition, start, end, func(writeChunk func([]segment.IndexedKey) error) error {
 		for first := int(bounds.First); first <= int(bounds.Last); {
 			if state, _ := r.getState(); state.released.Contains(partition) || state.sealedSize < end {
 				return errBuildObsolete
 			}
 			keyRange := segment.KeyRange{First: uint16(first), Last: uint16(min(first+prefixCount-1, int(bounds.Last)))}
-			err := r.buildRun(ctx, keyRange, start, end, writeRun)
+			err := r.buildChunk(ctx, keyRange, start, end, writeChunk)
 			if err == nil {
 				first += prefixCount
 				continue
@@ -95,37 +95,32 @@ func (r *replica) buildPartition(ctx context.Context, store *keystore.Store, par
 	})
 }
 
-// choosePrefixesPerRun returns a power of two. A segment has one key per 2-byte prefix on average.
-func choosePrefixesPerRun(segmentCount int) int {
-	keyCount := min(max(preferredRunKeys, prefixesPerBlock*segmentCount), maxRunKeys)
+// choosePrefixesPerChunk returns a power of two. A segment has one key per 2-byte prefix on average.
+func choosePrefixesPerChunk(segmentCount int) int {
+	keyCount := min(max(preferredChunkKeys, prefixesPerBlock*segmentCount), maxChunkKeys)
 	return 1 << bits.Len(uint(keyCount/segmentCount/2))
 }
 
-// buildRun passes the sorted entries [start, end) within keyRange to writeRun.
-func (r *replica) buildRun(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, writeRun func([]segment.IndexedKey) error) error {
+// buildChunk passes the sorted entries [start, end) within keyRange to writeChunk.
+func (r *replica) buildChunk(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, writeChunk func([]segment.IndexedKey) error) error {
 	expectedKeyCount := int(end-start) * (int(keyRange.Last-keyRange.First) + 1) >> 16
-	if expectedKeyCount > maxSmallRunKeys {
-		if err := r.index.largeRuns.Acquire(ctx, 1); err != nil {
+	if expectedKeyCount > maxSmallChunkKeys {
+		if err := r.index.largeChunks.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		defer r.index.largeRuns.Release(1)
+		defer r.index.largeChunks.Release(1)
 	}
-	run, err := r.readSegments(ctx, keyRange, start, end, make([]segment.IndexedKey, 0, expectedKeyCount+expectedKeyCount/64))
+	chunk, err := r.readSegments(ctx, keyRange, start, end, make([]segment.IndexedKey, 0, expectedKeyCount+expectedKeyCount/64))
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(run, func(a, b segment.IndexedKey) int {
-		if order := cmp.Compare(binary.BigEndian.Uint64(a.Key[:]), binary.BigEndian.Uint64(b.Key[:])); order != 0 {
-			return order
-		}
-		return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Index, b.Index))
-	})
-	r.index.metrics.builtKeys.Add(float64(len(run)))
-	return writeRun(run)
+	sortKeys(chunk)
+	r.index.metrics.builtKeys.Add(float64(len(chunk)))
+	return writeChunk(chunk)
 }
 
-// readSegments appends the entries [start, end) within keyRange to run, in any order.
-func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, run []segment.IndexedKey) ([]segment.IndexedKey, error) {
+// readSegments appends the entries [start, end) within keyRange to chunk, in any order.
+func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, start, end ct.TreeSize, chunk []segment.IndexedKey) ([]segment.IndexedKey, error) {
 	var mutex sync.Mutex
 	var startedCount atomic.Uint64
 	group, ctx := errgroup.WithContext(ctx)
@@ -143,7 +138,7 @@ func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, s
 				mutex.Lock()
 				for _, key := range keys {
 					if ct.TreeSize(key.Index) >= start {
-						run = append(run, key)
+						chunk = append(chunk, key)
 					}
 				}
 				mutex.Unlock()
@@ -152,5 +147,42 @@ func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, s
 		})
 	}
 	err := group.Wait()
-	return run, err
+	return chunk, err
+}
+
+// sortKeys sorts by key and index. Keys are uniform, so a long list is first
+// distributed in place by its 8 leading bits that vary.
+func sortKeys(keys []segment.IndexedKey) {
+	const minDistributedKeys, groupCount = 48, 256
+	getPrefix := func(key *segment.IndexedKey) uint64 { return binary.BigEndian.Uint64(key.Key[:]) }
+	var varyingBits uint64
+	for i := range keys {
+		varyingBits |= getPrefix(&keys[i]) ^ getPrefix(&keys[0])
+	}
+	if len(keys) < minDistributedKeys || varyingBits < groupCount {
+		slices.SortFunc(keys, func(a, b segment.IndexedKey) int {
+			return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Index, b.Index))
+		})
+		return
+	}
+	shift := bits.Len64(varyingBits) - 8
+	var bounds [groupCount + 1]int
+	for i := range keys {
+		bounds[getPrefix(&keys[i])>>shift%groupCount+1]++
+	}
+	for group := range groupCount {
+		bounds[group+1] += bounds[group]
+	}
+	next := bounds
+	for group := range groupCount {
+		for next[group] < bounds[group+1] {
+			source := next[group]
+			target := &next[getPrefix(&keys[source])>>shift%groupCount]
+			keys[source], keys[*target] = keys[*target], keys[source]
+			*target++
+		}
+		if bounds[group+1]-bounds[group] > 1 {
+			sortKeys(keys[bounds[group]:bounds[group+1]])
+		}
+	}
 }

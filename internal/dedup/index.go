@@ -19,16 +19,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
-	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/topology"
 )
+
+// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
+const mergeBytesPerSecond = 48 << 20
 
 // Registry is the part of *cluster.Registry that an Index uses.
 type Registry interface {
@@ -90,21 +93,23 @@ type Index struct {
 
 	// replicas has one element for each log on a storage node, and none elsewhere.
 	replicas map[ct.LogID]*replica
-	// largeRuns limits the memory and CPU of building, over all shards.
-	largeRuns *semaphore.Weighted
+	// largeChunks limits the memory and CPU of building, over all shards.
+	largeChunks  *semaphore.Weighted
+	mergeLimiter *rate.Limiter
 }
 
 // New returns an Index and, on a storage node, registers its service.
 func New(options Options) (*Index, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	x := &Index{
-		options:     options,
-		logIDs:      map[ct.ShardName]ct.LogID{},
-		assignments: assignment.NewCache(options.Registry),
-		metrics:     newMetrics(options.Registerer),
-		sources:     map[sourceID]*source{},
-		replicas:    map[ct.LogID]*replica{},
-		largeRuns:   semaphore.NewWeighted(1),
+		options:      options,
+		logIDs:       map[ct.ShardName]ct.LogID{},
+		assignments:  assignment.NewCache(options.Registry),
+		metrics:      newMetrics(options.Registerer),
+		sources:      map[sourceID]*source{},
+		replicas:     map[ct.LogID]*replica{},
+		largeChunks:  semaphore.NewWeighted(1),
+		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
 	}
 	for _, log := range options.Logs {
 		x.logIDs[log.Name] = log.ID
@@ -125,11 +130,9 @@ func New(options Options) (*Index, error) {
 
 // Run maintains this node's replicas until ctx ends.
 func (x *Index) Run(ctx context.Context) error {
-	cache := keystore.NewCache(len(x.replicas))
-	defer cache.Unref()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, r := range x.replicas {
-		group.Go(func() error { return r.runStores(ctx, cache) })
+		group.Go(func() error { return r.runStores(ctx) })
 		group.Go(func() error { r.followAssignment(ctx); return nil })
 	}
 	<-ctx.Done()

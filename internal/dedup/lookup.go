@@ -54,15 +54,19 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 	if err != nil || len(keys) == 0 {
 		return nil, err
 	}
+	started := time.Now()
+	defer func() { x.metrics.lookupSeconds.Observe(time.Since(started).Seconds()) }()
+	if results := x.lookupInMemory(logID, keys); results != nil {
+		return results, nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &lookup{
 		index: x, logID: logID, shard: x.assignments.Get(logID), keys: keys, results: make([]Result, len(keys)),
 		knownSize: x.options.WriteSet.LatestCheckpoint(shard).Size, finished: make(chan *attempt),
 	}
-	started, hedges := time.Now(), time.NewTicker(hedgeDelay)
+	hedges := time.NewTicker(hedgeDelay)
 	defer hedges.Stop()
-	defer func() { x.metrics.lookupSeconds.Observe(time.Since(started).Seconds()) }()
 
 	// Counting ticks instead of time keeps a pause of this process from ending the lookup.
 	for remainingHedges := lookupTimeout / hedgeDelay; remainingHedges > 0; {
@@ -88,6 +92,33 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 		return nil, errors.Join(ErrUnavailable, l.lastErr)
 	}
 	return l.results, nil
+}
+
+// lookupInMemory returns nil unless the local replica is current and can answer
+// without waiting for its disk. Such a lookup needs no hedge, and so no goroutine or timer.
+func (x *Index) lookupInMemory(logID ct.LogID, keys []ct.DedupKey) []Result {
+	r := x.replicas[logID]
+	if r == nil {
+		return nil
+	}
+	local, store, current := x.getSource(logID, x.options.Name), r.store.Load(), r.listCurrent()
+	isElsewhere := func(key ct.DedupKey) bool { return !current.Contains(keystore.PartitionOf(key)) }
+	if store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
+		return nil
+	}
+	matches, watermarks, err := store.LookupCached(keys)
+	if err != nil {
+		return nil
+	}
+	results := make([]Result, len(keys))
+	for i, match := range matches {
+		results[i] = newResult(match, watermarks[keystore.PartitionOf(keys[i])], local)
+	}
+	return results
+}
+
+func newResult(match keystore.Match, watermark ct.TreeSize, origin *source) Result {
+	return Result{Found: match.Found, Index: match.Index, Timestamp: match.Timestamp, Watermark: watermark, source: origin}
 }
 
 // lookup is the state of one Lookup call.
@@ -220,7 +251,7 @@ func (l *lookup) mergeAttempt(a *attempt) {
 		match, watermark := matches[0], a.answer.watermarks[partition]
 		matches = matches[1:]
 		if best := l.results[i]; !best.Found && (match.Found || watermark >= best.Watermark) {
-			l.results[i] = Result{Found: match.Found, Index: match.Index, Timestamp: match.Timestamp, Watermark: watermark, source: a.source}
+			l.results[i] = newResult(match, watermark, a.source)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/segment"
@@ -65,6 +67,21 @@ func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {
 	}
 }
 
+// writeFalseRecord gives a stopped node a partition with the log's keys and one more.
+func (c *testCluster) writeFalseRecord(node *testNode, falseKey segment.IndexedKey) {
+	keys, partition := []segment.IndexedKey{falseKey}, keystore.PartitionOf(falseKey.Key)
+	for i, entry := range c.log.entries {
+		if keystore.PartitionOf(entry.Key) == partition {
+			keys = append(keys, segment.IndexedKey{Key: entry.Key, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp})
+		}
+	}
+	sortKeys(keys)
+	store, err := keystore.Open(keystore.Options{Directory: getStorePath(node.directory, testLog.ID), FS: vfs.Default})
+	requireNoError(c.t, err)
+	produceChunks := func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(keys) }
+	requireNoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))
+}
+
 func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 	for name, test := range map[string]struct{ size, falseIndex int }{
 		"unsealed":       {size: 100, falseIndex: 3},
@@ -74,16 +91,15 @@ func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 2)
 			c.log.appendEntries(test.size)
+			key := makeEntry(-2).Key
+			c.writeFalseRecord(c.nodes[0], segment.IndexedKey{Key: key, Index: ct.LeafIndex(test.falseIndex)})
 			c.startNodes(c.nodes...)
 			c.waitUntilIndexed(c.nodes...)
-			damaged, key := c.nodes[0].getReplica(), makeEntry(-2).Key
+			damaged := c.nodes[0].getReplica()
 			store := damaged.store.Load()
 
 			requireNoError(t, errors.Join(damaged.checkKey(t.Context(), makeEntry(7).Key), store.Health().Err()))
 
-			requireNoError(t, store.Ingest(t.Context(), keystore.PartitionOf(key), 0, 0, func(writeRun func([]segment.IndexedKey) error) error {
-				return writeRun([]segment.IndexedKey{{Key: key, Index: ct.LeafIndex(test.falseIndex)}})
-			}))
 			var hit Result
 			waitUntil(t, "the damaged replica answers", func() bool {
 				hit = lookupKey(t, c.client, key)

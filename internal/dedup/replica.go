@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -129,9 +128,9 @@ func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 }
 
 // runStores keeps a store open while the node holds partitions, and replaces a corrupt one.
-func (r *replica) runStores(ctx context.Context, cache *pebble.Cache) error {
+func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
-		Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default, Cache: cache, Fail: r.index.options.Fail,
+		Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default, MergeLimiter: r.index.mergeLimiter,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()
@@ -166,13 +165,9 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	}
 	// Close returns the store's fault, if it has one.
 	defer func() { err = errors.Join(err, store.Close()) }()
-	occupied, err := store.ListOccupied()
-	if err != nil {
-		return err
-	}
 	r.store.Store(store)
 	defer r.store.Store(nil)
-	r.updateState(func(state *replicaState) { state.held |= occupied })
+	r.updateState(func(state *replicaState) { state.held |= store.Watermarks().AtLeast(1) })
 	defer r.updateState(func(state *replicaState) { state.hasCheckpoint = false })
 
 	var workers sync.WaitGroup

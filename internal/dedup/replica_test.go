@@ -51,11 +51,11 @@ func TestRestartKeepsAnIntactStoreAndRebuildsACorruptOne(t *testing.T) {
 		c.waitUntilIndexed(node)
 		node.stop()
 	}
-	tables, err := filepath.Glob(filepath.Join(node.directory, "*", "*.sst"))
-	if err != nil || len(tables) == 0 {
-		t.Fatalf("found tables %v, error %v", tables, err)
+	runs, err := filepath.Glob(filepath.Join(node.directory, "*", "*.run"))
+	if err != nil || len(runs) == 0 {
+		t.Fatalf("found runs %v, error %v", runs, err)
 	}
-	for _, path := range tables {
+	for _, path := range runs {
 		content, err := os.ReadFile(path)
 		requireNoError(t, err)
 		clear(content[len(content)/4 : len(content)/2])

@@ -1,85 +1,129 @@
 package keystore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 )
 
-// Each entry of the log is one Pebble key with an empty value, called a record:
+// A run file, <partition>-<start>-<end>.run, has the records of a partition's
+// entries in [start, end). Keys are uniform, so the key space is divided into equal
+// buckets, and the position of a key's bucket follows from the key and the name:
 //
-//	key (32 bytes) || index (5 bytes, big-endian) || timestamp (uvarint)
+//	file   = bucket* record*
+//	bucket = offset (8) || record count (4) || CRC of the records (4) || Bloom filter (108) || CRC (4)
+//	record = key (32) || index (5) || timestamp (8)
 //
-// Records of one key sort by index, so the first is the original, and insertion
-// is idempotent and needs no read.
+// Numbers are big-endian, and checksums are CRC-32C. Records are sorted, so the first
+// with a key is the original. A bucket's own CRC starts from the xxHash of the file
+// name plus the bucket's index, which binds it to its position.
 const (
-	keyLength       = len(ct.DedupKey{})
-	indexLength     = 5
-	maxRecordLength = keyLength + indexLength + binary.MaxVarintLen64
+	keyLength    = len(ct.DedupKey{})
+	recordLength = keyLength + 5 + 8
+
+	bucketLength = 128
+	filterStart  = 16
+	filterEnd    = bucketLength - 4
+	// filterProbeCount gives about 0.2% false positives at 64 records per bucket.
+	filterProbeCount = 7
+	entriesPerBucket = 64 * PartitionCount
+
+	runNameFormat = "%x-%d-%d.run"
 )
 
-var (
-	// stateKey sorts before every record. Its value is a big-endian state.
-	stateKey = []byte{0}
-	// recordsStart and recordsEnd enclose every record.
-	recordsStart = []byte{0, 0}
-	recordsEnd   = bytes.Repeat([]byte{0xff}, maxRecordLength+1)
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// comparer orders bytewise, and makes the key the prefix that filters cover.
-var comparer = func() *pebble.Comparer {
-	c := *pebble.DefaultComparer
-	c.Name = "tilelog.dedup.v1"
-	c.Split = func(record []byte) int { return min(len(record), keyLength) }
-	c.ImmediateSuccessor = func(destination, prefix []byte) []byte {
-		if len(prefix) < keyLength {
-			return append(append(destination, prefix...), 0)
-		}
-		for i := keyLength - 1; i >= 0; i-- {
-			if prefix[i] != 0xff {
-				return append(append(destination, prefix[:i]...), prefix[i]+1)
-			}
-		}
-		return append(destination, recordsEnd...)
-	}
-	return &c
-}()
+type record [recordLength]byte
 
-func appendRecord(buffer []byte, key *segment.IndexedKey) []byte {
-	buffer = append(append(buffer, key.Key[:]...), byte(key.Index>>32))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(key.Index))
-	return binary.AppendUvarint(buffer, uint64(key.Timestamp))
+func encodeRecord(key *segment.IndexedKey) (r record) {
+	copy(r[:], key.Key[:])
+	binary.BigEndian.PutUint64(r[keyLength:], uint64(key.Index)<<24)
+	binary.BigEndian.PutUint64(r[recordLength-8:], uint64(key.Timestamp))
+	return r
 }
 
-func parseRecord(record []byte) (segment.IndexedKey, error) {
-	const fixedLength = keyLength + indexLength
-	timestamp, length := binary.Uvarint(record[min(len(record), fixedLength):])
-	if length <= 0 || fixedLength+length != len(record) {
-		return segment.IndexedKey{}, fmt.Errorf("malformed record %x", record)
-	}
-	return segment.IndexedKey{
-		Key:       ct.DedupKey(record),
-		Index:     ct.LeafIndex(record[keyLength])<<32 | ct.LeafIndex(binary.BigEndian.Uint32(record[keyLength+1:])),
-		Timestamp: ct.Timestamp(timestamp),
-	}, nil
+func (r *record) getKey() *ct.DedupKey { return (*ct.DedupKey)(r[:]) }
+
+func (r *record) getIndex() ct.LeafIndex {
+	return ct.LeafIndex(binary.BigEndian.Uint64(r[keyLength:]) >> 24)
 }
 
-// getBounds returns the Pebble key range [start, end) of the partition's records.
-func (p Partition) getBounds() (start, end []byte) {
-	start, end = recordsStart, recordsEnd
-	if p > 0 {
-		start = []byte{byte(p) << (8 - partitionBits)}
+func (r *record) getMatch() Match {
+	return Match{Found: true, Index: r.getIndex(), Timestamp: ct.Timestamp(binary.BigEndian.Uint64(r[recordLength-8:]))}
+}
+
+type bucket [bucketLength]byte
+
+// getExtent returns the byte range of the bucket's records in the file.
+func (b *bucket) getExtent() (offset int64, length int) {
+	return int64(binary.BigEndian.Uint64(b[:])), int(binary.BigEndian.Uint32(b[8:])) * recordLength
+}
+
+func getFilterBit(key *ct.DedupKey, probe int) (offset int, mask byte) {
+	bit := int(binary.BigEndian.Uint16(key[16+2*probe:])) * (filterEnd - filterStart) * 8 >> 16
+	return filterStart + bit>>3, 1 << (bit & 7)
+}
+
+func (b *bucket) mayContain(key *ct.DedupKey) bool {
+	for probe := range filterProbeCount {
+		if offset, mask := getFilterBit(key, probe); b[offset]&mask == 0 {
+			return false
+		}
 	}
-	if p < PartitionCount-1 {
-		end = []byte{byte(p+1) << (8 - partitionBits)}
+	return true
+}
+
+func (b *bucket) encode(seed uint32, offset int64, records []byte) {
+	*b = bucket{}
+	binary.BigEndian.PutUint64(b[:], uint64(offset))
+	binary.BigEndian.PutUint32(b[8:], uint32(len(records)/recordLength))
+	binary.BigEndian.PutUint32(b[12:], crc32.Checksum(records, castagnoli))
+	for ; len(records) > 0; records = records[recordLength:] {
+		for probe := range filterProbeCount {
+			offset, mask := getFilterBit((*ct.DedupKey)(records), probe)
+			b[offset] |= mask
+		}
 	}
-	return start, end
+	binary.BigEndian.PutUint32(b[filterEnd:], crc32.Update(seed, castagnoli, b[:filterEnd]))
+}
+
+func (b *bucket) isIntact(seed uint32) bool {
+	return binary.BigEndian.Uint32(b[filterEnd:]) == crc32.Update(seed, castagnoli, b[:filterEnd])
+}
+
+func (b *bucket) matchesRecords(records []byte) bool {
+	return binary.BigEndian.Uint32(b[12:]) == crc32.Checksum(records, castagnoli)
+}
+
+// runID identifies a run, whose content is a function of the log.
+type runID struct {
+	partition  Partition
+	start, end ct.TreeSize
+}
+
+func (id runID) String() string { return fmt.Sprintf(runNameFormat, id.partition, id.start, id.end) }
+
+func parseRunName(name string) (id runID, isValid bool) {
+	_, err := fmt.Sscanf(name, runNameFormat, &id.partition, &id.start, &id.end)
+	return id, err == nil && id.String() == name && id.partition < PartitionCount && id.start < id.end && id.end <= ct.MaxTreeSize
+}
+
+func (id runID) countEntries() ct.TreeSize { return id.end - id.start }
+
+func (id runID) countBuckets() int64 { return int64(id.countEntries()/entriesPerBucket) + 1 }
+
+func (id runID) computeSeed() uint32 { return uint32(xxhash.Sum64String(id.String())) }
+
+// findBucket is monotonic in the keys of one partition.
+func (id runID) findBucket(key *ct.DedupKey) int64 {
+	index, _ := bits.Mul64(binary.BigEndian.Uint64(key[:])<<partitionBits, uint64(id.countBuckets()))
+	return int64(index)
 }
 
 // Digest is an order-independent checksum of a set of entries. It detects
@@ -88,7 +132,7 @@ type Digest struct {
 	Count, Sum uint64
 }
 
-func (d *Digest) addRecord(record []byte) { d.Merge(Digest{Count: 1, Sum: xxhash.Sum64(record)}) }
+func (d *Digest) addRecord(r *record) { d.Merge(Digest{Count: 1, Sum: xxhash.Sum64(r[:])}) }
 
 // Merge adds the digest of a disjoint set.
 func (d *Digest) Merge(other Digest) {
@@ -101,12 +145,5 @@ type Digests [PartitionCount]Digest
 
 // Add adds one entry.
 func (d *Digests) Add(key segment.IndexedKey) {
-	d[PartitionOf(key.Key)].addRecord(appendRecord(make([]byte, 0, maxRecordLength), &key))
-}
-
-// state is written in the same batch as the records that it describes, or after them.
-type state struct {
-	Watermarks Watermarks
-	// Digests cover the entries below the watermarks.
-	Digests Digests
+	d[PartitionOf(key.Key)].addRecord(new(encodeRecord(&key)))
 }

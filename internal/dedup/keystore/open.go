@@ -1,23 +1,21 @@
 package keystore
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
-const (
-	memtableBytes      = 4 << 20
-	minBlockCacheBytes = 24 << 20
-)
+const temporarySuffix = ".tmp"
 
 var (
 	// ErrCorrupt reports damaged content. The store must be closed and deleted.
@@ -32,91 +30,89 @@ var (
 type Options struct {
 	Directory string
 	FS        vfs.FS
-	// Cache is the block cache, which the stores of a node share.
-	Cache *pebble.Cache
-	// Fail receives errors after which Pebble cannot continue, or even be closed.
-	Fail func(error)
-}
-
-// NewCache returns a block cache for storeCount stores. Pebble charges each
-// store's two memtables to the cache, so its size bounds them too.
-func NewCache(storeCount int) *pebble.Cache {
-	return pebble.NewCache(minBlockCacheBytes + int64(storeCount)*2*memtableBytes)
+	// MergeLimiter, if not nil, limits the bytes per second that merges write.
+	MergeLimiter *rate.Limiter
 }
 
 // Open opens or creates a store. An error wraps ErrCorrupt or ErrDisk.
 func Open(options Options) (*Store, error) {
-	return openWithPebbleOptions(options, newPebbleOptions(options))
-}
-
-// newPebbleOptions returns the tuning that journal/dedup-store.md measures.
-func newPebbleOptions(options Options) *pebble.Options {
-	tuning := &pebble.Options{
-		FS:       options.FS,
-		Cache:    options.Cache,
-		Logger:   fatalLogger{fail: options.Fail},
-		Comparer: comparer,
-		// This is the first format whose table footers have a checksum.
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		// The log is the WAL. Memtables are flushed in order, so a crash only lowers
-		// the watermarks, whereas a lost WAL file could leave a gap below them.
-		DisableWAL:                  true,
-		MemTableSize:                memtableBytes,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       16,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               32 << 20,
-		TargetFileSizes:             [...]int64{4 << 20, 4 << 20, 16 << 20, 64 << 20, 128 << 20, 128 << 20, 128 << 20},
-		MaxManifestFileSize:         1 << 20,
-		MaxOpenFiles:                4096,
+	s := &Store{
+		options: options, readers: semaphore.NewWeighted(maxReaders),
+		flushRequests: make(chan struct{}, 1), mergeRequests: make(chan struct{}, 1),
 	}
-	tuning.Experimental.FileCacheShards = 1
-	tuning.Experimental.ReadSamplingMultiplier = -1
-	tuning.Experimental.IngestSplit = func() bool { return true }
-	tuning.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	for level := range tuning.Levels {
-		tuning.Levels[level] = pebble.LevelOptions{
-			BlockSize:    4 << 10,
-			FilterPolicy: sparseFilter{maxKeysPerPrefix: maxFilteredKeysPerPrefix},
-			Compression:  func() *sstable.CompressionProfile { return sstable.NoCompression },
-		}
-	}
-	return tuning
-}
-
-func openWithPebbleOptions(options Options, tuning *pebble.Options) (*Store, error) {
-	s := &Store{tuning: tuning, ingestPath: options.FS.PathJoin(options.Directory, "ingest.tmp"), readers: semaphore.NewWeighted(maxReaders)}
 	s.health, s.setFault = context.WithCancelCause(context.Background())
-	tuning.EventListener = &pebble.EventListener{
-		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportFault(info.Details) },
-		BackgroundError: func(err error) {
-			if !errors.Is(err, pebble.ErrCancelledCompaction) {
-				_ = s.reportFault(err)
-			}
-		},
+	if s.reportFault(s.loadRuns()) != nil {
+		return nil, s.Close()
 	}
-	tuning.EnsureDefaults()
-	var err error
-	if s.db, err = pebble.Open(options.Directory, tuning); err != nil {
-		return nil, s.reportFault(err)
-	}
-	if err := s.loadState(); err != nil {
-		return nil, errors.Join(s.reportFault(err), s.db.Close())
-	}
+	s.workers.Go(func() {
+		s.serveRequests(s.flushRequests, func() error { return s.flushMemtables(s.health, flushEntries) })
+	})
+	s.workers.Go(func() { s.serveRequests(s.mergeRequests, func() error { return s.mergeRuns(s.health) }) })
 	return s, nil
 }
 
-func (s *Store) loadState() error {
-	loaded := new(state)
-	s.state.Store(loaded)
-	value, closer, err := s.db.Get(stateKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
+// loadRuns opens the longest runs that are consecutive from entry 0. It deletes the
+// others, which are the inputs of a finished merge or follow a missing file.
+func (s *Store) loadRuns() error {
+	filesystem := s.options.FS
+	if err := filesystem.MkdirAll(s.options.Directory, 0o700); err != nil {
 		return err
 	}
-	_, err = binary.Decode(value, binary.BigEndian, loaded)
-	return errors.Join(err, closer.Close())
+	names, err := filesystem.List(s.options.Directory)
+	// The previous process may have stopped between a rename and its fsync.
+	if err := errors.Join(err, s.syncDirectory(filesystem.PathDir(s.options.Directory)), s.syncDirectory(s.options.Directory)); err != nil {
+		return err
+	}
+	var ids []runID
+	for _, name := range names {
+		if id, isValid := parseRunName(name); isValid {
+			ids = append(ids, id)
+		} else if strings.HasSuffix(name, temporarySuffix) {
+			err = errors.Join(err, filesystem.Remove(s.getPath(name)))
+		}
+	}
+	slices.SortFunc(ids, func(a, b runID) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
+	for _, id := range ids {
+		if id.start != s.watermarks[id.partition] {
+			err = errors.Join(err, filesystem.Remove(s.getPath(id.String())))
+			continue
+		}
+		opened, err := openRun(filesystem, s.getPath(id.String()), id)
+		if err != nil {
+			return err
+		}
+		s.partitions[id.partition].runs, s.watermarks[id.partition] = append(s.partitions[id.partition].runs, opened), id.end
+	}
+	return err
+}
+
+func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
+
+func (s *Store) syncDirectory(path string) error {
+	directory, err := s.options.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// serveRequests calls work after each request, until the store's health ends.
+func (s *Store) serveRequests(requests <-chan struct{}, work func() error) {
+	for {
+		select {
+		case <-s.health.Done():
+			return
+		case <-requests:
+			_ = s.reportFault(work()) // Health reports the error.
+		}
+	}
+}
+
+func sendRequest(requests chan<- struct{}) {
+	select {
+	case requests <- struct{}{}:
+	default:
+	}
 }
 
 // reportFault makes the store unusable unless err is nil, and returns the first fault.
@@ -133,50 +129,23 @@ func (s *Store) reportFault(err error) error {
 	return context.Cause(s.health)
 }
 
+// ReportCorruption makes the store unusable, with a fault that wraps ErrCorrupt.
+func (s *Store) ReportCorruption(err error) { s.setFault(fmt.Errorf("%w: %w", ErrCorrupt, err)) }
+
 // Health returns a context that ends at the store's first fault, with a cause
 // that wraps ErrCorrupt or ErrDisk, or when the store is closed.
 func (s *Store) Health() context.Context { return s.health }
 
-// Close flushes a healthy store and closes it. Only Lookup and ComputeDigest
-// may be called during or after Close.
+// Close flushes a healthy store and closes it. It returns the store's fault, if any.
+// Only the methods that read may be called during or after Close.
 func (s *Store) Close() error {
-	err := s.flush(context.Background())
+	_ = s.reportFault(s.flushMemtables(s.health, 1)) // The cause below includes it.
+	err := context.Cause(s.health)
 	s.setFault(errClosed)
-	s.deletionMutex.Lock()
-	defer s.deletionMutex.Unlock()
-	s.iterators.Wait()
-	return errors.Join(err, s.db.Close())
-}
-
-// flush makes all writes durable. Pebble retries a failed flush forever, so a fault ends the wait.
-func (s *Store) flush(ctx context.Context) error {
-	if s.health.Err() != nil {
-		return context.Cause(s.health)
-	}
-	flushed, err := s.db.AsyncFlush()
-	if err != nil {
-		return s.reportFault(err)
-	}
-	select {
-	case <-flushed:
-		return nil
-	case <-s.health.Done():
-		return context.Cause(s.health)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// fatalLogger drops Pebble's messages, because errors also arrive as events.
-type fatalLogger struct {
-	fail func(error)
-}
-
-func (fatalLogger) Infof(string, ...any)  {}
-func (fatalLogger) Errorf(string, ...any) {}
-
-// Fatalf never returns, as Pebble requires.
-func (l fatalLogger) Fatalf(format string, arguments ...any) {
-	l.fail(fmt.Errorf("%w: %s", ErrDisk, fmt.Sprintf(format, arguments...)))
-	select {}
+	// nameMutex waits for an installation that began before the fault.
+	s.nameMutex.Lock()
+	s.closeRuns(s.detachPartitions(AllPartitions))
+	s.nameMutex.Unlock()
+	s.workers.Wait()
+	return err
 }

@@ -1,19 +1,19 @@
-// Package keystore holds one node's partitions of one shard's deduplication
-// index in Pebble.
+// Package keystore holds one node's partitions of one shard's deduplication index.
 //
-// Invariant: a store has the record of every entry whose index is below the
-// watermark of its key's partition. It may also have later records, but never one
-// without the earlier records of the same key.
+// A partition is a sequence of immutable sorted files, called runs, that cover
+// consecutive ranges of the log from entry 0, followed by a memtable. The end of the
+// sequence is the partition's watermark. There is no manifest and no write-ahead log,
+// so a crash or a missing file can only lower the watermark.
+//
+// Invariant: a partition has the records of exactly its entries below its watermark.
 package keystore
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -21,32 +21,87 @@ import (
 )
 
 const (
-	// A large store reads the disk once per key, so a batch is split to overlap the reads.
+	// A store that exceeds the page cache reads the disk for each key, so a batch is split to overlap the reads.
 	keysPerReader       = 16
 	maxReadersPerLookup = 16
 	// maxReaders bounds the threads that a stalled disk can block.
 	maxReaders = 512
 )
 
-var errBusy = errors.New("too many deduplication lookups are pending")
+var (
+	// ErrNotCached reports that a lookup would have to wait for the disk.
+	ErrNotCached = errors.New("deduplication records are not in memory")
 
-// Store is safe for concurrent use, except that Ingest and Drop must not overlap.
-// The first fault is permanent: every later call returns it.
+	errBusy = errors.New("too many deduplication lookups are pending")
+)
+
+// Store is safe for concurrent use. The first fault is permanent: every later call returns it.
 type Store struct {
-	db         *pebble.DB
-	tuning     *pebble.Options
-	ingestPath string
-	health     context.Context
-	setFault   context.CancelCauseFunc
+	options  Options
+	health   context.Context
+	setFault context.CancelCauseFunc
 
-	// state is replaced under writeMutex, after the records that it describes are visible.
-	state      atomic.Pointer[state]
-	writeMutex sync.Mutex
-	// deletionMutex keeps Drop and Close out of the interval between a reader's
-	// load of state and the creation of its iterator.
-	deletionMutex sync.RWMutex
-	iterators     sync.WaitGroup
-	readers       *semaphore.Weighted
+	// mutex guards partitions and watermarks, and is never held during I/O.
+	mutex      sync.RWMutex
+	partitions [PartitionCount]partitionState
+	watermarks Watermarks
+	// nameMutex makes a change of file names and of runs atomic. It is taken before mutex.
+	nameMutex sync.Mutex
+	// flushMutex keeps a memtable from being written twice. It is taken before nameMutex.
+	flushMutex sync.Mutex
+
+	readers                      *semaphore.Weighted
+	temporaryFileCount           atomic.Uint64
+	flushRequests, mergeRequests chan struct{}
+	workers                      sync.WaitGroup
+}
+
+// partitionState's slices may be read after the mutex is released: their elements never change.
+type partitionState struct {
+	runs []*run
+	// memtable has the records after the last run, in index order.
+	memtable []record
+	// positions maps each key of memtable to its first record.
+	positions map[ct.DedupKey]int32
+	// dropCount invalidates the runs that were being written during a Drop.
+	dropCount int
+}
+
+func (p *partitionState) getFlushedSize() ct.TreeSize {
+	if len(p.runs) == 0 {
+		return 0
+	}
+	return p.runs[len(p.runs)-1].end
+}
+
+func (p *partitionState) addRecord(r record) {
+	if p.positions == nil {
+		p.positions = map[ct.DedupKey]int32{}
+	}
+	if _, found := p.positions[*r.getKey()]; !found {
+		p.positions[*r.getKey()] = int32(len(p.memtable))
+	}
+	p.memtable = append(p.memtable, r)
+}
+
+// addReaders needs the store's mutex if delta is positive.
+func addReaders(runs []*run, delta int) {
+	for _, r := range runs {
+		r.readers.Add(delta)
+	}
+}
+
+// readSnapshot calls read with a partition's state and watermark, whose runs stay open meanwhile.
+func (s *Store) readSnapshot(partition Partition, read func(partitionState, ct.TreeSize) error) error {
+	s.mutex.RLock()
+	snapshot, watermark := s.partitions[partition], s.watermarks[partition]
+	addReaders(snapshot.runs, 1)
+	s.mutex.RUnlock()
+	defer addReaders(snapshot.runs, -1)
+	if s.health.Err() != nil {
+		return context.Cause(s.health)
+	}
+	return read(snapshot, watermark)
 }
 
 // Match is the lowest entry with a key, if Found.
@@ -57,118 +112,111 @@ type Match struct {
 }
 
 // Watermarks returns the current watermarks.
-func (s *Store) Watermarks() Watermarks { return s.state.Load().Watermarks }
-
-// readSnapshot calls read with an iterator that has every record that the state
-// describes. An error from read is a fault of the store.
-func (s *Store) readSnapshot(options *pebble.IterOptions, read func(*state, *pebble.Iterator) error) error {
-	s.deletionMutex.RLock()
-	if s.health.Err() != nil {
-		s.deletionMutex.RUnlock()
-		return context.Cause(s.health)
-	}
-	s.iterators.Add(1)
-	defer s.iterators.Done()
-	current := s.state.Load()
-	iterator, err := s.db.NewIter(options)
-	s.deletionMutex.RUnlock()
-	if err != nil {
-		return s.reportFault(err)
-	}
-	return s.reportFault(errors.Join(read(current, iterator), iterator.Close()))
+func (s *Store) Watermarks() Watermarks {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.watermarks
 }
 
 // Lookup returns one Match for each key, and the watermarks that its misses hold for.
-func (s *Store) Lookup(keys []ct.DedupKey) (matches []Match, watermarks Watermarks, err error) {
+func (s *Store) Lookup(keys []ct.DedupKey) ([]Match, Watermarks, error) {
 	readerCount := min(1+len(keys)/keysPerReader, maxReadersPerLookup)
 	if !s.readers.TryAcquire(int64(readerCount)) {
-		return nil, watermarks, errBusy
+		return nil, Watermarks{}, errBusy
 	}
 	defer s.readers.Release(int64(readerCount))
-	matches = make([]Match, len(keys))
-	err = s.readSnapshot(&pebble.IterOptions{UseL6Filters: true}, func(current *state, iterator *pebble.Iterator) error {
-		watermarks = current.Watermarks
-		var group errgroup.Group
-		for reader := 1; reader < readerCount; reader++ {
-			clone, err := iterator.Clone(pebble.CloneOptions{})
-			if err != nil {
-				return errors.Join(err, group.Wait())
-			}
-			start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
-			group.Go(func() error { return errors.Join(seekKeys(clone, keys[start:end], matches[start:end]), clone.Close()) })
+	return s.findKeys(keys, readerCount, (*run).readFromDisk)
+}
+
+// LookupCached is like Lookup, but returns ErrNotCached instead of waiting for the disk.
+func (s *Store) LookupCached(keys []ct.DedupKey) ([]Match, Watermarks, error) {
+	return s.findKeys(keys, 1, (*run).readFromPageCache)
+}
+
+func (s *Store) findKeys(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
+	matches, runs := make([]Match, len(keys)), make([][]*run, len(keys))
+	s.mutex.RLock()
+	watermarks := s.watermarks
+	for i, key := range keys {
+		state := &s.partitions[PartitionOf(key)]
+		if position, found := state.positions[key]; found {
+			matches[i] = state.memtable[position].getMatch()
 		}
-		return errors.Join(seekKeys(iterator, keys[:len(keys)/readerCount], matches), group.Wait())
-	})
+		runs[i] = state.runs
+		addReaders(runs[i], 1)
+	}
+	s.mutex.RUnlock()
+
+	var err error
+	if readerCount == 1 {
+		err = searchRuns(runs, keys, matches, read)
+	} else {
+		var group errgroup.Group
+		for reader := range readerCount {
+			start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
+			group.Go(func() error { return searchRuns(runs[start:end], keys[start:end], matches[start:end], read) })
+		}
+		err = group.Wait()
+	}
+	for i := range runs {
+		addReaders(runs[i], -1)
+	}
+	if s.health.Err() != nil {
+		err = context.Cause(s.health)
+	} else if !errors.Is(err, ErrNotCached) {
+		err = s.reportFault(err)
+	}
 	return matches, watermarks, err
 }
 
-func seekKeys(iterator *pebble.Iterator, keys []ct.DedupKey, matches []Match) error {
+// searchRuns sets matches[i] from the oldest of runs[i] that has keys[i].
+func searchRuns(runs [][]*run, keys []ct.DedupKey, matches []Match, read readFunc) error {
+	var buffer bucket
 	for i := range keys {
-		if !iterator.SeekPrefixGE(keys[i][:]) {
-			// The next seek clears the error, which would turn it into a miss.
-			if err := iterator.Error(); err != nil {
+		for _, r := range runs[i] {
+			if match, err := r.findKey(&keys[i], &buffer, read); err != nil {
 				return err
+			} else if match.Found {
+				matches[i] = match
+				break
 			}
-			continue
 		}
-		record, err := parseRecord(iterator.Key())
-		if err != nil {
-			return err
-		}
-		matches[i] = Match{Found: true, Index: record.Index, Timestamp: record.Timestamp}
 	}
 	return nil
 }
 
-// ComputeDigest reads the whole partition and returns the digest of its entries
-// below size. It also checks the records against the stored digest.
+// ComputeDigest reads the whole partition, which verifies its checksums, and
+// returns the digest of its entries below size.
 func (s *Store) ComputeDigest(ctx context.Context, partition Partition, size ct.TreeSize) (digest Digest, err error) {
-	const recordsPerCancellationCheck = 4096
-	var interruption error
-	start, end := partition.getBounds()
-	err = s.readSnapshot(&pebble.IterOptions{LowerBound: start, UpperBound: end}, func(current *state, iterator *pebble.Iterator) error {
-		var actual Digest
-		for recordCount, isValid := 0, iterator.First(); isValid; recordCount, isValid = recordCount+1, iterator.Next() {
-			if recordCount%recordsPerCancellationCheck == 0 {
-				if interruption = errors.Join(ctx.Err(), context.Cause(s.health)); interruption != nil {
-					return nil
-				}
-			}
-			record, err := parseRecord(iterator.Key())
-			if err != nil {
-				return err
-			}
-			if ct.TreeSize(record.Index) < current.Watermarks[partition] {
-				actual.addRecord(iterator.Key())
-			}
-			if ct.TreeSize(record.Index) < size {
-				digest.addRecord(iterator.Key())
-			}
+	ctx, cancel := s.deriveContext(ctx)
+	defer cancel()
+	addRecord := func(r *record) error {
+		if ct.TreeSize(r.getIndex()) < size {
+			digest.addRecord(r)
 		}
-		if expected := current.Digests[partition]; iterator.Error() == nil && actual != expected {
-			return fmt.Errorf("partition %d has digest %+v, expected %+v", partition, actual, expected)
-		}
-		return iterator.Error()
+		return ctx.Err()
+	}
+	err = s.readSnapshot(partition, func(snapshot partitionState, _ ct.TreeSize) error {
+		return errors.Join(scanRuns(snapshot.runs, addRecord), visitRecords(snapshot.memtable, addRecord))
 	})
-	return digest, errors.Join(err, interruption)
+	if ctx.Err() != nil {
+		return digest, ctx.Err()
+	}
+	return digest, s.reportFault(err)
 }
 
-// ListOccupied returns the partitions that have a watermark or a record. An
-// interrupted Ingest leaves records without a watermark.
-func (s *Store) ListOccupied() (occupied PartitionSet, err error) {
-	err = s.readSnapshot(nil, func(current *state, iterator *pebble.Iterator) error {
-		occupied = current.Watermarks.AtLeast(1)
-		for partition := range (AllPartitions &^ occupied).All() {
-			if iterator.SetBounds(partition.getBounds()); iterator.First() {
-				occupied |= partition.Set()
-			} else if err := iterator.Error(); err != nil {
-				return err
-			}
+func visitRecords(records []record, visit func(*record) error) error {
+	for i := range records {
+		if err := visit(&records[i]); err != nil {
+			return err
 		}
-		return nil
-	})
-	return occupied, err
+	}
+	return nil
 }
 
-// ReportCorruption makes the store unusable, with a fault that wraps ErrCorrupt.
-func (s *Store) ReportCorruption(err error) { s.setFault(fmt.Errorf("%w: %w", ErrCorrupt, err)) }
+// deriveContext returns a context that also ends with the store's health.
+func (s *Store) deriveContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.health, cancel)
+	return ctx, func() { stop(); cancel() }
+}

@@ -6,17 +6,17 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
@@ -47,39 +47,55 @@ func requireNoError(t rapid.TB, err error) {
 	}
 }
 
-func newOptions(filesystem vfs.FS, directory string) Options {
-	return Options{Directory: directory, FS: filesystem, Fail: func(err error) { panic(err) }}
+func waitUntilMerged(store *Store) {
+	for ; store.health.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		store.mutex.RLock()
+		unflushed := store.listUnflushed(flushEntries)
+		store.mutex.RUnlock()
+		if _, found := store.findSmallestMerge(); !found && unflushed == 0 {
+			return
+		}
+	}
 }
 
 func openStore(t rapid.TB, filesystem vfs.FS, directory string) *Store {
 	t.Helper()
-	store, err := Open(newOptions(filesystem, directory))
+	store, err := Open(Options{Directory: directory, FS: filesystem})
 	requireNoError(t, err)
 	return store
 }
 
-// checkInvariant looks up every key of log, and returns the error of Lookup.
-func checkInvariant(t rapid.TB, store *Store, log []ct.KeyRecord) error {
-	t.Helper()
-	keys, originals := make([]ct.DedupKey, len(log)), map[ct.DedupKey]Match{}
+// newInvariantChecker returns a function that looks up every key of log, and returns the error of Lookup.
+func newInvariantChecker(t rapid.TB, log []ct.KeyRecord) func(*Store) error {
+	originals := map[ct.DedupKey]Match{}
 	for i, entry := range slices.Backward(log) {
-		keys[i], originals[entry.Key] = entry.Key, Match{Found: true, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp}
+		originals[entry.Key] = Match{Found: true, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp}
 	}
-	matches, watermarks, err := store.Lookup(keys)
-	if err != nil {
-		return err
-	}
-	for i, key := range keys {
-		expected, watermark := originals[key], watermarks[PartitionOf(key)]
-		if matches[i] != expected && (matches[i].Found || ct.TreeSize(expected.Index) < watermark) {
-			t.Errorf("key %x at watermark %d: got %+v, expected %+v", key, watermark, matches[i], expected)
-			break
+	keys := slices.Collect(maps.Keys(originals))
+	return func(store *Store) error {
+		matches, watermarks, err := store.Lookup(keys)
+		if err != nil {
+			return err
 		}
+		for i, key := range keys {
+			expected, watermark := originals[key], watermarks[PartitionOf(key)]
+			if ct.TreeSize(expected.Index) >= watermark {
+				expected = Match{}
+			}
+			if matches[i] != expected {
+				t.Errorf("key %x at watermark %d: got %+v, expected %+v", key, watermark, matches[i], expected)
+				break
+			}
+		}
+		return nil
 	}
-	return nil
 }
 
-func produceRun(log []ct.KeyRecord, partition Partition, start, end ct.TreeSize) func(func([]segment.IndexedKey) error) error {
+func checkInvariant(t rapid.TB, store *Store, log []ct.KeyRecord) error {
+	return newInvariantChecker(t, log)(store)
+}
+
+func produceChunks(log []ct.KeyRecord, partition Partition, start, end ct.TreeSize) func(func([]segment.IndexedKey) error) error {
 	var run []segment.IndexedKey
 	for i := start; i < end; i++ {
 		if PartitionOf(log[i].Key) == partition {
@@ -89,13 +105,13 @@ func produceRun(log []ct.KeyRecord, partition Partition, start, end ct.TreeSize)
 	slices.SortFunc(run, func(a, b segment.IndexedKey) int {
 		return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Index, b.Index))
 	})
-	return func(writeRun func([]segment.IndexedKey) error) error { return writeRun(run) }
+	return func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(run) }
 }
 
 func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		_, keys := makeEntries(0, 20)
-		keys = append(keys, ct.DedupKey{}, ct.DedupKey{31: 1}, ct.DedupKey{0x10}, ct.DedupKey(recordsEnd))
+		keys = append(keys, ct.DedupKey{}, ct.DedupKey{31: 1}, ct.DedupKey{0x10}, ct.DedupKey(bytes.Repeat([]byte{0xff}, keyLength)))
 		log := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) ct.KeyRecord {
 			return ct.KeyRecord{Key: rapid.SampledFrom(keys).Draw(t, "key"), Timestamp: ct.Timestamp(rapid.Uint64().Draw(t, "timestamp"))}
 		}), 40, 40).Draw(t, "log")
@@ -117,7 +133,7 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 			},
 			"ingest": func(t *rapid.T) {
 				partition, start, end := drawRange(t)
-				requireNoError(t, store.Ingest(t.Context(), partition, start, end, produceRun(log, partition, start, end)))
+				requireNoError(t, store.Ingest(t.Context(), partition, start, end, produceChunks(log, partition, start, end)))
 				var expected Digests
 				for i, entry := range log[:end] {
 					expected.Add(segment.IndexedKey{Key: entry.Key, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp})
@@ -128,11 +144,12 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 			},
 			"drop": func(t *rapid.T) {
 				dropped := PartitionSet(rapid.Uint16().Draw(t, "dropped"))
-				requireNoError(t, store.Drop(t.Context(), dropped))
-				if occupied, err := store.ListOccupied(); err != nil || occupied&dropped != 0 {
-					t.Fatalf("partitions %b are occupied (error %v) after dropping %b", occupied, err, dropped)
+				requireNoError(t, store.Drop(dropped))
+				if occupied := store.Watermarks().AtLeast(1); occupied&dropped != 0 {
+					t.Fatalf("partitions %b are occupied after dropping %b", occupied, dropped)
 				}
 			},
+			"flush": func(t *rapid.T) { requireNoError(t, store.flushMemtables(t.Context(), 1)) },
 			"losePower": func(t *rapid.T) {
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 				filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
@@ -158,30 +175,31 @@ func TestMissesAreConsistentWithConcurrentWrites(t *testing.T) {
 	for range 50 {
 		for i := range log {
 			requireNoError(t, store.Append(AllPartitions, ct.LeafIndex(i), log[i:i+1]))
+			requireNoError(t, store.flushMemtable(t.Context(), PartitionOf(log[i].Key), 8))
 		}
-		requireNoError(t, store.Drop(t.Context(), AllPartitions))
+		requireNoError(t, store.Drop(AllPartitions))
 	}
 	requireNoError(t, store.Close())
 	readers.Wait()
 }
 
 func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
-	log, _ := makeEntries(0, 300)
+	// Partition 0 has 24 records in two runs, the first of three buckets.
+	log := slices.Repeat([]ct.KeyRecord{{Key: ct.DedupKey{0xff}}}, 2400)
+	for i := 0; i < len(log); i += 100 {
+		log[i] = makeEntry(i)
+		log[i].Key[0] >>= partitionBits
+	}
 	original := vfs.NewMem()
 	store := openStore(t, original, "store")
-	for start := 0; start < len(log); start += 100 {
-		requireNoError(t, store.Append(AllPartitions, ct.LeafIndex(start), log[start:start+100]))
-		requireNoError(t, store.flush(t.Context()))
-	}
-	requireNoError(t, store.Close())
+	requireNoError(t, errors.Join(store.Append(1, 0, log[:2100]), store.flushMemtables(t.Context(), 1), store.Append(1, 2100, log[2100:]), store.Close()))
 	directory := t.TempDir()
 	_, err := vfs.Clone(original, vfs.Default, "store", directory)
 	requireNoError(t, err)
 	names, err := original.List("store")
 	requireNoError(t, err)
 
-	slices.Sort(names)
-	firstTable, detectedCount := names[slices.IndexFunc(names, func(name string) bool { return filepath.Ext(name) == ".sst" })], 0
+	detectedCount, checkLookups := 0, newInvariantChecker(t, log)
 	checkContent := func(name string, content []byte) {
 		filesystem, path := vfs.NewMem(), filepath.Join("store", name)
 		_, err := vfs.Clone(original, filesystem, "store", "store")
@@ -192,9 +210,9 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 			_, err = file.Write(slices.Clone(content))
 			requireNoError(t, errors.Join(err, file.Close()))
 		}
-		store, err := Open(newOptions(filesystem, "store"))
+		store, err := Open(Options{Directory: "store", FS: filesystem})
 		if err == nil {
-			err = errors.Join(checkInvariant(t, store, log), store.Close())
+			err = errors.Join(checkLookups(store), store.Close())
 		}
 		if errors.Is(err, ErrCorrupt) {
 			detectedCount++
@@ -206,15 +224,15 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 		content, err := os.ReadFile(filepath.Join(directory, name))
 		requireNoError(t, err)
 		checkContent(name, nil)
-		// Every byte of a manifest and of a table's footer is tried, and a sample of the rest.
 		for offset := range content {
-			if len(content)-offset < 64 && name == firstTable || strings.HasPrefix(name, "MANIFEST") || offset%211 == 0 {
-				checkContent(name, content[:offset])
-				flipped := slices.Clone(content)
-				flipped[offset] ^= 1 << (offset % 8)
-				checkContent(name, flipped)
-			}
+			checkContent(name, content[:offset])
+			damaged := slices.Clone(content)
+			damaged[offset] ^= 1 << (offset % 8)
+			checkContent(name, damaged)
+			clear(damaged[offset:min(offset+bucketLength, len(damaged))])
+			checkContent(name, damaged)
 		}
+		checkContent(name, slices.Concat(content[:bucketLength], content[:bucketLength], content[2*bucketLength:]))
 	}
 	if detectedCount == 0 {
 		t.Fatal("no damage was detected")
@@ -224,14 +242,14 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 func TestFullDiskIsNotCorruption(t *testing.T) {
 	var isFull atomic.Bool
 	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWrite {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
 	log, _ := makeEntries(0, 200)
 	store := openStore(t, filesystem, "store")
-	requireNoError(t, errors.Join(store.Append(AllPartitions, 0, log[:100]), store.flush(t.Context())))
+	requireNoError(t, errors.Join(store.Append(AllPartitions, 0, log[:100]), store.flushMemtables(t.Context(), 1)))
 	isFull.Store(true)
 	requireNoError(t, store.Append(AllPartitions, 100, log[100:]))
 	if err := store.Close(); !errors.Is(err, ErrDisk) || errors.Is(err, ErrCorrupt) {
@@ -245,34 +263,62 @@ func TestFullDiskIsNotCorruption(t *testing.T) {
 	requireNoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
 }
 
-func TestIngestedDenseTableHasNoFilterAndNoFalseMiss(t *testing.T) {
-	log, _ := makeEntries(0, minTableKeys)
-	writer := sparseFilter{maxKeysPerPrefix: maxFilteredKeysPerPrefix}.NewWriter(pebble.TableFilter)
-	for i := range log {
-		clear(log[i].Key[:2])
-		writer.AddKey(log[i].Key[:])
+func TestMergesKeepOriginalsAndBoundTheRunCount(t *testing.T) {
+	const batchSize, batchCount = 1000, 32
+	log, _ := makeEntries(0, batchSize*batchCount)
+	for i := 7; i < len(log); i += 7 {
+		log[i].Key = log[i/3].Key
 	}
-	if filter := writer.Finish(nil); len(filter) != 1 {
-		t.Errorf("filter has %d bytes, expected 1", len(filter))
+	directory := t.TempDir()
+	store := openStore(t, vfs.Default, directory)
+	for start := 0; start < len(log); start += batchSize {
+		requireNoError(t, errors.Join(store.Append(1, ct.LeafIndex(start), log[start:][:batchSize]), store.flushMemtables(t.Context(), 1)))
 	}
-	store := openStore(t, vfs.Default, t.TempDir())
-	requireNoError(t, store.Ingest(t.Context(), 0, 0, minTableKeys, produceRun(log, 0, 0, minTableKeys)))
-	if actual := store.Watermarks()[0]; actual != minTableKeys {
-		t.Errorf("watermark is %d, expected %d", actual, minTableKeys)
+	waitUntilMerged(store)
+	requireNoError(t, store.Close())
+	if names, err := vfs.Default.List(directory); err != nil || len(names) > 5 {
+		t.Errorf("store has files %v (error %v), expected at most 5", names, err)
+	}
+	store = openStore(t, vfs.Default, directory)
+	if actual := store.Watermarks()[0]; int(actual) != len(log) {
+		t.Errorf("watermark is %d, expected %d", actual, len(log))
 	}
 	requireNoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
 }
 
-func FuzzParseRecord(f *testing.F) {
-	f.Add(appendRecord(nil, &segment.IndexedKey{Index: ct.MaxTreeSize - 1, Timestamp: 1 << 63}))
-	f.Add([]byte{0})
-	f.Fuzz(func(t *testing.T, record []byte) {
-		expected, err := parseRecord(record)
-		if err != nil {
-			return
-		}
-		if actual, err := parseRecord(appendRecord(nil, &expected)); err != nil || actual != expected {
-			t.Fatalf("round trip of %+v gave %+v, error %v", expected, actual, err)
+func TestLargeRunIsReadFromItsFile(t *testing.T) {
+	const size = 2 * maxResidentBytes / bucketLength * entriesPerBucket
+	log, keys := makeEntries(0, 1000)
+	partition, directory := PartitionOf(keys[0]), t.TempDir()
+	store := openStore(t, vfs.Default, directory)
+	producerErr := errors.New("segment is unavailable")
+	if err := store.Ingest(t.Context(), partition, 0, size, func(func([]segment.IndexedKey) error) error { return producerErr }); !errors.Is(err, producerErr) {
+		t.Fatalf("Ingest returned %v, expected %v", err, producerErr)
+	}
+	requireNoError(t, store.Ingest(t.Context(), partition, 0, size, produceChunks(log, partition, 0, 1000)))
+	expected, _, err := store.Lookup(keys)
+	requireNoError(t, errors.Join(err, checkInvariant(t, store, log)))
+	if actual, _, err := store.LookupCached(keys); errors.Is(err, ErrNotCached) {
+		t.Log("the file system refused a nonblocking read")
+	} else if err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("LookupCached differs from Lookup (error %v)", err)
+	}
+	requireNoError(t, os.Truncate(filepath.Join(directory, runID{partition: partition, end: size}.String()), 0))
+	if _, _, err := store.LookupCached(keys); !errors.Is(err, ErrNotCached) {
+		t.Errorf("LookupCached in a truncated run returned %v, expected ErrNotCached", err)
+	}
+	if err := errors.Join(checkInvariant(t, store, log), store.Close()); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("Lookup in a truncated run returned %v, expected ErrCorrupt", err)
+	}
+}
+
+func FuzzParseRunName(f *testing.F) {
+	f.Add("f-65536-131072.run")
+	f.Add("0-0-18446744073709551615.run")
+	f.Fuzz(func(t *testing.T, name string) {
+		highestKey := ct.DedupKey(bytes.Repeat([]byte{0xff}, keyLength))
+		if id, isValid := parseRunName(name); isValid && id.findBucket(&highestKey) != id.countBuckets()-1 {
+			t.Fatalf("the highest key of %s is in bucket %d of %d", id, id.findBucket(&highestKey), id.countBuckets())
 		}
 	})
 }

@@ -1,159 +1,231 @@
 package keystore
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 )
 
 const (
-	// minTableKeys is the shortest run for which a table and its fsyncs are cheaper than the memtable.
-	minTableKeys           = 32 << 10
-	compactionPollInterval = 100 * time.Millisecond
+	// A memtable is flushed once it spans flushEntries entries of the log. At
+	// maxUnflushedEntries, Append waits for the disk.
+	flushEntries        = ct.SegmentSize
+	maxUnflushedEntries = 4 * flushEntries
 )
 
 // Append indexes the consecutive published entries from start in those of
 // partitions whose watermark has reached start.
 func (s *Store) Append(partitions PartitionSet, start ct.LeafIndex, entries []ct.KeyRecord) error {
-	end := ct.TreeSize(start) + ct.TreeSize(len(entries))
-	return s.commitBatch(func(next *state, batch *pebble.Batch) error {
-		partitions &= next.Watermarks.AtLeast(ct.TreeSize(start))
-		record := make([]byte, 0, maxRecordLength)
-		for i, entry := range entries {
-			partition, index := PartitionOf(entry.Key), start+ct.LeafIndex(i)
-			if !partitions.Contains(partition) || ct.TreeSize(index) < next.Watermarks[partition] {
-				continue
-			}
-			record = appendRecord(record[:0], &segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp})
-			next.Digests[partition].addRecord(record)
-			if err := batch.Set(record, nil, nil); err != nil {
-				return err
-			}
+	if err := errors.Join(s.flushMemtables(s.health, maxUnflushedEntries), context.Cause(s.health)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	partitions &= s.watermarks.AtLeast(ct.TreeSize(start))
+	for i, entry := range entries {
+		partition, index := PartitionOf(entry.Key), start+ct.LeafIndex(i)
+		if partitions.Contains(partition) && ct.TreeSize(index) >= s.watermarks[partition] {
+			s.partitions[partition].addRecord(encodeRecord(&segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}))
 		}
-		for partition := range partitions.All() {
-			next.Watermarks[partition] = max(next.Watermarks[partition], end)
-		}
-		return nil
-	})
-}
-
-// commitBatch atomically applies the records and the state that update prepares.
-func (s *Store) commitBatch(update func(next *state, batch *pebble.Batch) error) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.health.Err() != nil {
-		return context.Cause(s.health)
 	}
-	next, batch := *s.state.Load(), s.db.NewBatch()
-	defer batch.Close()
-	updateErr := update(&next, batch)
-	encoded, encodeErr := binary.Append(nil, binary.BigEndian, &next)
-	if err := errors.Join(updateErr, encodeErr, batch.Set(stateKey, encoded, nil)); err != nil {
-		return s.reportFault(err)
+	for partition := range partitions.All() {
+		s.watermarks[partition] = max(s.watermarks[partition], ct.TreeSize(start)+ct.TreeSize(len(entries)))
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return s.reportFault(err)
+	if s.listUnflushed(flushEntries) != 0 {
+		sendRequest(s.flushRequests)
 	}
-	s.state.Store(&next)
 	return nil
 }
 
-// Ingest raises the watermark of partition from start to end. produceRuns must
-// pass all of the partition's entries in [start, end) to its argument, in runs.
-// Each run is sorted by key and index and covers its own key range, so that a new
-// partition goes directly to the bottom level and is written only once. After an
-// error, or if the watermark is no longer start, the watermark does not change.
-func (s *Store) Ingest(ctx context.Context, partition Partition, start, end ct.TreeSize, produceRuns func(func([]segment.IndexedKey) error) error) error {
-	var digest Digest
-	err := produceRuns(func(run []segment.IndexedKey) error {
-		if len(run) >= minTableKeys {
-			return s.ingestTable(ctx, run, &digest)
+// listUnflushed returns the partitions whose memtables span at least entryCount entries. It needs the mutex.
+func (s *Store) listUnflushed(entryCount ct.TreeSize) (partitions PartitionSet) {
+	for partition := range AllPartitions.All() {
+		if s.watermarks[partition]-s.partitions[partition].getFlushedSize() >= entryCount {
+			partitions |= partition.Set()
 		}
-		return s.commitBatch(func(_ *state, batch *pebble.Batch) error {
-			return writeRun(run, &digest, func(record []byte) error { return batch.Set(record, nil, nil) })
-		})
-	})
-	if err != nil {
-		return err
 	}
-	err = s.commitBatch(func(next *state, _ *pebble.Batch) error {
-		if next.Watermarks[partition] == start {
-			next.Watermarks[partition] = end
-			next.Digests[partition].Merge(digest)
-		}
-		return nil
-	})
-	if err != nil || digest.Count < minTableKeys {
-		return err
-	}
-	return s.flush(ctx)
+	return partitions
 }
 
-func writeRun(run []segment.IndexedKey, digest *Digest, writeRecord func([]byte) error) error {
-	record := make([]byte, 0, maxRecordLength)
-	for i := range run {
-		record = appendRecord(record[:0], &run[i])
-		digest.addRecord(record)
-		if err := writeRecord(record); err != nil {
+// flushMemtables writes the memtables that span at least entryCount entries.
+func (s *Store) flushMemtables(ctx context.Context, entryCount ct.TreeSize) error {
+	s.mutex.RLock()
+	partitions := s.listUnflushed(entryCount)
+	s.mutex.RUnlock()
+	for partition := range partitions.All() {
+		if err := s.flushMemtable(ctx, partition, entryCount); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) ingestTable(ctx context.Context, run []segment.IndexedKey, digest *Digest) error {
-	// Pebble compacts level 0 from half of this depth. Building must not outrun it.
-	for int(s.db.Metrics().Levels[0].Sublevels) > s.tuning.L0CompactionThreshold {
-		select {
-		case <-time.After(compactionPollInterval):
-		case <-s.health.Done():
-			return context.Cause(s.health)
-		case <-ctx.Done():
-			return ctx.Err()
+func (s *Store) flushMemtable(ctx context.Context, partition Partition, entryCount ct.TreeSize) error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	return s.readSnapshot(partition, func(snapshot partitionState, watermark ct.TreeSize) error {
+		id := runID{partition: partition, start: snapshot.getFlushedSize(), end: watermark}
+		if id.countEntries() < entryCount {
+			return nil
 		}
+		sorted := slices.Clone(snapshot.memtable)
+		slices.SortFunc(sorted, func(a, b record) int { return bytes.Compare(a[:], b[:]) })
+		return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitRecords(sorted, add) })
+	})
+}
+
+// Ingest raises the watermark of partition from start to end. produceChunks must
+// pass all of the partition's entries in [start, end) to its argument, sorted by key
+// and index over all calls. After an error, or if the watermark is no longer start,
+// the watermark may be unchanged.
+func (s *Store) Ingest(ctx context.Context, partition Partition, start, end ct.TreeSize, produceChunks func(func([]segment.IndexedKey) error) error) error {
+	if err := s.flushMemtable(ctx, partition, 1); err != nil || start == end {
+		return err
 	}
-	// Create unlinks a file left by a crash, which may be a hard link to a live table.
-	file, err := s.tuning.FS.Create(s.ingestPath, vfs.WriteCategoryUnspecified)
+	s.mutex.RLock()
+	dropCount := s.partitions[partition].dropCount
+	s.mutex.RUnlock()
+	ctx, cancel := s.deriveContext(ctx)
+	defer cancel()
+	return s.createRun(ctx, runID{partition: partition, start: start, end: end}, dropCount, nil, func(add func(*record) error) error {
+		var encoded record
+		err := produceChunks(func(chunk []segment.IndexedKey) (err error) {
+			for i := 0; i < len(chunk) && err == nil; i++ {
+				encoded = encodeRecord(&chunk[i])
+				err = add(&encoded)
+			}
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return s.reportFault(err)
+		})
+		if err != nil {
+			cancel() // An error of the producer is no fault of the store.
+		}
+		return err
+	})
+}
+
+// createRun writes run id and installs it. An error is a fault of the store unless ctx has ended.
+func (s *Store) createRun(ctx context.Context, id runID, dropCount int, limiter *rate.Limiter, source recordSource) error {
+	path, isInstalled := s.getPath(fmt.Sprint(s.temporaryFileCount.Add(1), temporarySuffix)), false
+	file, err := s.options.FS.Create(path, "")
 	if err != nil {
 		return s.reportFault(err)
 	}
-	// Incremental writeback keeps the table's fsync from delaying the log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.tuning.BytesPerSync})
-	bottomLevel := len(s.tuning.Levels) - 1
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.tuning.MakeWriterOptions(bottomLevel, s.db.TableFormat()))
-	err = writeRun(run, digest, func(record []byte) error { return writer.Set(record, nil) })
-	if err := errors.Join(err, writer.Close()); err != nil {
-		return s.reportFault(fmt.Errorf("write %s: %w", s.ingestPath, err))
+	if err = errors.Join(writeRunFile(ctx, file, id, limiter, source), file.Close()); err == nil {
+		isInstalled, err = s.installRun(path, id, dropCount)
+		err = s.reportFault(err)
+	} else if ctx.Err() == nil {
+		err = s.reportFault(err)
 	}
-	return s.reportFault(s.db.Ingest(context.WithoutCancel(ctx), []string{s.ingestPath}))
+	if !isInstalled {
+		_ = s.options.FS.Remove(path) // Open deletes what is left.
+	}
+	return err
 }
 
-// Drop durably deletes partitions and sets their watermarks to 0. Compactions free the space.
-func (s *Store) Drop(ctx context.Context, partitions PartitionSet) error {
-	s.deletionMutex.Lock()
-	err := s.commitBatch(func(next *state, batch *pebble.Batch) error {
-		for partition := range partitions.All() {
-			next.Watermarks[partition], next.Digests[partition] = 0, Digest{}
-			start, end := partition.getBounds()
-			if err := batch.DeleteRange(start, end, nil); err != nil {
-				return err
+// installRun replaces the runs and memtable records that run id covers. It does
+// nothing if a concurrent change has made the run obsolete.
+func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isInstalled bool, err error) {
+	s.nameMutex.Lock()
+	defer s.nameMutex.Unlock()
+	state := &s.partitions[id.partition]
+	first, last, isAligned := state.findCoveredRuns(id)
+	if !isAligned || state.dropCount != dropCount || s.health.Err() != nil {
+		return false, context.Cause(s.health)
+	}
+	if err := s.options.FS.Rename(temporaryPath, s.getPath(id.String())); err != nil {
+		return false, err
+	}
+	opened, err := openRun(s.options.FS, s.getPath(id.String()), id)
+	if err != nil {
+		return false, err
+	}
+
+	s.mutex.Lock()
+	replaced := state.runs[first:last]
+	if id.end > state.getFlushedSize() {
+		previous := state.memtable
+		capacity := min(len(previous), 2*flushEntries/PartitionCount)
+		state.memtable, state.positions = make([]record, 0, capacity+capacity/8), make(map[ct.DedupKey]int32, capacity)
+		for i := range previous {
+			if ct.TreeSize(previous[i].getIndex()) >= id.end {
+				state.addRecord(previous[i])
 			}
 		}
-		return nil
-	})
-	s.deletionMutex.Unlock()
-	if err != nil {
-		return err
 	}
-	return s.flush(ctx)
+	state.runs = slices.Concat(state.runs[:first], []*run{opened}, state.runs[last:])
+	s.watermarks[id.partition] = max(s.watermarks[id.partition], id.end)
+	s.mutex.Unlock()
+	sendRequest(s.mergeRequests)
+	if len(replaced) == 0 {
+		return true, nil
+	}
+	// The new name must be durable before the old ones disappear.
+	if err := s.syncDirectory(s.options.Directory); err != nil {
+		s.closeRuns(replaced)
+		return true, err
+	}
+	return true, s.deleteRuns(replaced)
+}
+
+// findCoveredRuns returns the range of runs within id. It is not aligned if id would
+// leave a gap, split a run, or equal one.
+func (p *partitionState) findCoveredRuns(id runID) (first, last int, isAligned bool) {
+	for _, r := range p.runs {
+		switch {
+		case r.end <= id.start:
+			first, last = first+1, last+1
+		case r.start >= id.start && r.end <= id.end && r.runID != id:
+			last++
+		case r.start < id.end:
+			return 0, 0, false
+		}
+	}
+	return first, last, id.start <= p.getFlushedSize()
+}
+
+// Drop durably deletes partitions and sets their watermarks to 0.
+func (s *Store) Drop(partitions PartitionSet) error {
+	s.nameMutex.Lock()
+	defer s.nameMutex.Unlock()
+	return s.reportFault(errors.Join(s.deleteRuns(s.detachPartitions(partitions)), s.syncDirectory(s.options.Directory)))
+}
+
+// detachPartitions empties partitions and returns their runs. It needs nameMutex.
+func (s *Store) detachPartitions(partitions PartitionSet) (runs []*run) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for partition := range partitions.All() {
+		state := &s.partitions[partition]
+		runs = append(runs, state.runs...)
+		*state, s.watermarks[partition] = partitionState{dropCount: state.dropCount + 1}, 0
+	}
+	return runs
+}
+
+func (s *Store) deleteRuns(runs []*run) (err error) {
+	for _, r := range runs {
+		err = errors.Join(err, s.options.FS.Remove(s.getPath(r.String())))
+	}
+	s.closeRuns(runs)
+	return err
+}
+
+// closeRuns closes detached runs in the background, after their last readers.
+func (s *Store) closeRuns(runs []*run) {
+	s.workers.Go(func() {
+		for _, r := range runs {
+			r.readers.Wait()
+			_ = r.file.Close() // The file was only read.
+		}
+	})
 }
