@@ -12,7 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
-	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -51,7 +51,7 @@ func (m *Importer) Copy(ctx context.Context, part Part) (ct.TreeSize, error) {
 
 // Follow continues a Copy of AllSegments until ctx ends or an error occurs.
 func (m *Importer) Follow(ctx context.Context) error {
-	for indexedSize := m.getCopiedSize(); remote.Sleep(ctx, followInterval); {
+	for indexedSize := m.getCopiedSize(); wait.Sleep(ctx, followInterval); {
 		if err := m.reserveShard(ctx); err != nil {
 			return err
 		}
@@ -170,7 +170,7 @@ func (m *Importer) buildIndex(ctx context.Context) error {
 		if indexed == target {
 			return nil
 		}
-		if !remote.Sleep(ctx, indexInterval) {
+		if !wait.Sleep(ctx, indexInterval) {
 			return ctx.Err()
 		}
 		if err != nil {

@@ -124,7 +124,7 @@ func (t *Table) fetchNodes(ctx context.Context) ([]topology.Node, error) {
 // waitForSeed is Refresh, repeated for as long as a node that was just started may take to listen.
 func (t *Table) waitForSeed(ctx context.Context) error {
 	for deadline := time.Now().Add(readTimeout); ; {
-		if err := t.Refresh(ctx); err == nil || time.Now().After(deadline) || sleep(ctx, pollInterval) != nil {
+		if err := t.Refresh(ctx); err == nil || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -40,7 +40,7 @@ func (b *Bench) fillLog(ctx context.Context, entryCount int) (corpusFile string,
 		return "", err
 	}
 	_, err = b.Cluster.RunLoad(ctx, options)
-	history.Sleep(ctx, sealingDelay)
+	wait.Sleep(ctx, sealingDelay)
 	return options.CorpusFile, err
 }
 
@@ -103,7 +103,7 @@ func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixe
 func (b *Bench) evictSegments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, b.Duration)
 	defer cancel()
-	for delay := time.Duration(0); history.Sleep(ctx, delay); delay = evictionInterval {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = evictionInterval {
 		for _, node := range b.Cluster.Nodes {
 			if err := filepath.WalkDir(filepath.Join(node.DataDirectory, "segments"), evictSegment); err != nil {
 				return err

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/harness/inject"
-	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -33,11 +33,11 @@ func (b *Bench) MeasureStall(ctx context.Context, retryTimeout time.Duration) er
 	}
 	var residentMiB [memorySampleCount]int
 	result, err := b.runPhase(ctx, options, func(ctx context.Context) error {
-		history.Sleep(ctx, healthyPeriod)
+		wait.Sleep(ctx, healthyPeriod)
 		start := time.Now()
 		err := b.setStalled(true)
 		for i := 0; i < memorySampleCount && err == nil; i++ {
-			history.Sleep(ctx, b.Duration*time.Duration(i+1)/memorySampleCount-time.Since(start))
+			wait.Sleep(ctx, b.Duration*time.Duration(i+1)/memorySampleCount-time.Since(start))
 			residentMiB[i], err = b.readMaxResidentMiB()
 		}
 		return errors.Join(err, b.setStalled(false))

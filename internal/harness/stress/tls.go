@@ -12,8 +12,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/history"
 	"navarretrust.example/tilelog/internal/load"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // reconnectionPeriod is how long traffic continues after the sequencer has failed.
@@ -79,7 +79,7 @@ func (b *Bench) measureReconnection(ctx context.Context, name string, fail func(
 	if err != nil {
 		return nil, err
 	}
-	history.Sleep(ctx, healthyPeriod)
+	wait.Sleep(ctx, healthyPeriod)
 	sequencer, err := harness.FindSequencer(ctx, b.Cluster.Nodes...)
 	if err != nil {
 		return nil, err
