@@ -52,8 +52,8 @@ func startEvidenceCluster(t *testing.T) fixture {
 	return startIdleCluster(t, harness.Options{})
 }
 
-// startServer runs program on a loopback address, which is the value of addressFlag.
-func (cluster fixture) startServer(program, addressFlag string, arguments ...string) (url string, server *process.Process) {
+// startServer runs executable on a loopback address, which is the value of addressFlag.
+func (cluster fixture) startServer(executable, addressFlag string, arguments ...string) (url string, server *process.Process) {
 	t := cluster.t
 	var allocator ports.Allocator
 	t.Cleanup(allocator.Close)
@@ -62,7 +62,7 @@ func (cluster fixture) startServer(program, addressFlag string, arguments ...str
 	group, err := process.NewGroup()
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	command := append([]string{installProgram(t, program), addressFlag, ports.FormatAddress(port)}, arguments...)
+	command := append([]string{executable, addressFlag, ports.FormatAddress(port)}, arguments...)
 	server, err = group.Start(command, nil, filepath.Join(cluster.Directory, fmt.Sprintf("%s-%d.log", filepath.Base(command[0]), port)))
 	require.NoError(t, err)
 	url = "http://" + ports.FormatAddress(port)
@@ -93,7 +93,7 @@ func (cluster fixture) startWitness(name string, generateKey func(string) (strin
 	logKey, err := cluster.RunCommand(cluster.t.Context(), "verifier-keys", "--config", cluster.Nodes[0].GetConfigFile())
 	require.NoError(cluster.t, err)
 	origin, _, _ := strings.Cut(logKey, "+")
-	url, server := cluster.startServer(witnessProgram, "--listen", "--metrics_listen=", "--private_key_path", cluster.writeTemporaryFile(privateKey),
+	url, server := cluster.startServer(installProgram(cluster.t, witnessProgram), "--listen", "--metrics_listen=", "--private_key_path", cluster.writeTemporaryFile(privateKey),
 		"--additional_logs", cluster.writeTemporaryFile(fmt.Sprintf("Logs:\n- Origin: %s\n  PublicKey: %s", origin, logKey)))
 	return config.Witness{URL: url, VerifierKey: verifierKey}, server
 }
@@ -103,7 +103,7 @@ func (cluster fixture) startMirror() (mirror config.Mirror, shardURL string, ser
 	t := cluster.t
 	mirror = config.Mirror{Region: "us-east-1", Bucket: "mirror", Prefix: "logs",
 		CredentialsFile: cluster.writeTemporaryFile("[default]\naws_access_key_id = tilelog\naws_secret_access_key = secret\n")}
-	mirror.Endpoint, server = cluster.startServer(s3Program, "--port", "--quiet", "--access", "tilelog", "--secret", "secret", "posix", t.TempDir())
+	mirror.Endpoint, server = cluster.startServer(installProgram(cluster.t, s3Program), "--port", "--quiet", "--access", "tilelog", "--secret", "secret", "posix", t.TempDir())
 	client, err := minio.New(strings.TrimPrefix(mirror.Endpoint, "http://"), &minio.Options{Region: mirror.Region, Creds: credentials.NewStaticV4("tilelog", "secret", "")})
 	require.NoError(t, err)
 	require.NoError(t, client.MakeBucket(t.Context(), mirror.Bucket, minio.MakeBucketOptions{}))

@@ -33,6 +33,9 @@ func newRootCommand() *cobra.Command {
 		newVerifyHistoryCommand(),
 		newVerifierKeysCommand(),
 		newVersionCommand(),
+		newSubmitCommand(),
+		newGetEntryCommand(),
+		newMonitorCommand(),
 	)
 	return root
 }

@@ -1,0 +1,161 @@
+// Package client submits to, reads and monitors any c2sp.org/static-ct-api log. It
+// trusts the metadata that gives it a log's key, and verifies everything else.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/metadata"
+)
+
+const maxListedLogs = 256
+
+// Log is one shard at one address. Its name is the last element of its origin.
+type Log struct {
+	*ct.Log
+	// Interval is zero for a log that accepts any NotAfter.
+	Interval metadata.Interval
+	Status   metadata.Status
+	// SubmissionURL and MonitoringURL end in a slash.
+	SubmissionURL, MonitoringURL string
+}
+
+// ViaNode returns the log as the tilelog node at nodeURL serves it.
+func (l Log) ViaNode(nodeURL string) Log {
+	l.SubmissionURL = joinURL(nodeURL, string(l.Name)+"/")
+	l.MonitoringURL = l.SubmissionURL
+	return l
+}
+
+func joinURL(prefix, suffix string) string { return strings.TrimRight(prefix, "/") + "/" + suffix }
+
+func checkURL(text string) error {
+	if parsed, err := url.Parse(text); err != nil || parsed.Scheme != "https" && parsed.Scheme != "http" || parsed.Host == "" {
+		return fmt.Errorf("%q is not an https or http URL", text)
+	}
+	return nil
+}
+
+// Catalog is the content of an operator list.
+type Catalog struct {
+	Logs []Log
+	// Unreadable names the listed logs that are missing from Logs, or is nil. One halted
+	// shard must not keep a client from the others.
+	Unreadable error
+}
+
+// ReadCatalog reads an operator list or one log's metadata from location, a URL or a
+// file. If nodeURL is set, that tilelog node receives all further requests, and location
+// defaults to its operator list.
+func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog, err error) {
+	if nodeURL != "" {
+		if err := checkURL(nodeURL); err != nil {
+			return catalog, err
+		}
+		location = cmp.Or(location, joinURL(nodeURL, metadata.OperatorListPath))
+	}
+	var content []byte
+	if strings.Contains(location, "://") {
+		content, err = sendRequest(ctx, http.MethodGet, location, nil)
+	} else {
+		content, err = config.ReadTextFile(location)
+	}
+	if err != nil {
+		return catalog, err
+	}
+	var list metadata.OperatorList
+	if err := json.Unmarshal(content, &list); err != nil {
+		return catalog, fmt.Errorf("%s is neither an operator list nor a log's metadata: %w", location, err)
+	}
+	if len(list.Logs) > maxListedLogs {
+		return catalog, fmt.Errorf("%s lists %d logs, expected at most %d", location, len(list.Logs), maxListedLogs)
+	}
+	var errs []error
+	if list.Logs == nil {
+		errs = append(errs, catalog.addLog(content, nodeURL))
+	}
+	for _, logURL := range list.Logs {
+		if nodeURL != "" {
+			logURL = joinURL(nodeURL, path.Join(path.Base(path.Dir(logURL)), metadata.LogPath))
+		}
+		if content, err := sendRequest(ctx, http.MethodGet, logURL, nil); err != nil {
+			errs = append(errs, err)
+		} else if err := catalog.addLog(content, nodeURL); err != nil {
+			errs = append(errs, fmt.Errorf("%q: %w", logURL, err))
+		}
+	}
+	if catalog.Unreadable = errors.Join(errs...); len(catalog.Logs) == 0 {
+		return catalog, errors.Join(fmt.Errorf("%s gives no usable static-ct-api log", location), catalog.Unreadable)
+	}
+	return catalog, nil
+}
+
+// addLog skips a log that is shut down or has another API.
+func (c *Catalog) addLog(content []byte, nodeURL string) error {
+	var file metadata.Log
+	if err := json.Unmarshal(content, &file); err != nil {
+		return err
+	}
+	if cmp.Or(file.Specification, metadata.StaticAPI) != metadata.StaticAPI || file.Status == metadata.Inactive {
+		return nil
+	}
+	submissionURL, monitoringURL := cmp.Or(file.Submission.URL, file.SubmissionURL), cmp.Or(file.Monitoring.URL, file.MonitoringURL)
+	if err := cmp.Or(checkURL(submissionURL), checkURL(monitoringURL)); err != nil {
+		return fmt.Errorf("submission or monitoring URL: %w", err)
+	}
+	log := Log{Interval: file.Interval, Status: cmp.Or(file.Status, metadata.Active), SubmissionURL: joinURL(submissionURL, ""), MonitoringURL: joinURL(monitoringURL, "")}
+	parsed, err := x509.ParsePKIXPublicKey(file.Key)
+	key, isECDSA := parsed.(*ecdsa.PublicKey)
+	if err != nil || !isECDSA {
+		return errors.New("key is not an ECDSA SubjectPublicKeyInfo")
+	}
+	_, origin, _ := strings.Cut(strings.TrimRight(submissionURL, "/"), "://")
+	if log.Log, err = ct.NewLog(ct.ShardName(path.Base(origin)), origin, key); err != nil {
+		return err
+	}
+	if file.ID != nil && !bytes.Equal(file.ID, log.ID[:]) {
+		return errors.New("log_id is not the hash of key")
+	}
+	if nodeURL != "" {
+		log = log.ViaNode(nodeURL)
+	}
+	c.Logs = append(c.Logs, log)
+	return nil
+}
+
+// FindByName returns the first log with the given name or origin.
+func (c Catalog) FindByName(name string) (Log, error) {
+	return c.findLog(fmt.Sprintf("is named %q", name), func(log Log) bool { return string(log.Name) == name || log.Origin == name })
+}
+
+// FindByNotAfter returns the first active log that accepts notAfter.
+func (c Catalog) FindByNotAfter(notAfter time.Time) (Log, error) {
+	return c.findLog("is active and accepts NotAfter "+notAfter.Format(time.RFC3339), func(log Log) bool {
+		return log.Status == metadata.Active && (log.Interval == metadata.Interval{} || log.Interval.Contains(notAfter))
+	})
+}
+
+func (c Catalog) findLog(condition string, matches func(Log) bool) (Log, error) {
+	var names []ct.ShardName
+	for _, log := range c.Logs {
+		if matches(log) {
+			return log, nil
+		}
+		names = append(names, log.Name)
+	}
+	return Log{}, errors.Join(fmt.Errorf("none of the shards %v %s", names, condition), c.Unreadable)
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"navarretrust.example/tilelog/internal/chain/certificate"
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/staticlog"
+)
+
+// Submission is a chain with the entry that a log must make of it.
+type Submission struct {
+	NotAfter time.Time
+	chain    [][]byte
+	entry    ct.Entry
+}
+
+// NewSubmission takes DER certificates, the leaf first.
+func NewSubmission(chain [][]byte) (*Submission, error) {
+	if len(chain) == 0 {
+		return nil, errors.New("the chain is empty")
+	}
+	leaf, err := certificate.Parse(chain[0])
+	if err != nil {
+		return nil, fmt.Errorf("first certificate: %w", err)
+	}
+	submission := &Submission{NotAfter: leaf.NotAfter, chain: chain, entry: ct.Entry{Certificate: leaf.DER}}
+	if isPrecertificate, err := leaf.CheckPoison(); err != nil || !isPrecertificate {
+		return submission, err
+	}
+	if len(chain) == 1 {
+		return nil, errors.New("a precertificate must be followed by its issuer, whose key the SCT covers")
+	}
+	issuer, err := certificate.Parse(chain[1])
+	if err != nil {
+		return nil, fmt.Errorf("second certificate: %w", err)
+	}
+	if issuer.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning) {
+		return nil, errors.New("precertificate signing certificates are not supported")
+	}
+	submission.entry = ct.Entry{IsPrecertificate: true, Certificate: leaf.RemovePoison(), IssuerKeyHash: issuer.HashKey()}
+	return submission, nil
+}
+
+// Receipt is the SCT of RFC 6962, section 4.1.
+type Receipt struct {
+	Version    int          `json:"sct_version"`
+	LogID      []byte       `json:"id"`
+	Timestamp  ct.Timestamp `json:"timestamp"`
+	Extensions []byte       `json:"extensions"`
+	Signature  []byte       `json:"signature"`
+}
+
+// Submit retries transient failures until ctx ends. It returns the verified receipt
+// and the leaf that it promises; see WaitForInclusion.
+func (l Log) Submit(ctx context.Context, submission *Submission) (receipt Receipt, leaf ct.Leaf, err error) {
+	if leaf, err = submission.entry.Encode(); err != nil {
+		return receipt, leaf, err
+	}
+	body, err := json.Marshal(map[string][][]byte{"chain": submission.chain})
+	if err != nil {
+		return receipt, leaf, err
+	}
+	url := l.SubmissionURL + "ct/v1/add-chain"
+	if submission.entry.IsPrecertificate {
+		url = l.SubmissionURL + "ct/v1/add-pre-chain"
+	}
+	err = retryUntilDone(ctx, func() (bool, error) {
+		content, err := sendRequest(ctx, http.MethodPost, url, body)
+		if err != nil {
+			return isPermanentFailure(err), err
+		}
+		if err := json.Unmarshal(content, &receipt); err != nil {
+			return true, fmt.Errorf("the response of %s is no SCT: %w", url, err)
+		}
+		return true, l.verifyReceipt(receipt, leaf)
+	})
+	return receipt, leaf, err
+}
+
+func isPermanentFailure(err error) bool {
+	if refused, isRefused := errors.AsType[*statusError](err); isRefused {
+		return refused.code < http.StatusInternalServerError && refused.code != http.StatusTooManyRequests && refused.code != http.StatusRequestTimeout
+	}
+	return errors.As(err, new(*tls.CertificateVerificationError))
+}
+
+// verifyReceipt assigns the receipt's index and timestamp to leaf.
+func (l Log) verifyReceipt(receipt Receipt, leaf ct.Leaf) error {
+	if receipt.Version != 0 || !bytes.Equal(receipt.LogID, l.ID[:]) {
+		return fmt.Errorf("the SCT has version %d and log ID %.32x, expected 0 and %x", receipt.Version, receipt.LogID, l.ID)
+	}
+	if len(receipt.Extensions) == len(leaf.Extensions()) {
+		leaf.Assign(ct.LeafIndex(binary.BigEndian.Uint64(receipt.Extensions)%ct.MaxTreeSize), receipt.Timestamp)
+	}
+	if !bytes.Equal(receipt.Extensions, leaf.Extensions()) {
+		return errors.New("the SCT's extensions are not exactly one leaf_index")
+	}
+	return l.VerifyReceipt(leaf, receipt.Signature)
+}
+
+// WaitForInclusion returns a checkpoint that provably has leaf at its index.
+func (l Log) WaitForInclusion(ctx context.Context, leaf ct.Leaf) (checkpoint ct.Checkpoint, err error) {
+	source, err := staticlog.Open(l.MonitoringURL)
+	if err != nil {
+		return checkpoint, err
+	}
+	err = retryUntilDone(ctx, func() (_ bool, err error) {
+		var tree *staticlog.Tree
+		if checkpoint, tree, err = l.openTree(ctx, source, leaf.Index()); err != nil {
+			return false, err
+		}
+		hash, err := tree.ReadHash(ctx, 0, uint64(leaf.Index()))
+		if err == nil && hash != leaf.Hash() {
+			return true, fmt.Errorf("the log violates its SCT: this checkpoint has another entry at index %d:\n%s", leaf.Index(), checkpoint.Note)
+		}
+		return false, err
+	})
+	return checkpoint, err
+}
