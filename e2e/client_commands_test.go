@@ -91,7 +91,7 @@ func TestClientCommandsUseTheMetadata(t *testing.T) {
 	_, err = cluster.runClient("submit", chainFile, "--shard", first.Name)
 	require.ErrorContains(t, err, "status 400")
 
-	_, err = cluster.RunCommand(t.Context(), "shard", "freeze", second.Name, "--yes", "--operator", cluster.GetBundles().OperatorDirectory())
+	_, err = cluster.RunCommand(t.Context(), "shard", "freeze", second.Name, "--confirm", second.Name, "--operator", cluster.GetBundles().OperatorDirectory())
 	require.NoError(t, err)
 	fields = cluster.readJSON(cluster.Nodes[2].URL + "/" + second.Name + "/log.v3.json")
 	require.Equal(t, "readonly", fields["status"])
