@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -56,17 +59,32 @@ func listPartialTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
 
 // uploadTiles uploads the tiles and every issuer that they refer to.
 func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
+	var mutex sync.Mutex
+	newIssuers := map[ct.Fingerprint]bool{}
+	err := uploadInParallel(ctx, slices.Values(list), func(ctx context.Context, tile ct.Tile) error {
+		leaves, err := s.uploadTile(ctx, hashes, tile)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, leaf := range leaves {
+			for fingerprint := range leaf.Fingerprints() {
+				if !s.uploadedIssuers.Contains(fingerprint) {
+					newIssuers[fingerprint] = true
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return uploadInParallel(ctx, maps.Keys(newIssuers), s.uploadIssuer)
+}
+
+func uploadInParallel[Object any](ctx context.Context, objects iter.Seq[Object], upload func(context.Context, Object) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
-	var claimedIssuers sync.Map
-	for _, tile := range list {
-		group.Go(func() error {
-			leaves, err := s.uploadTile(ctx, hashes, tile)
-			if err != nil {
-				return err
-			}
-			return s.uploadIssuers(ctx, leaves, &claimedIssuers)
-		})
+	for object := range objects {
+		group.Go(func() error { return upload(ctx, object) })
 	}
 	return group.Wait()
 }
@@ -107,26 +125,15 @@ func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.
 	return leaves, err
 }
 
-// uploadIssuers skips the issuers that another worker of the same group has claimed.
-func (s *Shard) uploadIssuers(ctx context.Context, leaves []ct.Leaf, claimed *sync.Map) error {
-	for _, leaf := range leaves {
-		for fingerprint := range leaf.Fingerprints() {
-			if s.uploadedIssuers.Contains(fingerprint) {
-				continue
-			}
-			if _, isClaimed := claimed.LoadOrStore(fingerprint, nil); isClaimed {
-				continue
-			}
-			der, err := s.tiles.ReadIssuer(ctx, s.log.Name, fingerprint)
-			if err != nil {
-				return err
-			}
-			if _, err := s.bucket.writeObject(ctx, s.formatKey(fmt.Sprintf("issuer/%x", fingerprint)), der, issuerHeaders); err != nil {
-				return err
-			}
-			s.uploadedIssuers.Add(fingerprint, struct{}{})
-		}
+func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
+	der, err := s.tiles.ReadIssuer(ctx, s.log.Name, fingerprint)
+	if err != nil {
+		return err
 	}
+	if _, err := s.bucket.writeObject(ctx, s.formatKey(fmt.Sprintf("issuer/%x", fingerprint)), der, issuerHeaders); err != nil {
+		return err
+	}
+	s.uploadedIssuers.Add(fingerprint, struct{}{})
 	return nil
 }
 
