@@ -152,3 +152,33 @@ func TestSourcesFollowAFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	mirror, shardURL, _ := cluster.startMirror()
+	cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.appendEntries(tileWidth + 10)
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+	expected := cluster.readCheckpoint(cluster.Nodes[0])
+	runOnEmptyCluster := func(arguments ...string) error {
+		cluster.killNodes(cluster.Nodes...)
+		for _, node := range cluster.Nodes {
+			require.NoError(t, disk.Wipe(node.DataDirectory))
+		}
+		cluster.startNodes(cluster.Nodes...)
+		cluster.waitUntilReady(cluster.Nodes...)
+		_, err := cluster.RunCommand(t.Context(), append(arguments, "--operator", cluster.GetBundles().OperatorDirectory())...)
+		return err
+	}
+
+	shard := cluster.Target.Logs[0].Name
+	require.ErrorContains(t, runOnEmptyCluster("shard", "create", shard), "outside evidence has a checkpoint of size 266")
+	require.NoError(t, runOnEmptyCluster("import", "cutover", "--read-only", shard, shardURL))
+	require.Equal(t, expected.RootHash, cluster.readCheckpoint(cluster.Nodes[0]).RootHash)
+	response, err := cluster.Nodes[1].SubmitChain(t.Context(), cluster.issueChain())
+	require.NoError(t, err)
+	require.Equal(t, http.StatusForbidden, response.StatusCode, "%v", response)
+	cluster.verifyHistory()
+}

@@ -28,8 +28,8 @@ const (
 	// IssuerPrefix precedes the hexadecimal fingerprint in an issuer's path.
 	IssuerPrefix = "issuer/"
 
-	// userAgent includes a URL because some logs throttle clients without one.
-	userAgent = "tilelog (+https://navarretrust.example/tilelog)"
+	// UserAgent includes a URL because some logs throttle clients without one.
+	UserAgent = "tilelog (+https://navarretrust.example/tilelog)"
 	// maxObjectBytes bounds a checkpoint or an issuer.
 	maxObjectBytes = 1 << 20
 	requestTimeout = time.Minute
@@ -90,7 +90,7 @@ func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path
 	if err != nil {
 		return nil, backoff.Permanent(err)
 	}
-	request.Header.Set("User-Agent", userAgent)
+	request.Header.Set("User-Agent", UserAgent)
 	request.Header.Set("Accept-Encoding", "gzip")
 	response, err := client.Do(request)
 	if err != nil {

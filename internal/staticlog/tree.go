@@ -17,6 +17,9 @@ import (
 // maxCachedTiles takes 8 MiB.
 const maxCachedTiles = 1024
 
+// ErrFork reports two trees of which neither is a prefix of the other.
+var ErrFork = errors.New("a fork")
+
 var errWrongHashes = errors.New("hashes do not match the root")
 
 // edge holds the partial tile of each level, which is empty at a tile boundary.
@@ -177,7 +180,7 @@ func (t *Tree) VerifyPrefix(ctx context.Context, earlier ct.TreeHead) error {
 		prefix[level] = hashes[:tile.Width]
 	}
 	if earlier.Size > 0 && prefix.computeRoot() != earlier.Root {
-		return fmt.Errorf("the tree of size %d is a fork of the checkpoint of size %d", t.Size, earlier.Size)
+		return fmt.Errorf("the tree of size %d is %w of the checkpoint of size %d", t.Size, ErrFork, earlier.Size)
 	}
 	return nil
 }
