@@ -57,6 +57,9 @@ time. Maximum mirror lag in the first 6 s of load, alternating runs:
 | One at a time | 4.01 s | 3.47 s | 4.14 s |
 | In parallel | 1.66 s | 2.49 s | 1.58 s |
 
+At 3,000 submissions/s for 30 s on an otherwise idle 8-core machine, with the same proxy (one run, 32 samples, no failed
+attempt): mirror median 1.25 s and maximum 1.39 s; witness median 1.11 s and maximum 1.14 s.
+
 ## Serving cosignatures
 
 `checkpoint` must cover every receipt, so cosigning it would put witnesses on the commit path. They go to a separate

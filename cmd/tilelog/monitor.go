@@ -120,7 +120,7 @@ func (s *monitorSet) runOnce(ctx context.Context, output io.Writer) error {
 	}
 	rounds.Wait()
 	_, err = io.WriteString(output, strings.Join(lines, ""))
-	return errors.Join(append(errs, catalog.Unreadable, err)...)
+	return errors.Join(errors.Join(errs...), catalog.Unreadable, err)
 }
 
 func (s *monitorSet) runContinuously(ctx context.Context, interval time.Duration) error {

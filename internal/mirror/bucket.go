@@ -38,14 +38,13 @@ var (
 // Bucket is safe for concurrent use.
 type Bucket struct {
 	client       *minio.Client
-	credentials  *credentials.Credentials
 	name, prefix string
 }
 
 // entityTag identifies an object's content. It is empty for an absent object.
 type entityTag string
 
-// OpenBucket reads the credentials file. It sends no request.
+// OpenBucket checks the credentials file, which every request reads again. It sends no request.
 func OpenBucket(options config.Mirror) (*Bucket, error) {
 	endpoint, err := url.Parse(options.Endpoint)
 	if err != nil {
@@ -70,7 +69,7 @@ func OpenBucket(options config.Mirror) (*Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("endpoint of the mirror: %w", err)
 	}
-	return &Bucket{client: client, credentials: keys, name: options.Bucket, prefix: strings.Trim(options.Prefix, "/")}, nil
+	return &Bucket{client: client, name: options.Bucket, prefix: strings.Trim(options.Prefix, "/")}, nil
 }
 
 func hasErrorCode(err error, code string) bool {
@@ -78,13 +77,10 @@ func hasErrorCode(err error, code string) bool {
 	return response.Code == code
 }
 
-// wrapError also makes the next request read the credentials file again, so that
-// a rotated key needs no restart.
 func (b *Bucket) wrapError(method, key string, err error) error {
 	if err == nil {
 		return nil
 	}
-	b.credentials.Expire()
 	return fmt.Errorf("%s %s/%s: %w", method, b.name, key, err)
 }
 

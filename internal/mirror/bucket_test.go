@@ -35,7 +35,5 @@ func TestCredentialsFileIsCheckedAndReadAgain(t *testing.T) {
 	require.NoError(t, err)
 	writeFile("[default]\naws_secret_access_key = s3cr3t\naws_access_key_id = new")
 	_, err = bucket.writeObject(t.Context(), "key", nil, mutableHeaders)
-	require.Error(t, err)
-	_, err = bucket.writeObject(t.Context(), "key", nil, mutableHeaders)
 	require.NoError(t, err)
 }
