@@ -59,3 +59,10 @@ unreachable for 10 s, as long as a majority of the lock nodes remains.
 - `clientv3` resumes a broken watch at its last revision. After a cold start that revision is in the future, and the
   watch would be silent. Stream errors are therefore made final.
 - `embed.Etcd.Close` waits for a leadership transfer, also to a dead member, so `HardStop` comes first.
+
+## Changed after review
+
+- Every node deferred to the lowest name without a timeout, so one node with a hung disk blocked a cold start. Each node
+  now has 5 s before the next one tries, and a `Collect` that times out counts as absence.
+- A node that missed the cold start deleted its records unread, although past f they may be the only evidence of a
+  rollback. A joining node now offers them first.

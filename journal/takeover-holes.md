@@ -82,3 +82,17 @@ On a busy machine a wiped member took 7 to 30 s to recover 30,000 to 90,000 entr
 chunk at a time is too slow. In fact the copy stopped at the oldest batch in the sequencer's memory, and under load that
 batch was freed before the chunk arrived. The member finished only when a round trip happened to see no commit. The copy now
 aims at the source's newest head. Test: `TestEmptyMemberCatchesUpUnderContinuousLoad`.
+
+## 11. Found by an independent, model-made review of the code
+
+None of these appeared in 130,000 seeds, because the simulation healed every fault before it checked progress, and its
+disks never hung. Each now has a test in `internal/simulation/degradation_test.go`.
+
+- **One broken link shrank the write set.** Sequencer A lost its link to C, shrank the set to {A, B}, and then died: an
+  outage from one failed machine. A member now counts as failed only if the membership table agrees. If the table says that it
+  is up, the sequencer hands over after 20 s.
+- **A hung disk looked healthy**, because polls do not touch the disk. A member that accepts nothing for 10 s while
+  batches commit is now replaced, and stops reporting `ready` after 3 s.
+- **A batch corrupted in the sequencer's memory was retried for ever**, with heartbeats. Three refusals now end the term.
+- **`shard create` could sign a second, empty tree** with a wiped lock, the whole write set down and three other storage nodes
+  up. It now refuses while f+1 storage nodes are silent.

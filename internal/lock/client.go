@@ -109,7 +109,7 @@ func NewSwap(key, expected, next []byte) *etcdserverpb.TxnRequest {
 // Get returns the shard's record, or nil, by a linearizable read.
 func (c *Client) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
 	response, err := c.runTransaction(ctx, &etcdserverpb.TxnRequest{Success: newRead(formatKey(id))})
-	return getReadValue(response), err
+	return GetReadValue(response), err
 }
 
 // CompareAndSwap replaces expected by next, and returns the record afterwards.
@@ -119,7 +119,7 @@ func (c *Client) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next
 	if response.GetSucceeded() {
 		return next, nil
 	}
-	return getReadValue(response), err
+	return GetReadValue(response), err
 }
 
 func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
@@ -136,7 +136,8 @@ func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRe
 	})
 }
 
-func getReadValue(response *etcdserverpb.TxnResponse) []byte {
+// GetReadValue returns the value that a transaction read, or nil.
+func GetReadValue(response *etcdserverpb.TxnResponse) []byte {
 	for _, result := range response.GetResponses() {
 		if pairs := result.GetResponseRange().GetKvs(); len(pairs) > 0 {
 			return pairs[0].Value

@@ -34,11 +34,13 @@ func (r *Replica) Checkpoint() ct.Checkpoint { return r.getState().checkpoint }
 // Head returns the accepted head, committed or not.
 func (r *Replica) Head() protocol.Head { return r.getState().head }
 
-// IsFollowing reports whether the member has recovered and a sequencer is in
-// contact with it.
+// IsFollowing reports whether the member has recovered, receives heartbeats, and
+// keeps up with the checkpoints, which a member with a stalled disk does not.
 func (r *Replica) IsFollowing() bool {
+	const maxLagMilliseconds = 3000
 	current := r.getState()
-	return current.isReadable() && r.options.MonotonicClock().Sub(current.lastHeartbeat) < time.Second
+	return current.isReadable() && r.options.MonotonicClock().Sub(current.lastHeartbeat) < time.Second &&
+		current.checkpoint.Timestamp < current.head.Timestamp+maxLagMilliseconds
 }
 
 // WaitForEntry returns once the entry at index is published, or ctx ends.

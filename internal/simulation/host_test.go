@@ -78,6 +78,7 @@ func (h *host) start() {
 		return
 	}
 	h.process, h.wasCopied = p, false
+	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: []*ct.Signer{getSigner()}, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
 		FreezeTimes: w.freezeTimes,
@@ -89,8 +90,15 @@ func (h *host) crash() {
 	if p := h.process; p != nil {
 		h.process, h.pausedUntil = nil, 0
 		p.machine.Close()
+		h.world.schedule(10*time.Second, func() {
+			if !slices.ContainsFunc(h.world.hosts, func(other *host) bool { return other.name == h.name && other.process != nil }) {
+				h.setState(topology.StateDown)
+			}
+		})
 	}
 }
+
+func (h *host) setState(state topology.State) { h.world.nodes[h.name[0]-'A'].State = state }
 
 func (h *host) restart() {
 	h.crash()

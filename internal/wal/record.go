@@ -16,6 +16,8 @@ const (
 	frameLength   = 12
 	fileMagic     = "tilelog WAL"
 	formatVersion = 1
+	// maxAppendBytes exceeds any one append, so no torn append leaves more.
+	maxAppendBytes = 8 << 20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -67,7 +69,8 @@ func parseFile(number FileNumber, content []byte) (records []Record, err error) 
 	if header.Payload[0] != formatVersion {
 		return nil, fmt.Errorf("WAL format version %d, but this release reads version %d", header.Payload[0], formatVersion)
 	}
-	for {
+	discardedLength := len(rest)
+	for ; ; discardedLength = len(rest) {
 		var record Record
 		if record, rest, isValid = cutRecord(rest); !isValid {
 			break
@@ -75,7 +78,7 @@ func parseFile(number FileNumber, content []byte) (records []Record, err error) 
 		record.Position = Position{File: number, Offset: int64(len(content) - len(rest) - len(record.Payload))}
 		records = append(records, record)
 	}
-	if _, _, hasSuccessor := cutRecord(rest); hasSuccessor || len(records) == 0 {
+	if _, _, hasSuccessor := cutRecord(rest); hasSuccessor || len(records) == 0 || discardedLength > maxAppendBytes {
 		return records, fmt.Errorf("%w: record %d is invalid", ErrCorrupt, len(records))
 	}
 	return records, nil

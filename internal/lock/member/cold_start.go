@@ -1,46 +1,50 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
-	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/lockpb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// checkColdStart returns nil if self is to found a new cluster: it has the lowest
-// name among a majority of idle nodes, and the others have been absent for a while.
+// checkColdStart returns nil if this node is to found a new cluster: a majority is
+// idle, the others have been absent for a while, and those with lower names have had their turn.
 // Records that only an absent node holds are a lock rollback, which storage detects.
-func checkColdStart(self topology.NodeName, views []peerView, majority int) error {
-	var absent []topology.NodeName
-	founder, isAbsenceRecent := self, false
+func (m *Member) checkColdStart(views []peerView, majority int) error {
+	var absent, preceding []topology.NodeName
+	isAbsenceRecent, waitStartTime := false, cmp.Or(m.coldStartTime, time.Now())
+	m.coldStartTime = time.Time{}
 	for _, view := range views {
 		switch {
 		case view.status == nil:
 			absent, isAbsenceRecent = append(absent, view.name), isAbsenceRecent || !view.hasFailedFor(absenceTimeout)
 		case !view.status.IsIdle:
 			return fmt.Errorf("%s has had a leader recently, which this node does not reach", view.name)
-		default:
-			founder = min(founder, view.name)
+		case view.name < m.options.Name:
+			preceding = append(preceding, view.name)
 		}
 	}
 	if isAbsenceRecent || 1+len(views)-len(absent) < majority {
 		return fmt.Errorf("cold start, and the lock nodes %v do not answer", absent)
 	}
-	if founder != self {
-		return fmt.Errorf("cold start by %s", founder)
+	if time.Since(waitStartTime) < time.Duration(len(preceding))*foundingTimeout {
+		m.coldStartTime = waitStartTime
+		return fmt.Errorf("cold start by one of %v", preceding)
 	}
 	return nil
 }
 
 // foundCluster starts a cluster of one member with the latest records of all nodes
 // that answer. Those nodes then join it as they would any other.
-func (m *Member) foundCluster(ctx context.Context, views []peerView) error {
-	records := recordSet{}
+func (m *Member) foundCluster(ctx context.Context, views []peerView, majority int) error {
+	records, diskCount := recordSet{}, 1
 	for _, view := range views {
 		if view.status == nil {
 			continue
@@ -48,23 +52,24 @@ func (m *Member) foundCluster(ctx context.Context, views []peerView) error {
 		collectCtx, cancel := context.WithTimeout(ctx, absenceTimeout)
 		collected, err := m.peers.newClient(view.name).Collect(collectCtx, &lockpb.CollectRequest{})
 		cancel()
-		if err != nil {
+		if status.Code(err) == codes.DeadlineExceeded {
+			continue // A node with a stalled disk counts as absent.
+		} else if err != nil {
 			return fmt.Errorf("cold start, collecting the records of %s: %w", view.name, err)
 		}
+		diskCount++
 		for key, value := range collected.Values {
 			records.add(key, value)
 		}
 	}
+	if diskCount < majority {
+		return fmt.Errorf("cold start, and only %d lock nodes can read their disks", diskCount)
+	}
 	m.stopInstance()
-	m.readRecords(records)
+	m.readRecords(records, "")
 	err := m.startInstance(ctx, embed.ClusterStateFlagNew, fmt.Sprintf("%s=%s", m.options.Name, m.getPeerURL()), func(founder *instance) error {
 		founder.foundingTime = time.Now()
-		for key, value := range records {
-			if _, err := founder.runTransaction(ctx, lock.NewSwap([]byte(key), nil, value)); err != nil {
-				return err
-			}
-		}
-		return nil
+		return founder.installRecords(ctx, records)
 	})
 	if err != nil {
 		return fmt.Errorf("founding a cluster: %w", err)

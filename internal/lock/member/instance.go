@@ -61,21 +61,21 @@ func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster
 		started.stop()
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	started.voterTime = time.Now()
+	started.voterTime, m.coldStartTime = time.Now(), time.Time{}
 	started.lastLeaderTime.Store(&started.voterTime)
 	m.current.Store(started)
-	for _, old := range m.listDirectories() {
-		if old != directory {
-			err = errors.Join(err, os.RemoveAll(old))
-		}
+	for _, old := range m.listOldDirectories(directory) {
+		err = errors.Join(err, os.RemoveAll(old))
 	}
 	return err
 }
 
-func (m *Member) listDirectories() (directories []string) {
+func (m *Member) listOldDirectories(activeDirectory string) (directories []string) {
 	entries, _ := os.ReadDir(m.options.Directory) // An unreadable directory counts as empty.
 	for _, entry := range entries {
-		directories = append(directories, filepath.Join(m.options.Directory, entry.Name()))
+		if directory := filepath.Join(m.options.Directory, entry.Name()); directory != activeDirectory {
+			directories = append(directories, directory)
+		}
 	}
 	return directories
 }

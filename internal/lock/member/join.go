@@ -36,7 +36,13 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 	if err == nil {
 		err = m.startInstance(ctx, embed.ClusterStateFlagExisting, response.InitialCluster, func(learner *instance) error {
 			learner.foundingTime = time.Now().Add(-time.Duration(response.ClusterAgeNanoseconds))
-			return learner.awaitPromotion(ctx)
+			if err := learner.awaitPromotion(ctx); err != nil {
+				return err
+			}
+			// The cluster may have been founded without this disk.
+			records := recordSet{}
+			m.readRecords(records, learner.Config().Dir)
+			return learner.installRecords(ctx, records)
 		})
 	}
 	if err != nil {

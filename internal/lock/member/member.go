@@ -36,6 +36,8 @@ const (
 	leaderlessTimeout = 1500 * time.Millisecond
 	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
 	absenceTimeout = 3 * time.Second
+	// foundingTimeout is how long each node has to found the cluster before the next one tries.
+	foundingTimeout = 5 * time.Second
 	// outageTimeout is how long a member may be unreachable before it is removed.
 	outageTimeout = 10 * time.Second
 )
@@ -62,6 +64,8 @@ type Member struct {
 	peers   peerTable
 	// lifecycleMutex is held while etcd starts or stops.
 	lifecycleMutex sync.Mutex
+	// coldStartTime is when this node began to wait for another founder, or zero.
+	coldStartTime time.Time
 	// membershipMutex serializes membership changes, of which Raft allows one at a time.
 	membershipMutex sync.Mutex
 	admissionTime   time.Time
@@ -116,10 +120,10 @@ func (m *Member) runStep(ctx context.Context) error {
 	case leader != nil && current == nil:
 		return m.logFailure(m.joinCluster(ctx, leader.name))
 	case leader == nil && m.isIdle():
-		if err := checkColdStart(m.options.Name, views, majority); err != nil {
+		if err := m.checkColdStart(views, majority); err != nil {
 			return err
 		}
-		return m.logFailure(m.foundCluster(ctx, views))
+		return m.logFailure(m.foundCluster(ctx, views, majority))
 	case !current.hasLeader():
 		return errors.New("electing a leader")
 	case !current.isOpen.Load():

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -38,9 +39,9 @@ func (s recordSet) add(key string, value []byte) {
 }
 
 // readRecords adds the records proposed in etcd's WAL files, which are
-// checksummed. etcd must be stopped.
-func (m *Member) readRecords(records recordSet) {
-	for _, directory := range m.listDirectories() {
+// checksummed. It skips activeDirectory, in which etcd is running.
+func (m *Member) readRecords(records recordSet, activeDirectory string) {
+	for _, directory := range m.listOldDirectories(activeDirectory) {
 		walDirectory := datadir.ToWALDir(directory)
 		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
 		for _, name := range names {
@@ -77,6 +78,22 @@ func readWALFile(path string, records recordSet) error {
 			}
 		}
 	}
+}
+
+// installRecords writes each of records that is later than the cluster's.
+func (i *instance) installRecords(ctx context.Context, records recordSet) error {
+	for key, value := range records {
+		response, err := i.runTransaction(ctx, lock.NewSwap([]byte(key), nil, value))
+		stored := lock.GetReadValue(response)
+		latest := recordSet{key: stored}
+		if latest.add(key, value); stored != nil && !bytes.Equal(latest[key], stored) {
+			_, err = i.runTransaction(ctx, lock.NewSwap([]byte(key), stored, value))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rewriteRecords swaps each record for itself, so that it is in every member's

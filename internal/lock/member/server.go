@@ -53,6 +53,6 @@ func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*
 	}
 	m.stopInstance()
 	records := recordSet{}
-	m.readRecords(records)
+	m.readRecords(records, "")
 	return &lockpb.Records{Values: records}, nil
 }

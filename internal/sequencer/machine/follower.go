@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
@@ -32,6 +33,10 @@ type follower struct {
 	copiedChunkCount  int
 
 	acceptedTimestamp, checkpointTimestamp ct.Timestamp
+	// pendingTime is when the first call since its last durable write was sent, or zero.
+	pendingTime time.Time
+	// mismatchCount counts the appends that it has refused since it last accepted a head.
+	mismatchCount int
 	// One call of each kind is in flight at most, so a slow follower receives
 	// larger appends and never builds a queue.
 	isReplicating, isPublishing bool
@@ -71,6 +76,18 @@ func (t *term) isDurable(head protocol.Head) bool {
 
 func (t *term) isAcceptedByAll(head protocol.Head) bool {
 	return !slices.ContainsFunc(t.followers, func(f *follower) bool { return f.acceptedTimestamp < head.Timestamp })
+}
+
+func (t *term) keepsRefusing(name topology.NodeName) bool {
+	const maxMismatchCount = 3
+	f := t.findFollower(name)
+	return f == nil || f.mismatchCount >= maxMismatchCount || !t.machine.isReachable(name)
+}
+
+// isStalled reports whether the named node answers polls but has long stopped writing.
+func (t *term) isStalled(name topology.NodeName) bool {
+	f := t.findFollower(name)
+	return f != nil && !f.pendingTime.IsZero() && t.lastBatchTime.Sub(f.pendingTime) >= outageTimeout
 }
 
 func (t *term) countCopiedChunks() (count int) {
@@ -118,10 +135,16 @@ func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
 // replicate sends f the next thing that it lacks: the fence, entries that are no
 // longer in memory, or the retained batches.
 func (t *term) replicate(f *follower) {
-	if f.isReplicating || f.acceptedTimestamp == t.head.Timestamp || !t.machine.isReachable(f.name) {
+	if !t.machine.isReachable(f.name) {
+		f.pendingTime = time.Time{}
 		return
 	}
-	f.isReplicating = true
+	if f.isReplicating || f.acceptedTimestamp == t.head.Timestamp {
+		return
+	}
+	if f.isReplicating = true; f.pendingTime.IsZero() {
+		f.pendingTime = t.env.Now()
+	}
 	if !f.isBound {
 		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.isReplicating, err) })
 		return
@@ -153,7 +176,7 @@ func (t *term) sendBatches(f *follower, batches []*batch) {
 		chunk.Entries, chunk.Issuers, head = append(chunk.Entries, b.entries...), append(chunk.Issuers, b.issuers...), b.head
 	}
 	t.sendAppend(f, chunk, head, func() {
-		f.verifiedSize, f.nextSize, f.acceptedTimestamp = head.Size, head.Size, head.Timestamp
+		f.verifiedSize, f.nextSize, f.acceptedTimestamp, f.mismatchCount = head.Size, head.Size, head.Timestamp, 0
 	})
 }
 
@@ -199,10 +222,14 @@ func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.He
 	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
 	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
 		if t.finishCall(&f.isReplicating, err) {
+			f.pendingTime = time.Time{}
 			onSuccess()
 		} else if response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
 			// A new fence tells from where to copy again.
 			f.isBound, f.source = false, nil
+			if f.mismatchCount++; t.head.Membership.IntersectsEveryMajority(t.keepsRefusing) {
+				t.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
+			}
 		}
 	})
 }

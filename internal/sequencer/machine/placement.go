@@ -133,10 +133,12 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) (writeSet protocol.Wri
 		c := &candidates[i]
 		c.isMember = slices.Contains(current, c.Name)
 		duration, isFailing := s.machine.getFailureDuration(c.Name)
-		if duration >= outageTimeout || isFailing && !c.isMember {
+		// A member has failed only if the polls and the table agree. One broken link
+		// must not shrink the set, which would then not survive this node.
+		if isFailing && !c.isMember || s.term != nil && s.term.isStalled(c.Name) {
 			c.health = failed
-		} else if c.health == failed && c.isMember {
-			c.health = healthy // The polls overrule the table.
+		} else if c.health == failed && c.isMember && duration < outageTimeout {
+			c.health = healthy
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.health != healthy && !c.isMember })

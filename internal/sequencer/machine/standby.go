@@ -122,6 +122,8 @@ func (s *shard) reviewTerm() {
 	case !s.isServing():
 	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
 		s.handOver(s.findSuccessor(), "node is stopping or draining")
+	case t.hasBrokenLink() && s.findSuccessor() != "":
+		s.handOver(s.findSuccessor(), "a member that is up is unreachable from this node")
 	case t.hasUnboundMember():
 		// A new boot can be written to only in a new epoch.
 		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
@@ -130,6 +132,15 @@ func (s *shard) reviewTerm() {
 			s.startTerm(CauseNewMemberBoot, nil)
 		}
 	}
+}
+
+// hasBrokenLink reports whether a member has failed this term's polls for longer
+// than the table takes to mark a node as down.
+func (t *term) hasBrokenLink() bool {
+	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
+		duration, _ := t.machine.getFailureDuration(name)
+		return min(duration, t.env.Now().Sub(t.startTime)) > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
+	})
 }
 
 func (t *term) hasUnboundMember() bool {

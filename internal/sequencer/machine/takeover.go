@@ -99,6 +99,9 @@ func (t *term) substituteRecord() error {
 		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
+		if silent := slices.DeleteFunc(t.listStorageNodes(), t.machine.isReachable); len(silent) >= writeSet.Majority() {
+			return fmt.Errorf("the storage nodes %v do not answer and might hold the shard; start or remove them first", silent)
+		}
 		t.record.Head = t.newGenesisHead(writeSet)
 	case t.latestHead.IsCreated():
 		// The latest head may be uncommitted, so only its membership is kept.

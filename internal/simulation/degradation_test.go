@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/protocol"
+)
+
+func TestBrokenLinkDoesNotShrinkWriteSet(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	w.setPartition(true, a, c)
+	w.runFor(time.Minute)
+	w.expect(w.findSequencer() == b, "a handover to the node that reaches all members")
+	a.crash()
+	w.expect(w.obtainReceipts(1, 2*time.Second), "a receipt from B and C")
+}
+
+func TestMemberWithStalledDiskIsReplaced(t *testing.T) {
+	w, a, _, c := startSchedule(t, 4)
+	w.holdMessages(func(m message) bool {
+		return m.to == c && (m.request.GetAppend() != nil || m.request.GetFence() != nil)
+	})
+	w.runFor(5 * time.Second)
+	w.expect(!c.getReplica().IsFollowing(), "C not to count as following")
+	w.runFor(10 * time.Second)
+	w.expect(slices.Equal(a.getStatus().Head.Membership.Members(), protocol.WriteSet{"A", "B", "D"}), "D to replace C")
+}
+
+func TestSequencerWithCorruptBatchStartsNewEpoch(t *testing.T) {
+	w, _, _, _ := startSchedule(t, 3)
+	w.network.intercept = func(m message) bool {
+		if entries := m.request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 {
+			entries[20] ^= 1 // The request aliases the sequencer's batch.
+			w.network.intercept = nil
+		}
+		return false
+	}
+	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
+}
+
+func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
+	w, a, b, c := startSchedule(t, 6)
+	w.lock.value = nil
+	for _, h := range []*host{a, b, c} {
+		h.crash()
+	}
+	creator := w.hosts[3]
+	creator.restart()
+	w.runFor(time.Second)
+	w.expect(w.runCommand(func(done func(error)) { creator.process.machine.Create(shardName, done) }) != nil, "create to refuse")
+	w.expectNoSignature()
+}
