@@ -13,7 +13,7 @@ const (
 	// The intervals bound the rate of calls, each of which costs about as much CPU
 	// as a signature. See journal/submit-path.md.
 	lookupInterval = time.Millisecond
-	submitInterval = 2 * time.Millisecond
+	submitInterval = 4 * time.Millisecond
 
 	// maxBatchBytes is below the sequencer's limit of 4 MiB.
 	maxBatchBytes = 2 << 20

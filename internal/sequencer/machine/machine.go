@@ -36,7 +36,7 @@ type Limits struct {
 
 // DefaultLimits are those of production.
 var DefaultLimits = Limits{
-	BatchInterval:    5 * time.Millisecond,
+	BatchInterval:    8 * time.Millisecond,
 	QueueBytes:       32 << 20,
 	BatchBytes:       2 << 20,
 	RetainedBytes:    8 << 20,
