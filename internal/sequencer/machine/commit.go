@@ -46,9 +46,10 @@ func (t *term) advanceCommits() {
 	t.releasePublishedBatches() // 5. Submit nodes may sign receipts.
 }
 
-// isBatchDue implements a fixed period: submissions wait for the next multiple of BatchInterval.
+// isBatchDue implements group commit: submissions accumulate while the previous
+// batch is being written, and for at least BatchInterval.
 func (t *term) isBatchDue() bool {
-	if t.window == nil || t.retainedBytes > t.machine.Limits.RetainedBytes {
+	if t.window == nil || !t.isDurable(t.head) || t.retainedBytes > t.machine.Limits.RetainedBytes {
 		return false
 	}
 	elapsed := t.env.Now().Sub(t.lastBatchTime)
@@ -56,11 +57,7 @@ func (t *term) isBatchDue() bool {
 	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && !t.isMembershipChangeDue()) {
 		return false
 	}
-	period, waitingSince := t.machine.Limits.BatchInterval, t.lastBatchTime
-	if len(t.queue) > 0 {
-		waitingSince = t.queue[0].deadline.Add(-queueTimeout)
-	}
-	remaining := waitingSince.Truncate(period).Add(period).Sub(t.env.Now())
+	remaining := t.machine.Limits.BatchInterval - elapsed
 	if remaining > 0 && !t.hasBatchTimer {
 		t.hasBatchTimer = true
 		t.env.After(remaining, func() {
