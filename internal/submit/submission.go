@@ -90,7 +90,7 @@ func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 
 func isRetryable(err error) bool {
 	refused, ok := errors.AsType[*refusal.Error](err)
-	return ok && (refused.Kind == refusal.IndexUnavailable ||
+	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
 		refused.Kind == refusal.DuplicateUnverified)
 }
 

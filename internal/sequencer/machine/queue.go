@@ -124,7 +124,7 @@ func (s *shard) dequeue() *request {
 
 // refuseQueue answers the requests that have expired, or all if there is no term.
 func (s *shard) refuseQueue() {
-	for len(s.queue) > 0 && (!s.isServing() || s.env.Now().After(s.queue[0].deadline)) {
+	for len(s.queue) > 0 && (s.term == nil || s.env.Now().After(s.queue[0].deadline)) {
 		s.refuseRequest(s.dequeue())
 	}
 }
