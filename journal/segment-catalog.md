@@ -77,7 +77,8 @@ ready with a segment on one host. The count now runs on the coordinator, once fo
   called. An ordinary restart costs one catalog read per shard. An external etcd
   can be restored from a backup, so there the coordinator calls every live node.
 - A segment whose holders were all stale or silent appeared in no inventory. The survey now takes the sealed size from
-  the write set, and fails without it if f or more hosts are silent.
+  a majority of the write set. Doing without it when no node is silent was wrong too: after a cold start a late node may
+  be missing from the membership table. So a node that starts while a shard has no majority stays `recovering`.
 - A node no longer skips a segment because another lists it as lost: that may be a presumption about this node's copy.
 
 ## Unverified copies

@@ -117,6 +117,7 @@ func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
 	}
 }
 
+// After a power cut, one holder returns empty and the other is late.
 func TestSealedSegmentThatNoNodeReportsIsPresumedLost(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3)
@@ -140,17 +141,22 @@ func TestSealedSegmentThatNoNodeReportsIsPresumedLost(t *testing.T) {
 func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 4)
-	cluster.isWriteSetDown.Store(true)
 	wiped, intact := cluster.nodes[0], cluster.nodes[1]
-	writeCopies(0, wiped, intact)
+	cluster.configure = disableRepair
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	cluster.isWriteSetDown.Store(true)
+	intact.stop()
 	foreign := buildForeignSegment(t)
 	for _, node := range cluster.nodes[2:] {
 		node.writeFile(getID(0), foreign)
 	}
-	cluster.startAll()
-	intact.stop()
-	wiped.wipe()
-	wiped.start()
+	requireNoError(t, os.Remove(wiped.getPath(getID(0))))
+	for _, report := range wiped.store.VerifyCopies(t.Context(), getID(0), getRoot(t, 0)) {
+		if report.Err == nil {
+			t.Fatalf("node %s reported a verified copy", report.Node)
+		}
+	}
 	wiped.waitUntilBlockedBy(errWriteSetDown.Error())
 	time.Sleep(observationPeriod)
 	if _, err := os.Stat(wiped.getPath(getID(0))); err == nil || len(wiped.store.Waiting()) == 0 {

@@ -28,8 +28,7 @@ import (
 )
 
 const (
-	retryInterval        = 100 * time.Millisecond
-	retryIntervalPerNode = time.Millisecond
+	retryInterval = 100 * time.Millisecond
 	// An unchanged node rechecks its records every minPublishInterval plus
 	// publishIntervalPerNode for each storage node, so that the whole cluster
 	// sends the lock fewer than 50 reads a second.
@@ -97,7 +96,8 @@ func (r *Recovery) Waiting() []string {
 func (r *Recovery) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { r.scrubNewest(ctx) })
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = retryInterval + time.Duration(len(r.options.Client.GetTable()))*retryIntervalPerNode {
+	for startedAt, delay := time.Now(), time.Duration(0); wait.Sleep(ctx, delay); {
+		delay = min(retryInterval+time.Since(startedAt)/20, r.getPublishInterval())
 		if !r.options.IsRegistered() {
 			continue
 		}
@@ -165,7 +165,7 @@ func (r *Recovery) listUnrecordedLosses(ctx context.Context, logID ct.LogID) (*r
 // records that the lock has lost.
 func (r *Recovery) runPublisher(ctx context.Context) {
 	for wait.Sleep(ctx, retryInterval) {
-		interval := minPublishInterval + publishIntervalPerNode*time.Duration(len(r.options.Client.GetTable()))
+		interval := r.getPublishInterval()
 		if r.options.Publisher.Publish(ctx) != nil {
 			interval /= 16
 		}
@@ -175,4 +175,8 @@ func (r *Recovery) runPublisher(ctx context.Context) {
 		case <-time.After(interval + rand.N(interval/4)):
 		}
 	}
+}
+
+func (r *Recovery) getPublishInterval() time.Duration {
+	return minPublishInterval + publishIntervalPerNode*time.Duration(len(r.options.Client.GetTable()))
 }

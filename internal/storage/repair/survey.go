@@ -58,8 +58,12 @@ func (s *Service) Survey(ctx context.Context, request *storagepb.LogRequest) (*s
 }
 
 func (s *surveyor) runSurvey(ctx context.Context) (*storagepb.SurveyResult, error) {
-	// A WAL is trimmed after the catalog lists the copies, so the size is read first.
-	sealedSize, _, boundsErr := s.options.ReadBounds(ctx, s.log.Name)
+	// Only the write set knows of a segment whose holders are all stale or silent. A WAL
+	// is trimmed after the catalog lists the copies, so the size is read first.
+	sealedSize, _, err := s.options.ReadBounds(ctx, s.log.Name)
+	if err != nil {
+		return nil, err
+	}
 	view, err := catalog.ReadView(ctx, s.options.Etcd, s.log.ID)
 	if err != nil {
 		return nil, err
@@ -75,17 +79,13 @@ func (s *surveyor) runSurvey(ctx context.Context) (*storagepb.SurveyResult, erro
 			return isSilent(node) || !s.options.LockNeverRollsBack
 		}
 		// After a cold start, running nodes may be marked down.
-		return isSilent(node) && (!deficient.IsEmpty() || boundsErr != nil)
+		return isSilent(node) && !deficient.IsEmpty()
 	})
 	if len(asked) > 0 {
 		maps.Copy(view, s.options.Client.ReadInventories(ctx, s.log.ID, asked.Names()))
 		deficient = listDeficient(view, table, sealedSize, requiredCopies)
 	}
 	silent := table.Filter(isSilent)
-	if boundsErr != nil && silent.CountHosts() >= max(1, requiredCopies-1) {
-		// The caller and the silent nodes may have had every copy of the newest segment.
-		return nil, boundsErr
-	}
 	const maxSilentNames = 16
 	return &storagepb.SurveyResult{
 		Deficient:   catalog.Inventory{Held: roaring.New(), Lost: deficient}.Encode(),
