@@ -112,6 +112,10 @@ func (c *Connection) listMissingCopies(ctx context.Context, name topology.NodeNa
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	segments, err := c.Segments.InspectNode(ctx, name)
+	// A holder that answers late counts as having no copy, so one result does not justify a refusal.
+	for deadline := time.Now().Add(readTimeout); segments.CountBelow(1) > 0 && time.Now().Before(deadline) && sleep(ctx, pollInterval) == nil; {
+		segments, err = c.Segments.InspectNode(ctx, name)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the segment catalog: %w", err)
 	}

@@ -33,7 +33,7 @@ func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() (
 			return err
 		}
 		if latest = pending; len(pending) > maxProgressItems {
-			latest = append(pending[:maxProgressItems:maxProgressItems], fmt.Sprintf("and %d more", len(pending)-maxProgressItems))
+			latest = append(latest[:maxProgressItems], fmt.Sprintf("and %d more", len(pending)-maxProgressItems))
 		}
 		elapsed := time.Since(startTime)
 		if !slices.Equal(latest, reported) && time.Since(reportTime) > progressInterval {
