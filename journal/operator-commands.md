@@ -43,14 +43,14 @@ clock, so a sequencer whose clock is a year ahead does not freeze the shard for 
 ## Measurements
 
 `e2e/manual` runs the manual's code blocks with `ssh`, `sudo` and `systemctl` replaced by shell functions, at 40
-submissions/s, and checks the recorded history. Single runs on a shared 8-core machine with a load average of 35 to 70:
+submissions/s, and checks the recorded history. Two runs each on a shared 8-core machine with a load average of 35 to 80:
 
 | Procedure | Longest write gap |
 |---|---|
-| Key restore, certificate rotation, CA replacement (nine restarts) | 62 ms |
-| Move, add and retire shards (six restarts) | 68 ms |
-| Wiped external lock, with diagnosis and `recover` | 1.8 s |
-| Cold start with a lost machine, with diagnosis and `recover` | 4.7 s |
+| Key restore, certificate rotation, CA replacement (nine restarts) | 62 ms, 165 ms |
+| Move, add and retire shards (six restarts) | 68 ms, 342 ms |
+| Wiped external lock, with diagnosis and `recover` | 1.8 s, 2.3 s |
+| Cold start with a lost machine, with diagnosis and `recover` | 4.7 s, 4.7 s |
 
 By hand, with 72,855 entries in one segment and a tail: a drain took 4.0 s at 200 submissions/s. Removing a killed node
 took 8.3 s, spent waiting for the failure detector, and was refused in 3.3 s when it had the only copy.

@@ -19,11 +19,14 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover [SHARD...]",
 		Short: "Resume shards that wait for a lost machine or a wiped lock",
 		Long: `Show what the lock and each storage node hold of each shard (default: all), and
-resume it if the intact data directories prove that no receipt is lost. Otherwise
-the shard signs nothing. A shard that is serving is left alone.`,
+resume it if every majority of its write set includes an intact data directory.
+Otherwise the shard signs nothing. A shard that is serving is left alone.
+
+A volume that was rolled back to a snapshot looks intact. If that may have happened
+and a node does not answer, this command can fork the log: start that node instead.`,
 	}
 	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal (repeatable)")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence, and compare the served trees with --checkpoint")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		logs, err := findLogs(connection, arguments)
 		if err != nil {
@@ -40,6 +43,8 @@ the shard signs nothing. A shard that is serving is left alone.`,
 			connection.WriteEvidence(command.Context(), command.OutOrStdout(), log)
 			if !isDryRun {
 				err = errors.Join(err, connection.RecoverShard(command.Context(), command.OutOrStdout(), log, checkpoints[log]))
+			} else if known, isSupplied := checkpoints[log]; isSupplied {
+				err = errors.Join(err, connection.CompareCheckpoint(command.Context(), command.OutOrStdout(), log, known))
 			}
 		}
 		return err

@@ -82,6 +82,10 @@ func newSite(t *testing.T) *site {
 	s.writeFile("roots.pem", s.readFile(s.join("test-ca", testca.RootsFile)))
 	s.issuePublicCertificate("public-ca")
 	s.setClusterFile(s.readBlocks("Describe the cluster", "yaml")[0])
+	s.writeFile("s3-credentials", "")
+	s.runScript("tilelog config check cluster.yaml")
+	// Nodes must not contact the example's endpoint.
+	s.replaceLine("mirror:", "  none\n")
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // changeTimeout bounds one node's attempt to change the membership table.
@@ -113,7 +114,7 @@ func (c *Connection) listMissingCopies(ctx context.Context, name topology.NodeNa
 	defer cancel()
 	segments, err := c.Segments.InspectNode(ctx, name)
 	// A holder that answers late counts as having no copy, so one result does not justify a refusal.
-	for deadline := time.Now().Add(readTimeout); segments.CountBelow(1) > 0 && time.Now().Before(deadline) && sleep(ctx, pollInterval) == nil; {
+	for deadline := time.Now().Add(readTimeout); segments.CountBelow(1) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval); {
 		segments, err = c.Segments.InspectNode(ctx, name)
 	}
 	if err != nil {

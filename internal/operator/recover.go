@@ -75,10 +75,9 @@ func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protoco
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known is a checkpoint from outside the cluster, or zero.
 func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known ct.Checkpoint) error {
-	var published ct.Checkpoint
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
 		if err = c.Sequencer.Recover(ctx, log.Name, known.Note); err == nil {
-			published, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
+			_, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
 		}
 		if err != nil {
 			return err
@@ -93,6 +92,17 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	if err != nil {
 		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
 	}
+	return c.CompareCheckpoint(ctx, output, log, known)
+}
+
+// CompareCheckpoint returns an error unless the shard serves a tree that extends
+// known. It changes nothing.
+func (c *Connection) CompareCheckpoint(ctx context.Context, output io.Writer, log *ct.Log, known ct.Checkpoint) error {
+	description, err := c.describeShard(ctx, output, log)
+	if err != nil {
+		return fmt.Errorf("shard %s: %w", log.Name, err)
+	}
+	published := description.Checkpoint
 	if isPrefix, err := c.isPrefix(ctx, log, known, published); err != nil {
 		return fmt.Errorf("shard %s is serving, but cannot be compared with the supplied checkpoint: %w", log.Name, err)
 	} else if !isPrefix {
