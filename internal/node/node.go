@@ -78,6 +78,9 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer directoryLock.Close()
+	if err := checkDirectoryFormat(n.config.DataDirectory); err != nil {
+		return err
+	}
 
 	c, err := n.openComponents(ctx)
 	if err != nil {

@@ -1,0 +1,103 @@
+package deploy
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/harness"
+)
+
+var previousRevision = flag.String("previous-revision", "HEAD", "git `revision` from which TestRollingUpgradeAndRevert starts")
+
+func startDev(t *testing.T, binary string) *harness.Dev {
+	dev, err := harness.NewDev(harness.DevOptions{Directory: t.ArtifactDir(), Binary: binary, NodeCount: 3, Arguments: []string{"--shards", "2"}})
+	require.NoError(t, err)
+	closeAfterTest(t, dev.Cluster)
+	require.NoError(t, dev.Start(t.Context()))
+	require.NoError(t, harness.WaitUntilReady(t.Context(), dev.Nodes...))
+	return dev
+}
+
+func TestDebianPackage(t *testing.T) {
+	requireProgram(t, "dpkg-deb")
+	root, packageFile := t.TempDir(), filepath.Join(t.TempDir(), "tilelog.deb")
+	runProgram(t, repositoryRoot, "scripts/build-deb.sh", binaries[harness.Tilelog], packageFile)
+	runProgram(t, "", "dpkg-deb", "--extract", packageFile, root)
+	t.Chdir(root)
+	require.Contains(t, readText(t, "usr/share/bash-completion/completions/tilelog"), "__start_tilelog")
+	for _, path := range findCaptures(t, `file:///(\S+)#`, readText(t, "usr/share/doc/tilelog/deploy/alerts.yml")) {
+		require.FileExists(t, path)
+	}
+
+	const unitFile = "lib/systemd/system/tilelog.service"
+	binary := filepath.Join(root, findCaptures(t, `ExecStart=(\S+)`, readText(t, unitFile))[0])
+	dev := startDev(t, binary)
+	runProgram(t, "", binary, "load", "--cluster", dev.ClusterFile, "--rate", "60", "--duration", "1s", "--record", "load.record")
+	runProgram(t, "", binary, "verify-history", "load.record")
+	page, err := dev.FetchBody(t.Context(), dev.Nodes[0].AdminURL)
+	require.NoError(t, err)
+	require.Contains(t, string(page), "<title>tilelog</title>")
+
+	t.Run("hardening", func(t *testing.T) {
+		runProgram(t, "", requireProgram(t, "systemd-analyze"), "security", "--offline=true", "--threshold=15", filepath.Join(root, unitFile))
+	})
+}
+
+// installRevision installs revision from a git URL under the tag version.
+func installRevision(t *testing.T, revision, version string) (binary string) {
+	repository, err := filepath.Abs(repositoryRoot)
+	require.NoError(t, err)
+	if _, err := os.Stat(filepath.Join(repository, ".git")); err != nil {
+		t.Skip("the source tree is not a git repository")
+	}
+	commit := strings.TrimSpace(runProgram(t, repository, requireProgram(t, "git"), "rev-parse", revision))
+	checkout, binaryDirectory := t.TempDir(), t.TempDir()
+	runProgram(t, "", "git", "clone", "--no-tags", "--no-checkout", "file://"+repository, checkout)
+	runProgram(t, checkout, "git", "checkout", commit)
+	runProgram(t, checkout, "git", "update-ref", "refs/tags/"+version, "HEAD")
+	command := exec.CommandContext(t.Context(), "go", "install", "-buildvcs=true", "./cmd/tilelog")
+	command.Dir = checkout
+	command.Env = append(command.Environ(), "GOBIN="+binaryDirectory)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, os.RemoveAll(checkout))
+	return filepath.Join(binaryDirectory, "tilelog")
+}
+
+func TestRollingUpgradeAndRevert(t *testing.T) {
+	requireProgram(t, "haproxy")
+	previousBinary := installRevision(t, *previousRevision, "v0.0.1")
+	require.Contains(t, runProgram(t, "", previousBinary, "version"), "tilelog v0.0.1 ")
+	t.Parallel()
+	dev := startDev(t, previousBinary)
+	_, err := dev.StartHAProxy(t.Context(), false)
+	require.NoError(t, err)
+	traffic, err := dev.StartLoad(t.Context(), harness.NewLoadOptions(3*submissionRate))
+	require.NoError(t, err)
+
+	for _, binary := range []string{binaries[harness.Tilelog], previousBinary} {
+		version := findCaptures(t, `^tilelog (\S+)`, runProgram(t, "", binary, "version"))[0]
+		for _, node := range dev.Nodes {
+			require.NoError(t, node.Stop(t.Context()))
+			node.Command[0] = binary
+			require.NoError(t, node.Start())
+			runProgram(t, dev.Supervisor.DataDirectory, binary, "node", "wait", node.Name, "--operator", "config/operator")
+			waitForMetrics(t, dev.Cluster, node, `tilelog_build_info{.*version="`+regexp.QuoteMeta(version)+`"} 1`)
+		}
+	}
+
+	report, err := traffic.Stop()
+	require.NoError(t, err)
+	result, err := dev.VerifyHistory(t.Context(), harness.RecoveryTimeout)
+	require.NoError(t, err)
+	t.Log(result)
+	require.Equal(t, report.Submissions, report.Receipts)
+	require.Zero(t, report.Refusals+report.TransportErrors, "every submission must succeed at its first attempt")
+}
