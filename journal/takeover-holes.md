@@ -96,3 +96,9 @@ disks never hung. Each now has a test in `internal/simulation/degradation_test.g
 - **A batch corrupted in the sequencer's memory was retried for ever**, with heartbeats. Three refusals now end the term.
 - **`shard create` could sign a second, empty tree** with a wiped lock, the whole write set down and three other storage nodes
   up. It now refuses while f+1 storage nodes are silent.
+
+## 12. Heartbeats prove only that the sequencer can call out (fault harness)
+
+A firewall rule refused connections *to* the sequencer. It kept committing empty batches and sending heartbeats, and no
+submit node could reach it. Standbys now tell the members when they cannot reach the owner, and the complaints of a majority
+of standbys count as missing heartbeats. One standby's complaint does not, or two nodes with a broken link would take turns.

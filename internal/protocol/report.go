@@ -26,7 +26,9 @@ type Report struct {
 	// CommittedSize bounds the prefix of the tail that every later tail shares.
 	CommittedSize ct.TreeSize
 	HeartbeatAge  time.Duration
-	Bindings      Bindings
+	// ComplaintCount standbys have just failed to reach the owner of Promised.
+	ComplaintCount int
+	Bindings       Bindings
 	// Checkpoint is the newest published to the member. It is not yet verified.
 	Checkpoint ct.Checkpoint
 }
@@ -45,7 +47,7 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		Member: member, BootID: BootID(response.BootId), Promised: ParseEpoch(message.Promised), Head: head,
 		Recovered: message.Recovered, Suspect: message.Suspect, Readable: message.Readable,
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
-		Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
+		ComplaintCount: int(message.ComplaintCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
 	}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +26,7 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{options: options, log: log, wal: files, issuers: &issuerSet{}, publication: make(chan struct{})}
+	r := &Replica{options: options, log: log, wal: files, issuers: &issuerSet{}, publication: make(chan struct{}), complaints: map[complaint]time.Time{}}
 	r.state.tail = &tail{tileHeight: options.TileHeight}
 	records, err := files.Replay()
 	if len(records) > 0 {

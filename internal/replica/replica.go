@@ -45,6 +45,8 @@ type Replica struct {
 	// stateMutex guards state, and is never held during I/O.
 	stateMutex sync.Mutex
 	state      state
+	// complaints holds when each standby last failed to reach the sequencer.
+	complaints map[complaint]time.Time
 	// publication is closed and replaced when state.published grows.
 	publication chan struct{}
 }
@@ -241,14 +243,6 @@ func (r *Replica) publish(checkpoint ct.Checkpoint) {
 	r.updateState(func(s *state) {
 		if checkpoint.Timestamp > s.checkpoint.Timestamp {
 			s.checkpoint = checkpoint
-		}
-	})
-}
-
-func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {
-	r.updateState(func(s *state) {
-		if s.promised.Admits(epoch) {
-			s.lastHeartbeat = r.options.MonotonicClock()
 		}
 	})
 }

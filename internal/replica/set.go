@@ -159,19 +159,3 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 	}
 	return err
 }
-
-// answerPoll records heartbeats and reports on each requested shard. A shard that
-// is not configured here gets an empty report.
-func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
-	for _, shard := range poll.Shards {
-		current := state{tail: &tail{}}
-		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
-			if shard.Heartbeat != nil {
-				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
-			}
-			current = replica.getState()
-		}
-		reports = append(reports, current.encodeProgress(s.options.MonotonicClock()))
-	}
-	return reports
-}

@@ -52,3 +52,10 @@ func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
 	w.expect(w.runCommand(func(done func(error)) { creator.process.machine.Create(shardName, done) }) != nil, "create to refuse")
 	w.expectNoSignature()
 }
+
+func TestSequencerThatAcceptsNoConnectionsIsReplaced(t *testing.T) {
+	w, a, _, _ := startSchedule(t, 3)
+	w.holdMessages(func(m message) bool { return m.to == a && m.from != a })
+	w.runFor(3 * time.Second)
+	w.expect(w.findSequencer() != a && w.findSequencer() != nil, "another sequencer")
+}

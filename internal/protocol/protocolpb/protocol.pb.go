@@ -792,6 +792,7 @@ func (*Request_ReadKeys) isRequest_Operation() {}
 type Poll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []*Poll_Shard          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +832,13 @@ func (x *Poll) GetShards() []*Poll_Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Poll) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type Fence struct {
@@ -1213,6 +1221,7 @@ type Report struct {
 	HeartbeatAgeNanoseconds int64                  `protobuf:"varint,7,opt,name=heartbeat_age_nanoseconds,json=heartbeatAgeNanoseconds,proto3" json:"heartbeat_age_nanoseconds,omitempty"`
 	Bindings                []*Binding             `protobuf:"bytes,8,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	Checkpoint              *Checkpoint            `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	ComplaintCount          uint32                 `protobuf:"varint,10,opt,name=complaint_count,json=complaintCount,proto3" json:"complaint_count,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1308,6 +1317,13 @@ func (x *Report) GetCheckpoint() *Checkpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *Report) GetComplaintCount() uint32 {
+	if x != nil {
+		return x.ComplaintCount
+	}
+	return 0
 }
 
 // WALRecord is the metadata of one WAL record; the chunk's entries follow it.
@@ -1462,7 +1478,9 @@ type Poll_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Set if the caller is the shard's sequencer and can reach the lock.
-	Heartbeat     *Epoch `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Heartbeat *Epoch `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// Set if the caller is a standby that cannot reach the owner of this epoch.
+	Unreachable   *Epoch `protobuf:"bytes,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1507,6 +1525,13 @@ func (x *Poll_Shard) GetName() string {
 func (x *Poll_Shard) GetHeartbeat() *Epoch {
 	if x != nil {
 		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *Poll_Shard) GetUnreachable() *Epoch {
+	if x != nil {
+		return x.Unreachable
 	}
 	return nil
 }
@@ -1626,12 +1651,14 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	" \x01(\tH\x00R\freadTilePath\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
 	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeysB\v\n" +
-	"\toperation\"\x96\x01\n" +
+	"\toperation\"\xed\x01\n" +
 	"\x04Poll\x127\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x1aU\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x12\x16\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\x1a\x93\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\theartbeat\"s\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\theartbeat\x12<\n" +
+	"\vunreachable\x18\x03 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\vunreachable\"s\n" +
 	"\x05Fence\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x128\n" +
 	"\bbindings\x18\x02 \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\"\x80\x01\n" +
@@ -1655,7 +1682,7 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2\x1b.tilelog.protocol.v1.ReportR\areports\x120\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
-	"\x05start\x18\a \x01(\x04R\x05start\"\x86\x03\n" +
+	"\x05start\x18\a \x01(\x04R\x05start\"\xaf\x03\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -1667,7 +1694,9 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\bbindings\x18\b \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\x12?\n" +
 	"\n" +
 	"checkpoint\x18\t \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\n" +
-	"checkpoint\"\xeb\x01\n" +
+	"checkpoint\x12'\n" +
+	"\x0fcomplaint_count\x18\n" +
+	" \x01(\rR\x0ecomplaintCount\"\xeb\x01\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -1757,13 +1786,14 @@ var file_internal_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	18, // 23: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
 	20, // 24: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Snapshot.Extent
 	1,  // 25: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 26: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	15, // 27: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 26: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 27: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	15, // 28: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocolpb_protocol_proto_init() }

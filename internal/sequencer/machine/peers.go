@@ -85,9 +85,9 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 		return
 	}
 	p.isPolling = true
-	poll := &protocolpb.Poll{}
+	poll := &protocolpb.Poll{Caller: string(m.Name)}
 	for _, s := range shards {
-		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat()})
+		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeComplaint()})
 	}
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
 	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {

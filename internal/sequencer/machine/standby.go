@@ -33,6 +33,16 @@ func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
 	return t.epoch.Encode()
 }
 
+// encodeComplaint returns the latest epoch if its owner fails this node's polls, or
+// nil. A sequencer that accepts no connections can still send heartbeats.
+func (s *shard) encodeComplaint() *protocolpb.Epoch {
+	owner := s.latestEpoch.Owner
+	if duration, _ := s.machine.getFailureDuration(owner); duration < heartbeatTimeout || !slices.Contains(s.latestHead.Membership.Current, owner) {
+		return nil
+	}
+	return s.latestEpoch.Encode()
+}
+
 func (s *shard) isStandby() bool {
 	return !s.machine.isResigning && slices.Contains(s.plan.standbys, s.machine.Name)
 }
@@ -77,7 +87,7 @@ func (s *shard) isSequencerMissing() bool {
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)
-		return isKnown && report.HeartbeatAge > timeout
+		return isKnown && (report.HeartbeatAge > timeout || report.ComplaintCount > len(s.plan.standbys)/2)
 	})
 }
 
