@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,11 +11,11 @@ import (
 	"navarretrust.example/tilelog/internal/harness/scenario"
 )
 
-// runRounds executes rounds under load on the first shard and prints the report.
-func (space *workspace) runRounds(command *cobra.Command, cluster *harness.Cluster, rounds []scenario.Round, maxWriteGap time.Duration) (*scenario.Report, error) {
-	options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: maxWriteGap, Progress: command.OutOrStdout()}
+// newRoundOptions puts all load on the first shard.
+func (space *workspace) newRoundOptions(command *cobra.Command, cluster *harness.Cluster, rounds []scenario.Round) scenario.Options {
+	options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: scenario.MaxFailoverGap, Progress: command.OutOrStdout()}
 	options.Load.Shards = []string{cluster.Target.Logs[0].Name}
-	return runScenario(command, cluster, options)
+	return options
 }
 
 func runScenario(command *cobra.Command, cluster *harness.Cluster, options scenario.Options) (*scenario.Report, error) {
@@ -32,6 +33,8 @@ func newFailoverCommand(space *workspace) *cobra.Command {
 	usePartitions := command.Flags().Bool("partition", false, "also cut the sequencer off silently; traffic between nodes then passes through proxies")
 	useHAProxy := command.Flags().Bool("haproxy", false, "send the load through haproxy from PATH, with deploy/haproxy.cfg")
 	useTLS := command.Flags().Bool("tls", false, "send the load over TLS, which HAProxy terminates; implies --haproxy")
+	failLockLeader := command.Flags().Bool("lock-leader", true, "move the shard to the lock leader before each round, so that the failed node has both roles")
+	seriesFile := command.Flags().String("series", "", "CSV `file` for the latency and the faults of every 100 ms")
 	kinds := []scenario.Kind{scenario.Kill, scenario.Pause}
 	runFailovers := func(cluster *harness.Cluster) error {
 		if *useHAProxy || *useTLS {
@@ -39,7 +42,12 @@ func newFailoverCommand(space *workspace) *cobra.Command {
 				return err
 			}
 		}
-		_, err := space.runRounds(command, cluster, scenario.PlanFailovers(*count, *duration, kinds...), scenario.MaxFailoverGap)
+		options := space.newRoundOptions(command, cluster, scenario.PlanFailovers(*count, *duration, kinds...))
+		options.MoveToLockLeader = *failLockLeader
+		report, err := runScenario(command, cluster, options)
+		if report != nil && *seriesFile != "" {
+			err = errors.Join(err, report.WriteSeries(*seriesFile))
+		}
 		return err
 	}
 	command.RunE = func(*cobra.Command, []string) error {
@@ -47,14 +55,7 @@ func newFailoverCommand(space *workspace) *cobra.Command {
 			return space.runOnDev(command, "", runFailovers)
 		}
 		kinds = append(kinds, scenario.Partition)
-		return space.runInDirectory(command, []harness.Program{harness.Tilelog}, func() error {
-			cluster, err := harness.Start(command.Context(), harness.Options{Directory: space.directory, Binaries: space.binaries, NodeCount: space.nodeCount})
-			if err != nil {
-				return err
-			}
-			defer cluster.Close()
-			return runFailovers(cluster)
-		})
+		return space.newProxiedRunner(harness.Options{}, harness.Tilelog)(command, runFailovers)
 	}
 	return command
 }
@@ -65,7 +66,7 @@ func newRollingRestartCommand(space *workspace) *cobra.Command {
 	count := command.Flags().Int("count", 2, "number of restarts of each node")
 	command.RunE = func(*cobra.Command, []string) error {
 		return space.runOnDev(command, "", func(cluster *harness.Cluster) error {
-			report, err := space.runRounds(command, cluster, scenario.PlanRollingRestarts(space.nodeCount, *count), scenario.MaxFailoverGap)
+			report, err := runScenario(command, cluster, space.newRoundOptions(command, cluster, scenario.PlanRollingRestarts(space.nodeCount, *count)))
 			if err != nil {
 				return err
 			}

@@ -36,7 +36,6 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 	shardCount := flags.Int("shards", 2, "number of shards, which share the load by Zipf's law")
 	roundsPerCluster := flags.Uint("rounds-per-cluster", 50, "rounds after which the history is verified and a new cluster starts, which bounds disk use")
 	externalEtcd := flags.Bool("external-etcd", false, "use three separate etcd processes as the lock")
-	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
 
 	runCluster := func(directory string, rounds []scenario.Round) error {
 		cluster, err := harness.Start(command.Context(), harness.Options{

@@ -50,8 +50,10 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.parentDirectory, "directory", os.TempDir(), "parent of the run's directory, on the disk to test")
 	flags.BoolVar(&space.keep, "keep", false, "keep data, logs and records after a successful run too")
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
+	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
-		newColdStartsCommand(space), newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
+		newColdStartsCommand(space), newSlowNodeCommand(space), newSaturateCommand(space),
+		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
 	return root
 }
 

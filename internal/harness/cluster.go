@@ -114,6 +114,12 @@ func (cluster *Cluster) RunCommand(ctx context.Context, arguments ...string) (st
 	return string(output), err
 }
 
+// MoveShard makes successor the sequencer, as an operator does.
+func (cluster *Cluster) MoveShard(ctx context.Context, successor *Node) error {
+	_, err := cluster.RunCommand(ctx, "shard", "move", "--operator", cluster.GetBundles().OperatorDirectory(), cluster.Target.Logs[0].Name, successor.Name)
+	return err
+}
+
 // FormatLogs returns the last lineCount lines of each process's output.
 func (cluster *Cluster) FormatLogs(lineCount int) string {
 	var text strings.Builder

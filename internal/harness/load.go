@@ -75,6 +75,16 @@ func (traffic *Load) Stop() (*load.Report, error) {
 	return traffic.Wait()
 }
 
+// ForEachEvent visits the record of a load that has ended.
+func (traffic *Load) ForEachEvent(visit func(*history.Event) error) error {
+	reader, err := history.OpenRecord(traffic.recordFile, new(history.Header))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return reader.ForEach(visit)
+}
+
 // VerifyHistory stops all load and checks every record against the final tree.
 // Each valid submission must have received a receipt, and no write gap may
 // exceed maxWriteGap unless that is zero.

@@ -36,6 +36,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.ClusterFile = filepath.Join(cluster.Directory, "cluster.json")
 	if err := cluster.startProcesses(ctx, options); err != nil {
 		cluster.Close()
 		return nil, fmt.Errorf("start cluster: %w\n%s", err, cluster.FormatLogs(20))
@@ -43,9 +44,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
-// GetBundles returns the configuration directory of a cluster from Start.
+// GetBundles returns the configuration directory that lies beside cluster.json.
 func (cluster *Cluster) GetBundles() bundle.Directory {
-	return bundle.Directory(filepath.Join(cluster.Directory, "config"))
+	return bundle.Directory(filepath.Join(filepath.Dir(cluster.ClusterFile), "config"))
 }
 
 func (cluster *Cluster) startProcesses(ctx context.Context, options Options) error {
@@ -121,7 +122,6 @@ func (cluster *Cluster) generateFiles(plan bundle.Plan) error {
 	if err != nil {
 		return err
 	}
-	cluster.ClusterFile = filepath.Join(cluster.Directory, "cluster.json")
 	if err := os.WriteFile(cluster.ClusterFile, content, 0o600); err != nil {
 		return err
 	}

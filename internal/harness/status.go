@@ -26,6 +26,7 @@ type Status struct {
 type ShardStatus struct {
 	Name      string   `json:"name"`
 	Sequencer string   `json:"sequencer"`
+	Epoch     uint64   `json:"epoch"`
 	TreeSize  int64    `json:"tree_size"`
 	WriteSet  []string `json:"write_set"`
 }
@@ -124,4 +125,21 @@ func FindSequencer(ctx context.Context, nodes ...*Node) (*Node, error) {
 		return nil
 	})
 	return sequencer, err
+}
+
+// FindLockLeader waits until exactly one of the nodes reports that it leads the embedded etcd.
+func FindLockLeader(ctx context.Context, nodes ...*Node) (*Node, error) {
+	var leader *Node
+	err := WaitUntil(ctx, func() error {
+		leaders := slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool {
+			status, err := node.ReadStatus(ctx)
+			return err != nil || !status.IsLockLeader
+		})
+		if len(leaders) != 1 {
+			return fmt.Errorf("the lock leaders among %v are %v, expected one", nodes, leaders)
+		}
+		leader = leaders[0]
+		return nil
+	})
+	return leader, err
 }

@@ -84,6 +84,11 @@ func CreateRecord(path string, header Header) (*stream.Writer[Event], error) {
 	return stream.Create[Event](path, recordFormat, header)
 }
 
+// OpenRecord reads the header of a record. The caller must close the reader.
+func OpenRecord(path string, header *Header) (*stream.Reader[Event], error) {
+	return stream.Open[Event](path, recordFormat, header)
+}
+
 // IsRefusal reports whether the response has a status that CT clients retry.
 func (event *Event) IsRefusal() bool {
 	return event.Status == http.StatusServiceUnavailable || event.Status == http.StatusTooManyRequests ||

@@ -81,7 +81,7 @@ func (v *verification) checkRecords(ctx context.Context) error {
 	// tree is newer than every event, even in a record that is still growing.
 	records := make([]openedRecord, len(v.options.RecordFiles))
 	for i, path := range v.options.RecordFiles {
-		reader, err := stream.Open[Event](path, recordFormat, &records[i].header)
+		reader, err := OpenRecord(path, &records[i].header)
 		if err != nil {
 			return err
 		}

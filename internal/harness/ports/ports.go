@@ -12,10 +12,10 @@ import (
 // BlockSize is the number of ports in a block, its lock port included.
 const BlockSize = 100
 
-// The range lies below Linux's default ephemeral range.
+// The range ends below 16384, where the ephemeral range of some systems starts.
 const (
 	firstPort  = 12000
-	blockCount = 80
+	blockCount = 43
 )
 
 // Allocator owns blocks of ports. It excludes other allocators, in any process,

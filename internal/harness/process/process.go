@@ -123,6 +123,9 @@ func (process *Process) LimitFileSize(limit uint64) error {
 type Usage struct {
 	CPUSeconds        float64
 	PeakResidentBytes uint64
+	// ResidentBytes and DescriptorCount are current values.
+	ResidentBytes   uint64
+	DescriptorCount int
 }
 
 // ReadUsage measures a live process.
@@ -133,7 +136,9 @@ func (process *Process) ReadUsage() (Usage, error) {
 	}
 	stat, statError := entry.Stat()
 	status, statusError := entry.NewStatus()
-	return Usage{CPUSeconds: stat.CPUTime(), PeakResidentBytes: status.VmHWM}, errors.Join(statError, statusError)
+	descriptorCount, countError := entry.FileDescriptorsLen()
+	usage := Usage{CPUSeconds: stat.CPUTime(), PeakResidentBytes: status.VmHWM, ResidentBytes: status.VmRSS, DescriptorCount: descriptorCount}
+	return usage, errors.Join(statError, statusError, countError)
 }
 
 // OwnsSocket reports whether the process holds the socket with the given inode.

@@ -78,12 +78,8 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 			return err
 		}
 	}
-	if options.ClientCPUs != "" {
-		command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", options.ClientCPUs, strconv.Itoa(os.Getpid()))
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("%v: %w: %s", command, err, output)
-		}
-		runtime.SetDefaultGOMAXPROCS()
+	if err := pinClient(ctx, options.ClientCPUs); err != nil {
+		return err
 	}
 	idle, err := MeasureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
 	if err != nil {
@@ -153,4 +149,17 @@ func readUsage(cluster *harness.Cluster) (process.Usage, error) {
 		total.PeakResidentBytes = max(total.PeakResidentBytes, usage.PeakResidentBytes)
 	}
 	return total, nil
+}
+
+// pinClient restricts the calling process to a taskset(1) list of cores, unless that is empty.
+func pinClient(ctx context.Context, cpus string) error {
+	if cpus == "" {
+		return nil
+	}
+	command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus, strconv.Itoa(os.Getpid()))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w: %s", command, err, output)
+	}
+	runtime.SetDefaultGOMAXPROCS()
+	return nil
 }

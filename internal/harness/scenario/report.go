@@ -17,7 +17,12 @@ import (
 // node that is not being restarted.
 const maxRollingRestartLatency = 250
 
-// Event is the execution of one Round.
+const (
+	logTimeLayout      = "15:04:05.000"
+	clientDelayWarning = "the load generator fell behind its schedule: the figures include client delay"
+)
+
+// Event is the execution of one Round, or a planned move.
 type Event struct {
 	Start time.Time
 	// Kinds and Targets have one element per fault.
@@ -39,7 +44,7 @@ func (event *Event) addDetail(format string, arguments ...any) {
 
 // String describes the faults, with the time at which to look in the nodes' logs.
 func (event *Event) String() string {
-	parts := []string{fmt.Sprintf("%s %v on %v, sequencer %v", event.Start.Format("15:04:05.000"), event.Kinds, event.Targets, event.Sequencer)}
+	parts := []string{fmt.Sprintf("%s %v on %v, sequencer %v", event.Start.Format(logTimeLayout), event.Kinds, event.Targets, event.Sequencer)}
 	return strings.Join(append(parts, event.details...), ", ")
 }
 
@@ -49,6 +54,8 @@ type Report struct {
 	Load   *load.Report
 	// History is nil if the verification failed.
 	History *history.Result
+
+	traffic *harness.Load
 }
 
 // Impact is what clients saw from the start of one round to the start of the
@@ -140,7 +147,7 @@ func (report *Report) String() string {
 	fmt.Fprintf(&text, "all nodes: %d submissions in %.0f s, %d receipts, %d final errors, %.2f lost issuance seconds\n",
 		total.Submissions, total.Seconds, total.Receipts, total.FinalErrors, total.LostIssuanceSeconds)
 	if total.Generator.FellBehind {
-		fmt.Fprintln(&text, "the load generator fell behind its schedule: the figures include client delay")
+		fmt.Fprintln(&text, clientDelayWarning)
 	}
 	if report.History != nil {
 		fmt.Fprintf(&text, "history verified: %v\n", report.History)

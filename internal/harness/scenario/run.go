@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,6 +18,9 @@ import (
 // MaxFailoverGap is the limit for writes to resume after a sequencer is killed or paused.
 const MaxFailoverGap = 3 * time.Second
 
+// plannedMove labels the events of Options.MoveToLockLeader. It is not a fault.
+const plannedMove Kind = "planned-move"
+
 // Options configures Run.
 type Options struct {
 	Rounds []Round
@@ -24,6 +28,9 @@ type Options struct {
 	Load load.Options
 	// MaxWriteGap fails the run if any write gap is longer.
 	MaxWriteGap time.Duration
+	// MoveToLockLeader precedes each round with a planned move of the shard to
+	// the lock leader, unless it is already there.
+	MoveToLockLeader bool
 	// Progress receives one line per round.
 	Progress io.Writer
 }
@@ -41,12 +48,18 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 		return nil, err
 	}
 	run := &runner{cluster: cluster, snapshots: map[*harness.Node]*disk.Snapshot{}}
-	report := new(Report)
+	report := &Report{traffic: traffic}
 	// Timed rounds start just after a boundary of the load's per-second series.
 	next := time.Now().Add(time.Second + 100*time.Millisecond)
 	for index, round := range options.Rounds {
 		if err := sleepUntil(ctx, next); err != nil {
 			return nil, err
+		}
+		start := time.Now()
+		if options.MoveToLockLeader {
+			if err := run.moveToLockLeader(ctx, report); err != nil {
+				return nil, fmt.Errorf("before round %d: %w", index+1, err)
+			}
 		}
 		event := &Event{Start: time.Now()}
 		if err := run.runRound(ctx, round, event); err != nil {
@@ -55,7 +68,7 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 		fmt.Fprintf(options.Progress, "round %d/%d: %v: writes after %.2f s, ready %.2f s after the repair\n",
 			index+1, len(options.Rounds), event, event.WriteDelay.Seconds(), event.ReadyDelay.Seconds())
 		report.Events = append(report.Events, event)
-		next = event.Start.Add(round.MinDuration)
+		next = start.Add(round.MinDuration)
 	}
 	if err := sleepUntil(ctx, next); err != nil {
 		return nil, err
@@ -65,6 +78,28 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 	}
 	report.History, err = cluster.VerifyHistory(ctx, options.MaxWriteGap)
 	return report, err
+}
+
+// moveToLockLeader returns when one node has both roles. It adds each move to report.
+func (run *runner) moveToLockLeader(ctx context.Context, report *Report) error {
+	const maxMoveCount = 5
+	for range maxMoveCount {
+		sequencer, sequencerError := harness.FindSequencer(ctx, run.cluster.Nodes...)
+		leader, leaderError := harness.FindLockLeader(ctx, run.cluster.Nodes...)
+		if err := errors.Join(sequencerError, leaderError); err != nil || sequencer == leader {
+			return err
+		}
+		event := &Event{Start: time.Now(), Kinds: []Kind{plannedMove}, Targets: []*harness.Node{leader}, Survivors: run.cluster.Nodes, Sequencer: sequencer}
+		report.Events = append(report.Events, event)
+		if err := run.cluster.MoveShard(ctx, leader); err != nil {
+			return err
+		}
+		// Whole seconds keep the round aligned with the load's series.
+		if err := sleepUntil(ctx, event.Start.Add(time.Since(event.Start).Truncate(time.Second)+2*time.Second)); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the sequencer or the lock leader kept changing during %d moves", maxMoveCount)
 }
 
 func (run *runner) runRound(ctx context.Context, round Round, event *Event) error {
