@@ -74,8 +74,11 @@ func (t *term) isDurable(head protocol.Head) bool {
 	return head.Membership.HasMajority(t.hasAccepted(head))
 }
 
+// isAcceptedByAll ignores unreachable followers, which later copy from the others.
 func (t *term) isAcceptedByAll(head protocol.Head) bool {
-	return !slices.ContainsFunc(t.followers, func(f *follower) bool { return f.acceptedTimestamp < head.Timestamp })
+	return !slices.ContainsFunc(t.followers, func(f *follower) bool {
+		return f.acceptedTimestamp < head.Timestamp && t.machine.isReachable(f.name)
+	})
 }
 
 func (t *term) keepsRefusing(name topology.NodeName) bool {

@@ -38,8 +38,8 @@ type Limits struct {
 var DefaultLimits = Limits{
 	BatchInterval:    8 * time.Millisecond,
 	QueueBytes:       32 << 20,
-	BatchBytes:       2 << 20,
-	RetainedBytes:    8 << 20,
+	BatchBytes:       4 << 20,
+	RetainedBytes:    24 << 20,
 	WindowKeys:       1 << 16,
 	LoadedWindowKeys: 1 << 14,
 }

@@ -121,7 +121,11 @@ func (t *term) learnBootIDs() error {
 		membership = t.record.Head.Membership
 	}
 	members := membership.Members().Union(t.plan.writeSet)
-	t.probePeers(members, func() bool { return t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil })
+	t.probePeers(members, func() bool {
+		// A node that was not polling waits briefly for all: a latecomer costs another epoch.
+		isSettled := t.isStandby() || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
+		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
+	})
 	for _, member := range members {
 		if t.machine.isReachable(member) {
 			t.followers = append(t.followers, &follower{name: member, bootID: t.machine.peers[member].bootID})
