@@ -44,11 +44,18 @@ func installProgram(t *testing.T, program string) string {
 	return executable
 }
 
+func installServers(t *testing.T) {
+	require.FileExists(t, installProgram(t, witnessProgram))
+	require.FileExists(t, installProgram(t, s3Program))
+}
+
+// .ci/run runs this test by itself, beside other compilations.
+func TestOutsideServersCompile(t *testing.T) { installServers(t) }
+
 // startEvidenceCluster compiles the servers before the test becomes parallel, so that
 // the compiler does not disturb timed tests.
 func startEvidenceCluster(t *testing.T) fixture {
-	installProgram(t, witnessProgram)
-	installProgram(t, s3Program)
+	installServers(t)
 	return startIdleCluster(t, harness.Options{})
 }
 
