@@ -66,15 +66,16 @@ func (n *node) collectActivity(ctx context.Context, c *components) []admin.Activ
 	others := slices.DeleteFunc(slices.Clone(c.registry.Nodes()), func(member topology.Node) bool {
 		return member.Name == n.config.Name || member.State == topology.StateDown
 	})
-	activities := make([]admin.Activity, min(len(others), maxProbedNodeCount))
+	probedCount := min(len(others), maxProbedNodeCount)
+	activities := make([]admin.Activity, probedCount+1)
 	var group sync.WaitGroup
-	for i := range activities {
+	for i := range probedCount {
 		// Status reports a node that does not answer.
 		group.Go(func() { activities[i], _ = admin.FetchActivity(ctx, c.pool.Conn(others[i].Name, peer.Read)) })
 	}
-	own := n.readActivity(c)
+	activities[probedCount] = n.readActivity(c)
 	group.Wait()
-	return slices.DeleteFunc(append(activities, own), func(activity admin.Activity) bool { return activity.Node == "" })
+	return slices.DeleteFunc(activities, func(activity admin.Activity) bool { return activity.Node == "" })
 }
 
 func (n *node) computeWriteSetRedundancy(status admin.Status) (redundancy []admin.Redundancy) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func startImport(seed uint64) *importSource {
 }
 
 func (s *importSource) startCutover(h *host, done func(error)) {
-	p, imported, remaining := h.process, s.imported, append(s.chunks[:len(s.chunks):len(s.chunks)], nil)
+	p, imported, remaining := h.process, s.imported, append(slices.Clip(s.chunks), nil)
 	imported.ReadChunk = func(callback func(*protocolpb.Chunk, error)) {
 		chunk := remaining[0]
 		remaining = remaining[1:]

@@ -25,8 +25,8 @@ import (
 
 const (
 	// firstTimestamp is 2026-01-01T00:00:00Z.
-	firstTimestamp        ct.Timestamp = 1767225600000
-	entriesPerMillisecond              = 3
+	firstTimestamp        = ct.Timestamp(1767225600000)
+	entriesPerMillisecond = 3
 )
 
 // Options determines every byte of a log.
