@@ -54,15 +54,26 @@ func (cluster *importFixture) generateSource(size ct.TreeSize) *synthetic.Log {
 
 // writeTesseraCT writes a log that has committed more than it has published.
 func (cluster *importFixture) writeTesseraCT(publishedSize, committedSize ct.TreeSize) (directory string) {
-	directory, committed := cluster.t.TempDir(), cluster.generateSource(committedSize)
+	directory = cluster.t.TempDir()
+	require.NoError(cluster.t, cluster.runTesseraCT(directory, publishedSize, committedSize))
+	return directory
+}
+
+// runTesseraCT models one run of the source, which starts by parsing any tree state.
+func (cluster *importFixture) runTesseraCT(directory string, publishedSize, committedSize ct.TreeSize) error {
+	if state, err := os.ReadFile(filepath.Join(directory, ".state/treeState")); err == nil && !json.Valid(state) {
+		return fmt.Errorf("cannot parse tree state %q", state)
+	}
+	committed := cluster.generateSource(committedSize)
 	require.NoError(cluster.t, committed.WriteDirectory(cluster.t.Context(), directory))
 	require.NoError(cluster.t, cluster.generateSource(publishedSize).WriteDirectory(cluster.t.Context(), directory))
 	state, err := json.Marshal(map[string]any{"size": committedSize, "root": committed.Checkpoint.Root[:]})
 	require.NoError(cluster.t, err)
-	require.NoError(cluster.t, os.Mkdir(filepath.Join(directory, ".state"), 0o700))
+	require.NoError(cluster.t, os.MkdirAll(filepath.Join(directory, ".state"), 0o700))
 	for name, content := range map[string][]byte{"treeState": state, "treeState.lock": nil, "publish.lock": nil} {
 		require.NoError(cluster.t, os.WriteFile(filepath.Join(directory, ".state", name), content, 0o600))
 	}
+	return nil
 	return directory
 }
 
@@ -139,6 +150,7 @@ func TestImportFollowsResumesAndCutsOver(t *testing.T) {
 
 	cluster.requireOriginalIndexes(0, 512, 1024, segmentSize, 2*segmentSize, 2*segmentSize+1024)
 	require.EqualValues(t, committedSize, cluster.logChain(cluster.Nodes[1], cluster.issueChain()))
+	require.Error(t, cluster.runTesseraCT(directory, committedSize+1, committedSize+1), "the restarted source must sign nothing")
 	cluster.requireOutput("took over", "import cutover", server.URL, "--tesseract-directory", directory)
 	cluster.requireFailure("exists already", "import copy", server.URL)
 	cluster.requireOutput(" 0 problems", "fsck")
@@ -181,10 +193,7 @@ func TestImportRefusesBadSources(t *testing.T) {
 	directory := cluster.writeTesseraCT(size, size)
 	flipByte(t, filepath.Join(directory, "tile/data/017"), 100)
 	cluster.requireFailure("tile/data/017", "import cutover", directory, "--tesseract-directory", directory)
-	state, err := os.ReadFile(filepath.Join(directory, ".state/treeState"))
-	require.NoError(t, err)
-	require.True(t, json.Valid(state), "a failed copy must not fence the source")
-	flipByte(t, filepath.Join(directory, "tile/data/017"), 100)
+	require.NoError(t, cluster.runTesseraCT(directory, size, size), "a failed copy must not fence the source")
 	for _, part := range []string{"0", "1"} {
 		cluster.requireOutput("Copied", "import copy", directory, "--parts", "2", "--part", part)
 	}

@@ -25,7 +25,8 @@ func showPhases(output io.Writer) staticlog.StartPhase {
 		bar := progressbar.NewOptions64(int64(total),
 			progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description), progressbar.OptionThrottle(interval),
 			progressbar.OptionSetWidth(20), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("entries"),
-			progressbar.OptionShowElapsedTimeOnFinish(), progressbar.OptionOnCompletion(func() { fmt.Fprintln(output) }))
+			progressbar.OptionSetRenderBlankState(total > 0), progressbar.OptionShowElapsedTimeOnFinish(),
+			progressbar.OptionOnCompletion(func() { fmt.Fprintln(output) }))
 		return func(entryCount ct.TreeSize) { _ = bar.Add64(int64(entryCount)) } // The work does not depend on its display.
 	}
 }

@@ -17,7 +17,8 @@ import (
 
 const (
 	followInterval = 2 * time.Second
-	indexInterval  = 100 * time.Millisecond
+	// Nodes log each poll of a build, so a long one is polled less often.
+	minIndexInterval, maxIndexInterval = 100 * time.Millisecond, 5 * time.Second
 	// maxUnindexedSize bounds the index's lag while following. Each build is merged
 	// into the earlier ones, so one for every segment would be wasteful.
 	maxUnindexedSize = 32 * ct.SegmentSize
@@ -161,7 +162,7 @@ func (m *Importer) buildIndex(ctx context.Context) error {
 		return nil
 	}
 	advance, warnings := m.StartPhase("index", target), rate.Sometimes{Interval: 10 * time.Second}
-	for reported := ct.TreeSize(0); ; {
+	for start, reported := time.Now(), ct.TreeSize(0); ; {
 		indexed, err := m.Cluster.Index.Build(ctx, m.Log.Name, target)
 		if indexed > reported {
 			advance(indexed - reported)
@@ -170,7 +171,7 @@ func (m *Importer) buildIndex(ctx context.Context) error {
 		if indexed == target {
 			return nil
 		}
-		if !wait.Sleep(ctx, indexInterval) {
+		if !wait.Sleep(ctx, min(minIndexInterval+time.Since(start)/20, maxIndexInterval)) {
 			return ctx.Err()
 		}
 		if err != nil {

@@ -56,7 +56,10 @@ func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *c
 	// An attempt that failed may have taken effect.
 	err := retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Create(ctx, log.Name) }, sequencer.ErrAlreadyExists, sequencer.ErrHalted)
 	if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
-		_, err = c.describeShard(ctx, progress, log)
+		// A shard that an import has reserved is refused without being created.
+		if _, describeErr := c.describeShard(ctx, progress, log); err == nil || !errors.Is(describeErr, writeset.ErrNotCreated) {
+			return describeErr
+		}
 	}
 	return err
 }

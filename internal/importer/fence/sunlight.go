@@ -96,7 +96,11 @@ func addStagedTiles(ctx context.Context, source staticlog.Source, committed ct.T
 		if content, isStaged := staged[path]; isStaged {
 			return content, nil
 		}
-		return source(ctx, path)
+		content, err := source(ctx, path)
+		if errors.Is(err, staticlog.ErrNotFound) && bundle == nil {
+			err = fmt.Errorf("%w, nor is %s; Skylight does not serve unpublished tiles, so use the log's directory as the source", err, bundlePath)
+		}
+		return content, err
 	}}, nil
 }
 
