@@ -74,7 +74,6 @@ func (cluster *importFixture) runTesseraCT(directory string, publishedSize, comm
 		require.NoError(cluster.t, os.WriteFile(filepath.Join(directory, ".state", name), content, 0o600))
 	}
 	return nil
-	return directory
 }
 
 // runOnShard runs a command, such as "import copy", whose first argument is the shard.

@@ -17,8 +17,9 @@ import (
 // importSource is a stopped log with two segments, whose last entries are unsigned.
 type importSource struct {
 	*world
-	imported machine.ImportedTree
-	chunks   []*protocolpb.Chunk
+	imported    machine.ImportedTree
+	chunks      []*protocolpb.Chunk
+	reservation []byte
 }
 
 // startImport returns a world with a reserved shard, whose checker knows the source's entries.
@@ -48,6 +49,7 @@ func startImport(seed uint64) *importSource {
 	for _, h := range w.hosts[:2] {
 		w.expect(w.runCommand(func(done func(error)) { h.process.machine.ReserveImport(shardName, done) }) == nil, "a reservation")
 	}
+	source.reservation = w.lock.value
 	return source
 }
 
@@ -78,6 +80,7 @@ func TestImportSurvivesFaultAtEachStep(t *testing.T) {
 		"sequencer loses its disk": func(s *importSource) { s.hosts[0].rollBack(vfs.NewCrashableMem()) },
 		"member loses its disk":    func(s *importSource) { s.hosts[1].rollBack(vfs.NewCrashableMem()) },
 		"second cutover starts":    func(s *importSource) { s.startCutover(s.hosts[2], func(error) {}) },
+		"lock rolls back":          func(s *importSource) { s.lock.value = s.reservation },
 		"all nodes restart": func(s *importSource) {
 			for _, h := range s.hosts {
 				h.restart()
