@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/storage/disk"
 )
 
 // KeySuffix is appended to the name of a fenced key file.
@@ -77,7 +78,7 @@ func (k Key) renameFile(log *ct.Log) error {
 			return err
 		}
 	}
-	return syncDirectory(filepath.Dir(k.File))
+	return disk.SyncDirectory(filepath.Dir(k.File))
 }
 
 func verifyKeyFile(path string, log *ct.Log) error {

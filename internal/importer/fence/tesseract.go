@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/storage/disk"
 )
 
 // TesseraCT fences a TesseraCT log with POSIX storage. It commits by replacing
@@ -78,7 +78,7 @@ func markTreeState(ctx context.Context, stateDirectory string, published ct.Tree
 	if err := renameio.WriteFile(path, append([]byte(Marker), content...), 0o644, renameio.WithTempDir(stateDirectory)); err != nil {
 		return committed, err
 	}
-	return committed, syncDirectory(stateDirectory)
+	return committed, disk.SyncDirectory(stateDirectory)
 }
 
 // lockFile polls, because a blocking call could not be canceled.
@@ -88,13 +88,4 @@ func lockFile(ctx context.Context, file *os.File) error {
 		return struct{}{}, unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(lockTimeout))
 	return err
-}
-
-// syncDirectory keeps a power loss from undoing a rename, and with it a fence.
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

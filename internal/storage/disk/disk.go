@@ -79,7 +79,7 @@ func Open(options Options) (*Disk, error) {
 		}
 		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
 	}
-	return d, errors.Join(syncDirectory(options.Directory), syncDirectory(filepath.Dir(options.Directory)))
+	return d, errors.Join(SyncDirectory(options.Directory), SyncDirectory(filepath.Dir(options.Directory)))
 }
 
 func listSegments(path string) (*roaring.Bitmap, error) {
@@ -98,7 +98,7 @@ func listSegments(path string) (*roaring.Bitmap, error) {
 		}
 	}
 	// The previous process may have stopped between a rename and its fsync.
-	return held, syncDirectory(path)
+	return held, SyncDirectory(path)
 }
 
 // Changed receives a value after an inventory changes. It is for one receiver.
@@ -211,7 +211,8 @@ func (d *Disk) getPath(id segment.ID, suffix string) string {
 	return fmt.Sprintf("%s/%08d%s", d.getLogPath(id.Log), id.Index, suffix)
 }
 
-func syncDirectory(path string) error {
+// SyncDirectory makes the creations and renames in a directory durable.
+func SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	if err := os.Rename(file.Name(), d.getPath(id, intactSuffix)); err != nil {
 		return d.checkFault(err)
 	}
-	if err := syncDirectory(d.getLogPath(id.Log)); err != nil {
+	if err := SyncDirectory(d.getLogPath(id.Log)); err != nil {
 		return d.checkFault(err)
 	}
 	// A lost segment stays lost until DismissLoss, because one copy is not f+1.
