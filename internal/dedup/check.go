@@ -11,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -40,7 +41,7 @@ func (r *replica) isLogged(ctx context.Context, record segment.IndexedKey) (bool
 	if err != nil || ct.TreeSize(record.Index) >= publishedSize {
 		return false, err
 	}
-	entries, err := r.writeSet.ReadKeys(ctx, r.log.Name, record.Index, 1)
+	entries, err := r.writeSet.ReadFilteredKeys(ctx, r.log.Name, record.Index, 1, protocol.AllKeys)
 	switch {
 	case errors.Is(err, writeset.ErrSealed):
 		prefix := binary.BigEndian.Uint16(record.Key[:])
@@ -86,7 +87,7 @@ func (r *replica) checkFirstEntry(ctx context.Context, store *keystore.Store) er
 // findEarlyEntry waits for an entry of partition. It returns nil if there is none below size.
 func (r *replica) findEarlyEntry(ctx context.Context, partition keystore.Partition, size ct.TreeSize) (*segment.IndexedKey, error) {
 	for index := ct.LeafIndex(0); ct.TreeSize(index) < size; {
-		entries, err := r.writeSet.ReadKeys(ctx, r.log.Name, index, ct.TileWidth)
+		entries, err := r.writeSet.ReadFilteredKeys(ctx, r.log.Name, index, ct.TileWidth, protocol.AllKeys)
 		if errors.Is(err, writeset.ErrSealed) {
 			keys, err := r.index.options.Segments.ReadKeys(ctx, r.log.Name, 0, partition.KeyRange())
 			if len(keys) == 0 {

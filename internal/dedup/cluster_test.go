@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/peer/peertest"
 	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/topology"
@@ -32,7 +33,7 @@ func makeEntry(index int) ct.KeyRecord {
 	return ct.KeyRecord{Key: sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(index))), Timestamp: ct.Timestamp(1000 + index)}
 }
 
-// fakeLog implements WriteSet. Like the real one, ReadKeys waits for entries.
+// fakeLog implements WriteSet. Like the real one, ReadFilteredKeys waits for entries.
 type fakeLog struct {
 	mutex               sync.Mutex
 	entries             []ct.KeyRecord
@@ -85,7 +86,7 @@ func (l *fakeLog) ReadBounds(context.Context, ct.ShardName) (sealed, published c
 // LatestCheckpoint is zero, as on a node that has read no checkpoint.
 func (*fakeLog) LatestCheckpoint(ct.ShardName) ct.Checkpoint { return ct.Checkpoint{} }
 
-func (l *fakeLog) ReadKeys(ctx context.Context, _ ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
+func (l *fakeLog) ReadFilteredKeys(ctx context.Context, _ ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error) {
 	for {
 		l.mutex.Lock()
 		entries, isSealed, changed := l.entries, int(start.Segment()) < len(l.segments), l.changed
@@ -94,7 +95,7 @@ func (l *fakeLog) ReadKeys(ctx context.Context, _ ct.ShardName, start ct.LeafInd
 		case isSealed:
 			return nil, writeset.ErrSealed
 		case int(start) < len(entries):
-			return entries[start:min(len(entries), int(start)+limit)], nil
+			return protocol.ParseKeyRecords(protocol.EncodeKeyRecords(entries[start:min(len(entries), int(start)+limit)], filter), filter)
 		case !waitForChange(ctx, changed, nil):
 			return nil, ctx.Err()
 		}

@@ -26,6 +26,7 @@ import (
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -48,8 +49,8 @@ type Pool interface {
 type WriteSet interface {
 	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
 	LatestCheckpoint(ct.ShardName) ct.Checkpoint
-	// ReadKeys may block for a few seconds while no entry is published at start.
-	ReadKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error)
+	// ReadFilteredKeys may block for a few seconds while no entry is published at start.
+	ReadFilteredKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error)
 }
 
 // Segments is the part of *storage.Store that an Index uses.

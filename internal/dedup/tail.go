@@ -7,14 +7,18 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
 const (
-	// tailInterval is the shortest period of reads from the write set while caught up.
-	tailInterval    = 40 * time.Millisecond
-	maxTailKeys     = 16384
-	writeSetTimeout = 5 * time.Second
+	// A read from the write set costs more than a thousand keys, so a replica that has
+	// caught up reads about preferredTailKeys at a time, which is far below maxLag.
+	preferredTailKeys = 1024
+	minTailInterval   = 20 * time.Millisecond
+	maxTailInterval   = 250 * time.Millisecond
+	maxTailKeys       = 16384
+	writeSetTimeout   = 5 * time.Second
 )
 
 // followLog indexes unsealed entries as they are published, until ctx ends.
@@ -24,14 +28,14 @@ func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
 			if errors.Is(err, writeset.ErrNotCreated) {
 				r.updateState(func(state *replicaState) { state.hasCheckpoint = true })
 			}
-			delay = min(delay+tailInterval, retryInterval)
+			delay = min(delay+2*minTailInterval, retryInterval)
 			continue
 		}
 		var err error
-		for err == nil && ctx.Err() == nil {
-			err = r.indexNextKeys(ctx, store)
+		for lastReadTime := time.Now(); err == nil && ctx.Err() == nil; {
+			err = r.indexNextKeys(ctx, store, &lastReadTime)
 		}
-		delay = tailInterval
+		delay = minTailInterval
 	}
 }
 
@@ -54,7 +58,7 @@ func (r *replica) readBounds(ctx context.Context) error {
 }
 
 // indexNextKeys extends the partitions that need no segment, lowest watermark first.
-func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store) error {
+func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, lastReadTime *time.Time) error {
 	state, changed := r.getState()
 	watermarks := store.Watermarks()
 	partitions := state.held &^ state.released & watermarks.AtLeast(state.sealedSize)
@@ -67,7 +71,7 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store) erro
 	defer cancel()
 	defer context.AfterFunc(changed, cancel)()
 	start := ct.LeafIndex(watermarks.Min(partitions))
-	entries, err := r.writeSet.ReadKeys(readContext, r.log.Name, start, maxTailKeys)
+	entries, err := r.writeSet.ReadFilteredKeys(readContext, r.log.Name, start, maxTailKeys, protocol.KeyFilter(^partitions))
 	if err != nil && changed.Err() != nil {
 		return nil //nolint:nilerr // The interrupted read is repeated with the new state.
 	} else if err != nil {
@@ -78,8 +82,9 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store) erro
 			return err
 		}
 	}
-	if len(entries) < maxTailKeys {
-		waitForChange(ctx, changed.Done(), time.After(tailInterval))
+	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
+	if *lastReadTime = time.Now(); len(entries) < maxTailKeys {
+		waitForChange(ctx, changed.Done(), time.After(min(max(interval, minTailInterval), maxTailInterval)))
 	}
 	return nil
 }

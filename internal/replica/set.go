@@ -153,7 +153,8 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		response.Content = replica.issuers.get(fingerprint)
 	case *protocolpb.Request_ReadKeys:
 		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit))
-		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records)
+		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))
+		response.IsFollowing = replica.IsFollowing()
 	default:
 		err = fmt.Errorf("node %s does not support the requested operation", s.options.Name)
 	}

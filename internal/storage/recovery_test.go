@@ -142,7 +142,6 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 	t.Parallel()
 	cluster := newTestCluster(t, 4)
 	wiped, intact := cluster.nodes[0], cluster.nodes[1]
-	cluster.configure = disableRepair
 	writeCopies(0, cluster.nodes...)
 	cluster.startAll()
 	cluster.isWriteSetDown.Store(true)

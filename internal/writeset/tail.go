@@ -114,16 +114,22 @@ func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint 
 // ReadKeys returns the keys of at most limit published entries from start. If
 // there are none, it waits for about a second before it returns no keys.
 func (c *Client) ReadKeys(ctx context.Context, name ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
+	return c.ReadFilteredKeys(ctx, name, start, limit, protocol.AllKeys)
+}
+
+// ReadFilteredKeys is like ReadKeys, but a record that filter omits has only its first byte.
+func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error) {
 	s, err := c.findShard(name)
 	if err != nil {
 		return nil, err
 	}
-	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true}
+	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true, OmittedPrefixes: uint32(filter)}
 	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
 	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, hedgeDelay
 	if !isKnownToExist {
 		delay += keyWaitTimeout
 	}
+	startedAt := time.Now()
 	response, err := s.readFromAnyMember(ctx, request, delay, func(response *protocolpb.Response) bool {
 		return !isKnownToExist || len(response.Content) > 0 || response.Start != read.Start
 	})
@@ -132,10 +138,10 @@ func (c *Client) ReadKeys(ctx context.Context, name ct.ShardName, start ct.LeafI
 		return nil, err
 	case response.Start != read.Start:
 		return nil, ErrSealed
-	case len(response.Content) == 0 && (s.local == nil || !s.local.IsFollowing()):
-		s.awaitQuery(ctx) // The member may have left the write set.
+	case !response.IsFollowing && len(response.Content) == 0 || !isKnownToExist && time.Since(startedAt) > delay:
+		s.awaitQuery(ctx) // The first member may have left the write set, or be silent.
 	}
-	return protocol.ParseKeyRecords(response.Content)
+	return protocol.ParseKeyRecords(response.Content, filter)
 }
 
 // ReadBounds returns the size below which a member has trimmed its entries, which

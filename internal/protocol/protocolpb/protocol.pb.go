@@ -1058,9 +1058,11 @@ type ReadKeys struct {
 	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	Limit uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Wait briefly for the entry at start to be published.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// A protocol.KeyFilter.
+	OmittedPrefixes uint32 `protobuf:"varint,4,opt,name=omitted_prefixes,json=omittedPrefixes,proto3" json:"omitted_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadKeys) Reset() {
@@ -1114,6 +1116,13 @@ func (x *ReadKeys) GetWait() bool {
 	return false
 }
 
+func (x *ReadKeys) GetOmittedPrefixes() uint32 {
+	if x != nil {
+		return x.OmittedPrefixes
+	}
+	return 0
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=tilelog.protocol.v1.Refusal" json:"refusal,omitempty"`
@@ -1126,7 +1135,9 @@ type Response struct {
 	// A tile, an issuer, key records, or for fence the frontier of the tail.
 	Content []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
 	// The index of the first key record, which skips trimmed entries.
-	Start         uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
+	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
+	// For read_keys: the member hears from the sequencer and keeps up with it.
+	IsFollowing   bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1219,13 @@ func (x *Response) GetStart() uint64 {
 		return x.Start
 	}
 	return 0
+}
+
+func (x *Response) GetIsFollowing() bool {
+	if x != nil {
+		return x.IsFollowing
+	}
+	return false
 }
 
 type Report struct {
@@ -1670,11 +1688,12 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
 	"\rissuer_offset\x18\x03 \x01(\x04R\fissuerOffset\"\a\n" +
-	"\x05Query\"J\n" +
+	"\x05Query\"u\n" +
 	"\bReadKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x8a\x02\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
+	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\"\xad\x02\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -1682,7 +1701,8 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2\x1b.tilelog.protocol.v1.ReportR\areports\x120\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
-	"\x05start\x18\a \x01(\x04R\x05start\"\xaf\x03\n" +
+	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
+	"\fis_following\x18\b \x01(\bR\visFollowing\"\xaf\x03\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +

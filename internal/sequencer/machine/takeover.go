@@ -243,7 +243,7 @@ func (t *term) loadWindow() error {
 				return
 			}
 			first := ct.TreeSize(response.Start)
-			if records, err := protocol.ParseKeyRecords(response.Content); err == nil && first+ct.TreeSize(len(records)) == t.head.Size {
+			if records, err := protocol.ParseKeyRecords(response.Content, protocol.AllKeys); err == nil && first+ct.TreeSize(len(records)) == t.head.Size {
 				loaded = newWindow(t.machine.Limits.WindowKeys, first, records)
 			}
 		})
