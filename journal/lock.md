@@ -66,3 +66,5 @@ unreachable for 10 s, as long as a majority of the lock nodes remains.
   now has 5 s before the next one tries, and a `Collect` that times out counts as absence.
 - A node that missed the cold start deleted its records unread, although past f they may be the only evidence of a
   rollback. A joining node now offers them first.
+- A leader whose fsync hung went on announcing itself, and restarted nodes tried to join through it. Announcements now
+  carry the Raft term.

@@ -155,6 +155,9 @@ func findLeader(views []peerView) (leader *peerView) {
 // outranks decides which of two clusters survives. Age comes before the arbitrary
 // ID, so that a cluster founded with a clone yields to the original's.
 func outranks(x, y *lockpb.Status) bool {
+	if x.ClusterId == y.ClusterId {
+		return x.RaftTerm > y.RaftTerm // A leader with a stalled disk never learns that it was replaced.
+	}
 	if x.IsOpen != y.IsOpen {
 		return x.IsOpen
 	}
