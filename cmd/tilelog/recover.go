@@ -54,7 +54,7 @@ and a node does not answer, this command can fork the log: start that node inste
 func readNewestCheckpoints(connection *operator.Connection, logs []*ct.Log, paths []string) (map[*ct.Log]ct.Checkpoint, error) {
 	newest := map[*ct.Log]ct.Checkpoint{}
 	for _, path := range paths {
-		content, err := config.ReadTextFile(path)
+		content, err := config.ReadCheckpointFile(path)
 		if err != nil {
 			return nil, err
 		}

@@ -82,7 +82,7 @@ func newSite(t *testing.T) *site {
 	s.writeFile("roots.pem", s.readFile(s.join("test-ca", testca.RootsFile)))
 	s.issuePublicCertificate("public-ca")
 	s.setClusterFile(s.readBlocks("Describe the cluster", "yaml")[0])
-	s.writeFile("s3-credentials", "")
+	s.writeFile("s3-credentials", "[default]\naws_access_key_id = test\naws_secret_access_key = test\n")
 	s.runScript("tilelog config check cluster.yaml")
 	// Nodes must not contact the example's endpoint.
 	s.replaceLine("mirror:", "  none\n")

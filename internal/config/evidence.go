@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const noEvidence = "none"
@@ -96,7 +98,7 @@ func (e OutsideEvidence) validate(p *Problems) {
 		const field = "outside_evidence.mirror"
 		p.Require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
 		p.requireValue(field+".region", e.Mirror.Region)
-		p.requireValue(field+".bucket", e.Mirror.Bucket)
+		p.RequireSuccess(field+".bucket", s3utils.CheckValidBucketName(e.Mirror.Bucket))
 		p.requireValue(field+".credentials_file", e.Mirror.CredentialsFile)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -47,7 +48,11 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 	}
 	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict(), yaml.CustomUnmarshaler(decodeTime)); err != nil {
 		// The source excerpt is left out: path may be a key file given by mistake.
-		return nil, fmt.Errorf("%s: %s", path, yaml.FormatError(err, false, false))
+		message := yaml.FormatError(err, false, false)
+		if before, _, isFound := bytes.Cut(content, []byte("\u00a0")); isFound {
+			message += fmt.Sprintf("; line %d has a no-break space (U+00A0)", bytes.Count(before, []byte("\n"))+1)
+		}
+		return nil, fmt.Errorf("%s: %s", path, message)
 	}
 	return content, nil
 }
@@ -93,8 +98,20 @@ func (n *Node) ApplyDefaults() {
 	n.WriteSetSize = cmp.Or(n.WriteSetSize, 3)
 }
 
-// ReadTextFile reads a file without its byte order mark and carriage returns.
+var (
+	lineEndPattern       = regexp.MustCompile(`\r\n?`)
+	trailingSpacePattern = regexp.MustCompile(`(?m)[ \t]+$`)
+)
+
+// ReadTextFile reads a file without its byte order mark, and with LF as the line end.
 func ReadTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return bytes.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\r\n"), []byte("\n")), err
+	return lineEndPattern.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n")), err
+}
+
+// ReadCheckpointFile reads a signed note, and undoes the changes to white space that
+// editors and terminals make. The caller must verify the result.
+func ReadCheckpointFile(path string) ([]byte, error) {
+	content, err := ReadTextFile(path)
+	return append(trailingSpacePattern.ReplaceAll(bytes.TrimSpace(content), nil), '\n'), err
 }

@@ -138,7 +138,7 @@ func (n *Node) validateShards(p *Problems) {
 			"is required by the submit and sequencer roles, and forbidden without them")
 		p.Require(!shard.FreezeAt.Equal(invalidTime), field+".freeze_at", "must be a time such as 2027-07-01T00:00:00Z")
 		p.Require(shard.NotAfterStart.After(invalidTime), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
-		p.Require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time later than not_after_start")
+		p.Require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time such as 2027-07-01T00:00:00Z, later than not_after_start")
 		for _, earlier := range n.Shards[:i] {
 			p.Require(earlier.Name != shard.Name, field+".name", "%q is listed twice", shard.Name)
 			p.Require(earlier.Origin != shard.Origin, field+".origin", "%q is also the origin of shard %s", shard.Origin, earlier.Name)

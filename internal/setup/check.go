@@ -9,10 +9,12 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/mirror"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/publictls"
 	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/witness"
 )
 
 // CheckFile checks a cluster file or a node's configuration, and the files that it
@@ -83,5 +85,18 @@ func checkSharedFiles(p *config.Problems, shared config.Shared) {
 	if files := shared.ExternalLock.TLS; isComplete(files.CAFile, files.CertificateFile, files.KeyFile) {
 		_, err := peer.LoadCredentials(files)
 		p.RequireSuccess("external_lock.tls", err)
+	}
+	checkOutsideEvidence(p, shared.OutsideEvidence)
+}
+
+// checkOutsideEvidence finds the keys and credentials with which a sequencer node would not start.
+func checkOutsideEvidence(p *config.Problems, sources config.OutsideEvidence) {
+	for i, source := range sources.Witnesses {
+		_, err := witness.NewClient(source.URL, source.VerifierKey)
+		p.RequireSuccess(fmt.Sprintf("outside_evidence.witnesses[%d].verifier_key", i), err)
+	}
+	if sources.Mirror.CredentialsFile != "" {
+		_, err := mirror.OpenBucket(sources.Mirror)
+		p.RequireSuccess("outside_evidence.mirror", err)
 	}
 }

@@ -49,7 +49,7 @@ func Initialize(options Options) error {
 	}
 	fmt.Fprintf(options.Output, "Wrote the bundles of %d nodes to %s, and the operator directory %s.\n", len(plan.Nodes), nodesDirectory, directory.OperatorDirectory())
 	for _, shard := range newShards {
-		fmt.Fprintf(options.Output, "Stored the key of the new shard %s (%s). Back up ca/ and log-keys/ before you create it.\n", shard.Name, shard.Origin)
+		fmt.Fprintf(options.Output, "Stored the key of the new shard %s (%s). Back up ca/ and log-keys/ before you create or import it.\n", shard.Name, shard.Origin)
 	}
 	entries, err := os.ReadDir(nodesDirectory)
 	for _, entry := range entries {

@@ -69,6 +69,10 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"outside_evidence: none", "", "outside_evidence: is required"},
 		{"outside_evidence: none", "outside_evidence: none\nrots: 1", `[6:1] unknown field "rots"`},
 		{"outside_evidence: none", "write_set_size: 5", "3 hosts have the storage role, expected at least 5"},
+		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: ct}}", "cluster.yaml:5: outside_evidence.mirror.bucket:"},
+		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: tls/key.pem}}", "has no [default] section"},
+		{"none", "{witnesses: [{url: 'https://w.example', verifier_key: w.example+1a2b3c4d+BAAA}]}", "cluster.yaml:5: outside_evidence.witnesses[0].verifier_key:"},
+		{"url: ", "url:\u00a0", "line 2 has a no-break space"},
 		{"192.0.2.1", `"192.0.2.1:80"`, "cluster.yaml:7: nodes[0].address:"},
 		{"name: n2", "name: n1", "cluster.yaml:8: nodes[1].name:"},
 		{"name: n3", "name: ../n3", "cluster.yaml:9: nodes[2].name:"},
@@ -105,8 +109,8 @@ func TestRepeatedRunKeepsKeysAndOrigins(t *testing.T) {
 
 func TestBundlesHoldOnlyTheSecretsOfTheirRoles(t *testing.T) {
 	enterDirectory(t)
-	require.NoError(t, os.WriteFile("s3", nil, 0o644))
-	mirror := "{mirror: {endpoint: 'https://s3.example', region: r, bucket: b, credentials_file: s3}}"
+	require.NoError(t, os.WriteFile("s3", []byte("\ufeff[default]\r\naws_access_key_id = a\r\naws_secret_access_key = b\r\n"), 0o644))
+	mirror := "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: s3}}"
 	require.NoError(t, runInitialize(t, "submit, sequencer", "storage", "none", mirror))
 	require.NoDirExists(t, "nodes/n4/files")
 	require.NoError(t, CheckFile("nodes/n1/config.yaml"))
