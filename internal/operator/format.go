@@ -56,13 +56,13 @@ func (s Status) String() string {
 			state += ",draining"
 		}
 		nodeRows = append(nodeRows, []string{string(node.Name), state, node.Host, node.Zone, joinNames(node.Roles),
-			humanize.IBytes(node.FreeBytes), formatTime(node.CertificateExpiry, time.DateOnly)})
+			humanize.IBytes(node.FreeBytes), formatTime(node.CertificateExpiry, time.DateOnly), node.Version})
 	}
 	for _, shard := range s.Shards {
-		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), fmt.Sprint(shard.Segments.CountSegments()),
+		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), shard.formatSegmentCount(),
 			string(shard.Sequencer), joinNames(shard.WriteSet), formatTime(shard.CheckpointTime, time.RFC3339)})
 	}
-	text := formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY", nodeRows) + "\n" +
+	text := formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY\tVERSION", nodeRows) + "\n" +
 		formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT", shardRows) + "\n"
 	if len(s.Problems) == 0 {
 		return text + "The cluster is healthy."
@@ -86,6 +86,14 @@ func (s ShardStatus) formatTreeSize() string {
 		return ""
 	}
 	return fmt.Sprint(s.TreeSize)
+}
+
+// formatSegmentCount returns "" if the count is unknown.
+func (s ShardStatus) formatSegmentCount() string {
+	if !s.hasSegmentCounts {
+		return ""
+	}
+	return fmt.Sprint(s.Segments.CountSegments())
 }
 
 // formatList starts a new, indented line for each item.

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/version"
 )
 
 // ServerOptions configures a node's side of the operator's calls.
@@ -49,7 +50,11 @@ func (s *server) ListNodes(ctx context.Context, _ *operatorpb.Empty) (*operatorp
 }
 
 func (s *server) DescribeNode(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
-	return encodeDocument(ctx, s.options.DescribeNode)
+	return encodeDocument(ctx, func() NodeDescription {
+		description := s.options.DescribeNode()
+		description.Version = version.Get()
+		return description
+	})
 }
 
 func (s *server) SetDraining(ctx context.Context, request *operatorpb.SetDrainingRequest) (*operatorpb.Empty, error) {

@@ -35,6 +35,14 @@ func (c *Connection) describeShard(ctx context.Context, progress io.Writer, log 
 		description, err = c.WriteSets.Describe(ctx, log.Name)
 		return err
 	}, writeset.ErrNotCreated)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		// Only the nodes know why the shard has no sequencer.
+		var causes []string
+		for _, node := range c.describeNodes(ctx) {
+			causes = append(causes, node.listWaits()...)
+		}
+		err = fmt.Errorf("%w%s", err, formatList(truncateList(causes)))
+	}
 	return description, err
 }
 

@@ -32,6 +32,8 @@ const (
 
 // NodeDescription is what a node says about itself.
 type NodeDescription struct {
+	// Version is the release of the running process.
+	Version string `json:"version,omitempty"`
 	// Waiting is empty exactly when the node is ready.
 	Waiting           []string  `json:"waiting,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
@@ -82,6 +84,8 @@ type ShardStatus struct {
 	// Element i of Segments and of Partitions counts those with i copies. Only ReadStatus sets them.
 	Segments   storage.Redundancy `json:"segments_by_copy_count,omitzero"`
 	Partitions dedup.Redundancy   `json:"index_partitions_by_copy_count,omitzero"`
+	// hasSegmentCounts is false if the repair coordinator did not answer.
+	hasSegmentCounts bool
 }
 
 // Status describes the whole cluster.
@@ -198,7 +202,8 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	}
 	for i := range status.Shards {
 		shard := &status.Shards[i]
-		shard.Segments, shard.Partitions = segments[shard.Name], partitions[i]
+		shard.Segments, shard.hasSegmentCounts = segments[shard.Name]
+		shard.Partitions = partitions[i]
 		status.Problems = append(status.Problems, c.listShardProblems(*shard, startTime)...)
 	}
 	if segmentErr != nil {
@@ -242,6 +247,9 @@ func (c *Connection) listNodeProblems(node NodeStatus) []string {
 func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) (problems problemList) {
 	switch shard.State {
 	case ShardNotCreated:
+		if slices.Contains(c.Config.ImportedShards, shard.Name) {
+			return problemList{fmt.Sprintf("shard %s is not created until `tilelog import cutover`", shard.Name)}
+		}
 		return problemList{fmt.Sprintf("shard %s is not created", shard.Name)}
 	case ShardUnavailable:
 		return problemList{shard.Error}

@@ -32,9 +32,7 @@ func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() (
 		if err != nil || len(pending) == 0 {
 			return err
 		}
-		if latest = pending; len(pending) > maxProgressItems {
-			latest = append(latest[:maxProgressItems], fmt.Sprintf("and %d more", len(pending)-maxProgressItems))
-		}
+		latest = truncateList(pending)
 		elapsed := time.Since(startTime)
 		if !slices.Equal(latest, reported) && time.Since(reportTime) > progressInterval {
 			fmt.Fprintf(progress, "Waiting (%s):%s\n", elapsed.Round(time.Second), formatList(latest))
@@ -42,6 +40,14 @@ func waitUntilDone(ctx context.Context, progress io.Writer, listPending func() (
 		}
 		wait.Sleep(ctx, min(pollInterval+elapsed/50, progressInterval)) // The next iteration reports the end of ctx.
 	}
+}
+
+// truncateList replaces the items after the first maxProgressItems by their count.
+func truncateList(items []string) []string {
+	if len(items) <= maxProgressItems {
+		return items
+	}
+	return append(slices.Clip(items[:maxProgressItems]), fmt.Sprintf("and %d more", len(items)-maxProgressItems))
 }
 
 // commandTimeout bounds the attempts at one sequencer command.
