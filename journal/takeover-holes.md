@@ -102,3 +102,10 @@ disks never hung. Each now has a test in `internal/simulation/degradation_test.g
 A firewall rule refused connections *to* the sequencer. It kept committing empty batches and sending heartbeats, and no
 submit node could reach it. Standbys now tell the members when they cannot reach the owner, and the complaints of a majority
 of standbys count as missing heartbeats. One standby's complaint does not, or two nodes with a broken link would take turns.
+
+## 13. Held requests amplified an outage (fault harness, seed 105, round 22)
+
+Five nodes shared 8 cores with the load. After a cold start with two stale disks, calls between nodes took seconds, the
+lock kept electing leaders, and the cluster was not ready in 30 s. The logs did not show where the CPU went, but the code had an
+amplifier: each held request was forwarded again every 64 ms, which is up to 23 times the normal traffic, exactly while nodes
+catch up. Requests now wait behind one shared empty probe per shard, and are sent when it has committed.

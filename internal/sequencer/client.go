@@ -2,12 +2,14 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	grpcpeer "google.golang.org/grpc/peer"
 
@@ -36,8 +38,14 @@ const (
 	Frozen         = machine.Frozen
 )
 
-// successorPollInterval is how often a pending Submit checks for a new sequencer.
-const successorPollInterval = 100 * time.Millisecond
+const (
+	// successorPollInterval is how often a pending Submit checks for a new sequencer.
+	successorPollInterval = 100 * time.Millisecond
+	probeTimeout          = 2 * time.Second
+	probeRetryDelay       = 20 * time.Millisecond
+)
+
+var errTakeover = errors.New("a takeover is in progress")
 
 // Submission is a validated entry that the index lacks below Watermark.
 type Submission struct {
@@ -61,6 +69,7 @@ type ClientOptions struct {
 // Client reaches each shard's sequencer. It is safe for concurrent use.
 type Client struct {
 	options ClientOptions
+	probes  singleflight.Group
 
 	mutex      sync.Mutex
 	sequencers map[ct.ShardName]topology.NodeName
@@ -74,15 +83,50 @@ func NewClient(options ClientOptions) *Client {
 // Submit makes one attempt to log submissions, and returns one result for each.
 // It does not retain them. Every error is retryable.
 func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []Submission) ([]Result, error) {
-	c.mutex.Lock()
-	target := c.sequencers[shard]
-	c.mutex.Unlock()
-	if target == "" {
-		var err error
-		if target, err = c.locateSequencer(ctx, shard); err != nil {
-			return nil, err
+	target, err := c.awaitSequencer(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return c.submitTo(ctx, target, shard, submissions)
+}
+
+// awaitSequencer returns the known sequencer, or waits until one commits an empty
+// request. All callers share those probes, so an outage causes no retransmissions.
+func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
+	var probeErr error
+	for !errors.Is(probeErr, writeset.ErrNotCreated) {
+		c.mutex.Lock()
+		target := c.sequencers[shard]
+		c.mutex.Unlock()
+		if target != "" {
+			return target, nil
+		}
+		select {
+		case probe := <-c.probes.DoChan(string(shard), func() (any, error) { return nil, c.probeSequencer(shard) }):
+			probeErr = probe.Err
+		case <-ctx.Done():
+			return "", cmp.Or(probeErr, ctx.Err())
 		}
 	}
+	return "", probeErr
+}
+
+func (c *Client) probeSequencer(shard ct.ShardName) error {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	target, err := c.locateSequencer(ctx, shard)
+	if err == nil {
+		_, err = c.submitTo(ctx, target, shard, nil)
+	}
+	if err != nil {
+		time.Sleep(probeRetryDelay)
+		return err
+	}
+	c.replaceSequencer(shard, "", target)
+	return nil
+}
+
+func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard ct.ShardName, submissions []Submission) ([]Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(successorPollInterval, func() {
@@ -98,9 +142,7 @@ func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []S
 	}
 	if err != nil || response.Sequencer != nil {
 		c.replaceSequencer(shard, target, topology.NodeName(response.GetSequencer()))
-	}
-	if err != nil {
-		return nil, fmt.Errorf("sequencer %s: %w", target, err)
+		return nil, fmt.Errorf("sequencer %s: %w", target, cmp.Or(err, errTakeover))
 	}
 	if count := len(submissions); len(response.Outcomes) != count || len(response.Indexes) != count || len(response.Timestamps) != count {
 		return nil, fmt.Errorf("sequencer %s returned %d results for %d submissions", target, len(response.Outcomes), count)
@@ -133,7 +175,6 @@ func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topol
 	if description.Sequencer == "" {
 		return "", errors.Join(fmt.Errorf("shard %s has no known sequencer", shard), err)
 	}
-	c.replaceSequencer(shard, "", description.Sequencer)
 	return description.Sequencer, nil
 }
 
