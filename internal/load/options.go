@@ -30,6 +30,9 @@ type Options struct {
 	// Connections, if positive, selects a closed loop with this many
 	// concurrent submissions, and Rate is ignored.
 	Connections int
+	// MaxPending, if positive, bounds the open loop's concurrent submissions, and so
+	// its connections. Beyond it the schedule waits, which the report shows as send lag.
+	MaxPending int
 	// Duration is how long submissions are scheduled. Zero means until the context ends.
 	Duration time.Duration
 
@@ -124,6 +127,7 @@ func (options *Options) checkRanges() error {
 	}{
 		{"rate", options.Rate, 0, 1e7},
 		{"connections", float64(options.Connections), 0, maxPendingSubmissions},
+		{"maximum pending submissions", float64(options.MaxPending), 0, maxPendingSubmissions},
 		{"duration in seconds", options.Duration.Seconds(), 0, week - 2*3600},
 		{"precertificate share", options.PrecertificateShare, 0, 1},
 		{"old share", options.OldShare, 0, 1},

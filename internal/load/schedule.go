@@ -55,7 +55,7 @@ func (r *run) runOpenLoop(ctx context.Context, end time.Duration, pending *sync.
 			continue
 		default:
 		}
-		if workerCount == maxPendingSubmissions {
+		if workerCount == cmp.Or(r.options.MaxPending, maxPendingSubmissions) {
 			select {
 			case idleWorkers <- next:
 			case <-ctx.Done():

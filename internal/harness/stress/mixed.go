@@ -18,6 +18,8 @@ const (
 	// sealingDelay lets the nodes seal and index the initial entries.
 	sealingDelay     = 3 * time.Second
 	evictionInterval = 100 * time.Millisecond
+	// maxPendingSubmissions keeps the client below 20,000 file descriptors.
+	maxPendingSubmissions = 3600
 	// zipfDuplicateShare of duplicates repeat popular entries; the others go through the log in order.
 	zipfDuplicateShare = 0.75
 )
@@ -66,7 +68,7 @@ func (b *Bench) MeasureBulkReads(ctx context.Context, reads ReadOptions) error {
 // segments from the page cache throughout.
 func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixed MixedOptions) (err error) {
 	fresh := b.newWorkload("mix", b.Rate)
-	fresh.PrecertificateShare = 1
+	fresh.PrecertificateShare, fresh.MaxPending = 1, maxPendingSubmissions/2
 	fresh.BulkMonitors, fresh.Pollers, fresh.StalledConnections = reads.MonitorCount, mixed.PollerCount, mixed.StalledCount
 	if err := b.writeCorpus(ctx, &fresh, countLeaves(fresh)); err != nil {
 		return err
@@ -76,7 +78,7 @@ func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixe
 	duplicates := b.newWorkload("p256", mixed.DuplicateRate)
 	duplicateCount := mixed.DuplicateRate * (b.Duration + attemptTimeout).Seconds()
 	duplicates.DuplicateShare = max(zipfDuplicateShare, 1-float64(reads.EntryCount)/duplicateCount)
-	duplicates.Duration, duplicates.RetryTimeout = 0, 0
+	duplicates.Duration, duplicates.RetryTimeout, duplicates.MaxPending = 0, 0, maxPendingSubmissions
 	if duplicates.CorpusFile, err = b.fillLog(ctx, reads.EntryCount); err != nil {
 		return err
 	}
