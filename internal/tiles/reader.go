@@ -21,7 +21,8 @@ import (
 // The caches are separate, so that a bulk download evicts neither the tiles that
 // pollers read nor those that duplicates are verified with.
 const (
-	recentCacheBytes        = 32 << 20
+	// recentCacheBytes holds a segment, so that an unsealed tile is compressed once.
+	recentCacheBytes        = 64 << 20
 	sealedCacheBytes        = 16 << 20
 	partialCacheBytes       = 16 << 20
 	authenticatedCacheBytes = 64 << 20
