@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -103,7 +104,12 @@ type resource struct {
 	body []byte
 	// header is shared between responses.
 	header http.Header
+	// buffer, if set, returns to tileBuffers once body has been sent.
+	buffer *[]byte
 }
+
+// tileBuffers grow to the size of the tiles that are read into them.
+var tileBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 var (
 	checkpointHeader = newHeader("text/plain; charset=utf-8", noStore, "")
@@ -189,6 +195,9 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
 		h.writes.writeBody(response, result.body)
 	}
+	if result.buffer != nil {
+		tileBuffers.Put(result.buffer)
+	}
 }
 
 func classifyError(err error) error {
@@ -207,7 +216,7 @@ func classifyError(err error) error {
 // getCheckpoint needs no budget: concurrent reads share one majority query.
 func (h *Handler) getCheckpoint(ctx context.Context, q query) (resource, error) {
 	checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
-	return resource{checkpoint.Note, checkpointHeader}, err
+	return resource{body: checkpoint.Note, header: checkpointHeader}, err
 }
 
 func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
@@ -225,8 +234,14 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 		tileBudget = h.conversion
 	}
 	return tileBudget.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+		buffer := tileBuffers.Get().(*[]byte)
+		if content := h.tiles.ReadCachedTile(q.shard, tile, *buffer); content != nil {
+			*buffer = content
+			return resource{body: content, header: header, buffer: buffer}, nil
+		}
+		tileBuffers.Put(buffer)
 		content, err := h.tiles.ReadTile(ctx, q.shard, tile)
-		return resource{content, header}, err
+		return resource{body: content, header: header}, err
 	})
 }
 
@@ -246,7 +261,7 @@ func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
 		})
 		return result.body, err
 	})
-	return resource{body, namesTileHeader}, err
+	return resource{body: body, header: namesTileHeader}, err
 }
 
 // resolveTile parses path and refuses a tile that provably does not exist.
@@ -266,6 +281,6 @@ func (h *Handler) getIssuer(ctx context.Context, q query) (resource, error) {
 	}
 	return h.recent.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
 		der, err := h.tiles.ReadIssuer(ctx, q.shard, ct.Fingerprint(fingerprint))
-		return resource{der, issuerHeader}, err
+		return resource{body: der, header: issuerHeader}, err
 	})
 }

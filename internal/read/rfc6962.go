@@ -239,5 +239,5 @@ func encodeJSON[T sthResponse | consistencyResponse | entriesResponse | entryAnd
 	if err != nil {
 		return resource{}, fmt.Errorf("encode response: %w", err)
 	}
-	return resource{body, jsonHeader}, nil
+	return resource{body: body, header: jsonHeader}, nil
 }

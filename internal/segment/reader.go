@@ -40,12 +40,15 @@ func (r *Reader) Size() int64 { return r.offsets[blockCount] }
 
 // ReadTile returns the full tile of which tile is a prefix: the gzip bytes of a
 // data tile, or the hashes of a level 0 or level 1 tile.
-func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
+func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) { return r.ReadTileInto(tile, nil) }
+
+// ReadTileInto is like ReadTile, but uses the capacity of buffer if it suffices.
+func (r *Reader) ReadTileInto(tile ct.Tile, buffer []byte) ([]byte, error) {
 	block, err := r.id.findBlock(tile)
 	if err != nil {
 		return nil, err
 	}
-	return r.readBlock(block, nil)
+	return r.readBlock(block, buffer)
 }
 
 // WriteTo copies the file to output, and verifies the checksum of each block

@@ -195,6 +195,16 @@ func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) 
 	return s.client.ReadTile(ctx, logID, tile)
 }
 
+// ReadCachedTile is like ReadTile, but never blocks, and uses the capacity of buffer
+// if it suffices. It returns nil unless a local copy has the tile in the page cache.
+func (s *Store) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
+	logID, err := s.findLogID(shard)
+	if err != nil || s.disk == nil {
+		return nil
+	}
+	return s.disk.ReadCachedTile(segment.ID{Log: logID, Index: tile.Start().Segment()}, tile, buffer)
+}
+
 // ReadKeys returns the segment's keys within keyRange, sorted by key and index.
 func (s *Store) ReadKeys(ctx context.Context, shard ct.ShardName, index ct.SegmentIndex, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
 	logID, err := s.findLogID(shard)

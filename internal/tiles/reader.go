@@ -52,6 +52,7 @@ type WriteSet interface {
 // Segments is the part of *storage.Store that a Reader uses.
 type Segments interface {
 	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte
 }
 
 // Options configures a Reader.
@@ -177,6 +178,16 @@ func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile)
 		defer r.compressors.Release(1)
 		return segment.CompressTile(content), nil
 	})
+}
+
+// ReadCachedTile is like ReadTile for a full sealed tile that is in this node's page
+// cache, and otherwise returns nil. It never blocks. The result belongs to the
+// caller, and uses the capacity of buffer if it suffices.
+func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
+	if tile.Width < ct.TileWidth || tile.Level >= ct.SegmentLevel {
+		return nil
+	}
+	return r.segments.ReadCachedTile(shard, tile, buffer)
 }
 
 // ReadUncompressed returns the uncompressed content of a published tile,

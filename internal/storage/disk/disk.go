@@ -63,11 +63,16 @@ type Disk struct {
 	// inventories has one entry per configured log, replaced at each change.
 	inventories map[ct.LogID]catalog.Inventory
 	damageCount uint64
+	// openCopies has a nil value while the file is being opened.
+	openCopies map[copyKey]*segment.Reader
 }
 
 // Open lists the segment files without opening any of them.
 func Open(options Options) (*Disk, error) {
-	d := &Disk{options: options, changed: make(chan struct{}, 1), inventories: make(map[ct.LogID]catalog.Inventory)}
+	d := &Disk{
+		options: options, changed: make(chan struct{}, 1),
+		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*segment.Reader),
+	}
 	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
 	if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {
 		return nil, err

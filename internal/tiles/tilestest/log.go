@@ -220,3 +220,15 @@ func (s segments) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]b
 	}
 	return content, nil
 }
+
+// ReadCachedTile has every other tile, so that tests cover both ways to read one.
+func (s segments) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
+	if tile.Index%2 == 0 {
+		return nil
+	}
+	content, err := s.ReadTile(context.Background(), shard, tile)
+	if err != nil {
+		return nil
+	}
+	return append(buffer[:0], content...)
+}
