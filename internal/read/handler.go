@@ -193,7 +193,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
 	if request.Method != http.MethodHead {
 		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-		h.writes.writeBody(response, result.body)
+		h.writes.writeBody(response, request, result.body)
 	}
 	if result.buffer != nil {
 		tileBuffers.Put(result.buffer)

@@ -30,7 +30,11 @@ type pendingWrite struct {
 
 // writeBody ignores write errors: net/http closes the connection, and the
 // client detects the truncation from Content-Length.
-func (p *pendingWrites) writeBody(response http.ResponseWriter, body []byte) {
+func (p *pendingWrites) writeBody(response http.ResponseWriter, request *http.Request, body []byte) {
+	if len(body) > minCorkedBytes {
+		setCork(request, 1)
+		defer setCork(request, 0)
+	}
 	element := p.addWrite(&pendingWrite{response, cap(body)})
 	_, _ = response.Write(body)
 	p.mutex.Lock()
