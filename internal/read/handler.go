@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -106,6 +107,9 @@ type resource struct {
 	header http.Header
 	// buffer, if set, returns to tileBuffers once body has been sent.
 	buffer *[]byte
+	// file, if set, has body at offset.
+	file   syscall.RawConn
+	offset int64
 }
 
 // tileBuffers grow to the size of the tiles that are read into them.
@@ -193,7 +197,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
 	if request.Method != http.MethodHead {
 		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-		h.writes.writeBody(response, request, result.body)
+		h.writes.writeBody(response, request, segment.Extent{Content: result.body, File: result.file, Offset: result.offset})
 	}
 	if result.buffer != nil {
 		tileBuffers.Put(result.buffer)
@@ -235,9 +239,9 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 	}
 	return tileBudget.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
 		buffer := tileBuffers.Get().(*[]byte)
-		if content := h.tiles.ReadCachedTile(q.shard, tile, *buffer); content != nil {
-			*buffer = content
-			return resource{body: content, header: header, buffer: buffer}, nil
+		if cached := h.tiles.ReadCachedTile(q.shard, tile, *buffer); cached.Content != nil {
+			*buffer = cached.Content
+			return resource{body: cached.Content, header: header, buffer: buffer, file: cached.File, offset: cached.Offset}, nil
 		}
 		tileBuffers.Put(buffer)
 		content, err := h.tiles.ReadTile(ctx, q.shard, tile)

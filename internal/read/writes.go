@@ -2,11 +2,14 @@ package read
 
 import (
 	"container/list"
+	"io"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"navarretrust.example/tilelog/internal/segment"
 )
 
 const maxPendingWriteBytes = 64 << 20
@@ -30,13 +33,17 @@ type pendingWrite struct {
 
 // writeBody ignores write errors: net/http closes the connection, and the
 // client detects the truncation from Content-Length.
-func (p *pendingWrites) writeBody(response http.ResponseWriter, request *http.Request, body []byte) {
-	if len(body) > minCorkedBytes {
+func (p *pendingWrites) writeBody(response http.ResponseWriter, request *http.Request, body segment.Extent) {
+	if len(body.Content) > minCorkedBytes {
 		setCork(request, 1)
 		defer setCork(request, 0)
 	}
-	element := p.addWrite(&pendingWrite{response, cap(body)})
-	_, _ = response.Write(body)
+	element := p.addWrite(&pendingWrite{response, cap(body.Content)})
+	if output, ok := response.(io.ReaderFrom); ok && body.File != nil && len(body.Content) >= minSendfileBytes {
+		_, _ = output.ReadFrom(&extentReader{body})
+	} else {
+		_, _ = response.Write(body.Content)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.removeWrite(element)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"navarretrust.example/tilelog/internal/ct"
 )
@@ -40,15 +41,27 @@ func (r *Reader) Size() int64 { return r.offsets[blockCount] }
 
 // ReadTile returns the full tile of which tile is a prefix: the gzip bytes of a
 // data tile, or the hashes of a level 0 or level 1 tile.
-func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) { return r.ReadTileInto(tile, nil) }
+func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
+	extent, err := r.ReadExtent(tile, nil)
+	return extent.Content, err
+}
 
-// ReadTileInto is like ReadTile, but uses the capacity of buffer if it suffices.
-func (r *Reader) ReadTileInto(tile ct.Tile, buffer []byte) ([]byte, error) {
+// Extent is a verified tile and its position in a segment file.
+type Extent struct {
+	Content []byte
+	Offset  int64
+	// File is optional, and is set by the owner of the file. It may be closed at any time.
+	File syscall.RawConn
+}
+
+// ReadExtent is like ReadTile, and uses the capacity of buffer if it suffices.
+func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
 	block, err := r.id.findBlock(tile)
 	if err != nil {
-		return nil, err
+		return Extent{}, err
 	}
-	return r.readBlock(block, buffer)
+	content, err := r.readBlock(block, buffer)
+	return Extent{Content: content, Offset: r.offsets[block]}, err
 }
 
 // WriteTo copies the file to output, and verifies the checksum of each block

@@ -196,11 +196,11 @@ func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) 
 }
 
 // ReadCachedTile is like ReadTile, but never blocks, and uses the capacity of buffer
-// if it suffices. It returns nil unless a local copy has the tile in the page cache.
-func (s *Store) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
+// if it suffices. It returns zero unless a local copy has the tile in the page cache.
+func (s *Store) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
 	logID, err := s.findLogID(shard)
 	if err != nil || s.disk == nil {
-		return nil
+		return segment.Extent{}
 	}
 	return s.disk.ReadCachedTile(segment.ID{Log: logID, Index: tile.Start().Segment()}, tile, buffer)
 }

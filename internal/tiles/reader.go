@@ -52,7 +52,7 @@ type WriteSet interface {
 // Segments is the part of *storage.Store that a Reader uses.
 type Segments interface {
 	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
-	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte
+	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent
 }
 
 // Options configures a Reader.
@@ -181,11 +181,11 @@ func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile)
 }
 
 // ReadCachedTile is like ReadTile for a full sealed tile that is in this node's page
-// cache, and otherwise returns nil. It never blocks. The result belongs to the
+// cache, and otherwise returns zero. It never blocks. The content belongs to the
 // caller, and uses the capacity of buffer if it suffices.
-func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
+func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
 	if tile.Width < ct.TileWidth || tile.Level >= ct.SegmentLevel {
-		return nil
+		return segment.Extent{}
 	}
 	return r.segments.ReadCachedTile(shard, tile, buffer)
 }

@@ -64,14 +64,14 @@ type Disk struct {
 	inventories map[ct.LogID]catalog.Inventory
 	damageCount uint64
 	// openCopies has a nil value while the file is being opened.
-	openCopies map[copyKey]*segment.Reader
+	openCopies map[copyKey]*openCopy
 }
 
 // Open lists the segment files without opening any of them.
 func Open(options Options) (*Disk, error) {
 	d := &Disk{
 		options: options, changed: make(chan struct{}, 1),
-		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*segment.Reader),
+		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*openCopy),
 	}
 	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
 	if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {

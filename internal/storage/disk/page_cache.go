@@ -26,31 +26,37 @@ type copyKey struct {
 	damageCount uint64
 }
 
-// ReadCachedTile reads a tile of segment id into buffer and verifies its checksum,
-// without ever waiting for the disk. It returns nil if the tile is not in the page
-// cache, the file is not open yet, or anything fails; Read handles those cases.
-func (d *Disk) ReadCachedTile(id segment.ID, tile ct.Tile, buffer []byte) []byte {
-	reader := d.findOpenCopy(id)
-	if reader == nil {
-		return nil
-	}
-	content, _ := reader.ReadTileInto(tile, buffer)
-	return content
+type openCopy struct {
+	file   syscall.RawConn
+	reader *segment.Reader
 }
 
-func (d *Disk) findOpenCopy(id segment.ID) *segment.Reader {
+// ReadCachedTile reads a tile of segment id into buffer and verifies its checksum,
+// without ever waiting for the disk. It returns zero if the tile is not in the page
+// cache, the file is not open yet, or anything fails; Read handles those cases.
+func (d *Disk) ReadCachedTile(id segment.ID, tile ct.Tile, buffer []byte) segment.Extent {
+	if opened := d.findOpenCopy(id); opened != nil {
+		if extent, err := opened.reader.ReadExtent(tile, buffer); err == nil {
+			extent.File = opened.file
+			return extent
+		}
+	}
+	return segment.Extent{}
+}
+
+func (d *Disk) findOpenCopy(id segment.ID) *openCopy {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if inventory, found := d.inventories[id.Log]; !found || !inventory.Held.Contains(uint32(id.Index)) {
 		return nil
 	}
 	key := copyKey{id, d.damageCount}
-	reader, found := d.openCopies[key]
+	opened, found := d.openCopies[key]
 	if !found && len(d.openCopies) < maxOpenCopies {
 		d.openCopies[key] = nil
 		go d.keepCopyOpen(key)
 	}
-	return reader
+	return opened
 }
 
 func (d *Disk) keepCopyOpen(key copyKey) {
@@ -73,7 +79,7 @@ func (d *Disk) keepCopyOpen(key copyKey) {
 		return
 	}
 	d.mutex.Lock()
-	d.openCopies[key] = reader
+	d.openCopies[key] = &openCopy{descriptor, reader}
 	d.mutex.Unlock()
 	time.Sleep(openDuration)
 }

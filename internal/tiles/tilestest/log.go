@@ -222,13 +222,11 @@ func (s segments) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]b
 }
 
 // ReadCachedTile has every other tile, so that tests cover both ways to read one.
-func (s segments) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) []byte {
-	if tile.Index%2 == 0 {
-		return nil
+func (s segments) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
+	if tile.Index%2 == 1 {
+		if content, err := s.ReadTile(context.Background(), shard, tile); err == nil {
+			return segment.Extent{Content: append(buffer[:0], content...)}
+		}
 	}
-	content, err := s.ReadTile(context.Background(), shard, tile)
-	if err != nil {
-		return nil
-	}
-	return append(buffer[:0], content...)
+	return segment.Extent{}
 }

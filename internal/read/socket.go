@@ -1,0 +1,87 @@
+package read
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/segment"
+)
+
+// journal/read-path.md has the gains.
+const (
+	// minCorkedBytes is the size of net/http's buffer. A longer response takes two
+	// writes, or one for each TLS record.
+	minCorkedBytes = 4 << 10
+	// minSendfileBytes excludes hash tiles, which have no checksum of their own.
+	minSendfileBytes = 16 << 10
+)
+
+type socketKey struct{}
+
+// AttachConnection is an http.Server.ConnContext that lets a Handler merge the
+// writes of one response into full packets.
+func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		connection = encrypted.NetConn()
+	}
+	return context.WithValue(ctx, socketKey{}, getSocket(connection))
+}
+
+// setCork sets TCP_CORK to value, except under HTTP/2, where responses share the
+// connection. An error means that the connection is closed.
+func setCork(request *http.Request, value int) {
+	if socket, ok := request.Context().Value(socketKey{}).(syscall.RawConn); ok && request.ProtoMajor == 1 {
+		_ = socket.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
+		})
+	}
+}
+
+// extentReader is the unsent part of a tile. net/http passes the TCP connection to
+// its WriteTo, or under TLS another writer.
+type extentReader struct{ segment.Extent }
+
+func (r *extentReader) skipBytes(count int) int {
+	r.Content, r.Offset = r.Content[count:], r.Offset+int64(count)
+	return count
+}
+
+func (r *extentReader) Read(buffer []byte) (int, error) {
+	if len(r.Content) == 0 {
+		return 0, io.EOF
+	}
+	return r.skipBytes(copy(buffer, r.Content)), nil
+}
+
+// WriteTo calls sendfile(2) once, while the pages whose checksum was just verified
+// are still cached. What the socket does not take at once is sent from Content, so a
+// slow client causes no second, unverified read of the disk.
+func (r *extentReader) WriteTo(output io.Writer) (int64, error) {
+	sent := 0
+	if socket := getSocket(output); socket != nil {
+		_ = socket.Control(func(destination uintptr) {
+			_ = r.File.Control(func(source uintptr) {
+				sent, _ = unix.Sendfile(int(destination), int(source), new(r.Offset), len(r.Content))
+			})
+		})
+	}
+	if sent = r.skipBytes(max(sent, 0)); len(r.Content) == 0 {
+		return int64(sent), nil
+	}
+	written, err := output.Write(r.Content)
+	return int64(sent + r.skipBytes(written)), err
+}
+
+// getSocket returns nil unless output has a file descriptor.
+func getSocket(output io.Writer) (socket syscall.RawConn) {
+	if connection, ok := output.(syscall.Conn); ok {
+		socket, _ = connection.SyscallConn()
+	}
+	return socket
+}
