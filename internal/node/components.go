@@ -265,6 +265,7 @@ func (n *node) openPublicAPI(c *components) error {
 	}
 	refusals := refusal.NewWriter(n.metrics)
 	clients := admission.Identifier{TrustedProxies: n.config.TrustedProxies}
+	congestion := new(admission.Congestion)
 	var reads *read.Handler
 	if n.config.HasRole(topology.RoleRead) {
 		reads = read.NewHandler(read.Options{
@@ -273,6 +274,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Clients:            clients,
 			Refusals:           refusals,
 			Registerer:         n.metrics,
+			Congestion:         congestion,
 			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
 		})
 	}
@@ -286,6 +288,7 @@ func (n *node) openPublicAPI(c *components) error {
 			}),
 			Tiles:      c.tiles,
 			Clients:    clients,
+			Congestion: congestion,
 			Refusals:   refusals,
 			Registerer: n.metrics,
 		})

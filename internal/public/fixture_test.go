@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/chain"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup"
@@ -130,13 +131,15 @@ func newFixture(test testing.TB) *fixture {
 		metrics: prometheus.NewRegistry(),
 	}
 	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
+	congestion := new(admission.Congestion)
 	f.submit = submit.NewHandler(submit.Options{
 		Shards: []submit.Shard{{Signer: f.Signer, Policy: chain.Policy{NotAfterEnd: time.Now().AddDate(1, 0, 0)}}},
 		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
+		Congestion: congestion,
 	})
 	f.server.Config = NewServer(Options{
 		Submit:   f.submit,
-		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics}),
+		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
 		Refusals: refusals,
 	})
 	f.server.Start()

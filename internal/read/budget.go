@@ -35,21 +35,22 @@ const (
 // client holds none.
 type budget struct {
 	queue *admission.Queue
-	// maxPause is 0, and bandwidth nil, for the class that is never slowed.
-	maxPause  time.Duration
-	bandwidth *rate.Limiter
+	// maxPause is 0, and the rest nil, for the class that is never slowed.
+	maxPause   time.Duration
+	bandwidth  *rate.Limiter
+	congestion *admission.Congestion
 }
 
 // newBudgets returns the budgets of recent tiles, of older tiles that are served
 // as stored, and of responses that cost milliseconds of CPU.
-func newBudgets(bulkBytesPerSecond int) (recent, bulk, conversion *budget) {
+func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) (recent, bulk, conversion *budget) {
 	bandwidth := rate.NewLimiter(rate.Inf, bandwidthBurstBytes)
 	if bulkBytesPerSecond > 0 {
 		bandwidth = rate.NewLimiter(rate.Limit(bulkBytesPerSecond), bandwidthBurstBytes)
 	}
 	return &budget{queue: admission.NewQueue(recentSlots, maxQueueDelay)},
-		&budget{admission.NewQueue(bulkSlots, maxQueueDelay), maxBulkPause, bandwidth},
-		&budget{admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/4), maxQueueDelay), maxConversionPause, bandwidth}
+		&budget{admission.NewQueue(bulkSlots, maxQueueDelay), maxBulkPause, bandwidth, congestion},
+		&budget{admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/4), maxQueueDelay), maxConversionPause, bandwidth, congestion}
 }
 
 func (b *budget) runRequest(ctx context.Context, client admission.Client, produce func(context.Context) (resource, error)) (result resource, err error) {
@@ -70,8 +71,8 @@ func (b *budget) runRequest(ctx context.Context, client admission.Client, produc
 }
 
 // computePause returns how long a slot stays unused after a response of length
-// bytes. A yield returns at once while a processor is idle, so only CPU contention
-// and the bandwidth cap cause pauses.
+// bytes. A yield returns at once while a processor is idle, so only CPU contention,
+// delayed receipts and the bandwidth cap cause pauses.
 func (b *budget) computePause(length int) time.Duration {
 	if b.maxPause == 0 {
 		return 0
@@ -79,5 +80,5 @@ func (b *budget) computePause(length int) time.Duration {
 	start := time.Now()
 	bandwidthPause := b.bandwidth.ReserveN(start, min(length, bandwidthBurstBytes)).DelayFrom(start)
 	runtime.Gosched()
-	return max(bandwidthPause, min(b.maxPause, pauseFactor*time.Since(start)))
+	return max(bandwidthPause, min(b.maxPause, max(pauseFactor*time.Since(start), b.congestion.GetExcessLatency())))
 }

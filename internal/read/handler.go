@@ -32,6 +32,8 @@ type Options struct {
 	Clients    admission.Identifier
 	Refusals   *refusal.Writer
 	Registerer prometheus.Registerer
+	// Congestion slows bulk reads while new entries are delayed.
+	Congestion *admission.Congestion
 	// BulkBytesPerSecond caps responses other than checkpoints, issuers and recent
 	// tiles, so that downloads cannot fill the link that commits use. It is 0 (no
 	// cap) by default because the link speed is unknown. Set it to about 70% of a
@@ -81,7 +83,7 @@ func NewHandler(options Options) *Handler {
 	h.writes.evictions = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tilelog_read_evicted_responses_total", Help: "Stalled responses aborted to bound memory.",
 	})
-	h.recent, h.bulk, h.conversion = newBudgets(options.BulkBytesPerSecond)
+	h.recent, h.bulk, h.conversion = newBudgets(options.Congestion, options.BulkBytesPerSecond)
 	for _, log := range options.Logs {
 		h.shards[log.Name] = log
 	}

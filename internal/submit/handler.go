@@ -55,12 +55,14 @@ type Shard struct {
 
 // Options configures a Handler.
 type Options struct {
-	Shards     []Shard
-	Roots      *roots.Store
-	Index      Index
-	Sequencer  Sequencer
-	Tiles      *tiles.Reader
-	Clients    admission.Identifier
+	Shards    []Shard
+	Roots     *roots.Store
+	Index     Index
+	Sequencer Sequencer
+	Tiles     *tiles.Reader
+	Clients   admission.Identifier
+	// Congestion receives the latencies of new entries.
+	Congestion *admission.Congestion
 	Refusals   *refusal.Writer
 	Registerer prometheus.Registerer
 }
@@ -80,6 +82,7 @@ type Handler struct {
 	memory     *admission.Memory
 	processors *processorQueue
 	reputation admission.Reputation
+	congestion *admission.Congestion
 
 	rootsResponse atomic.Pointer[rootsResponse]
 	isDraining    atomic.Bool
@@ -103,6 +106,7 @@ func NewHandler(options Options) *Handler {
 		clients:    options.Clients,
 		refusals:   options.Refusals,
 		memory:     admission.NewMemory(memoryBytes),
+		congestion: options.Congestion,
 		processors: newProcessorQueue(),
 	}
 	h.prober = options.Tiles.NewProber(h.checkProgress)
@@ -180,6 +184,10 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	writeReceipt(response, shard.Signer.ID, receipt)
-	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, time.Since(start))
+	latency := time.Since(start)
+	if !receipt.isDuplicate {
+		h.congestion.RecordLatency(shard.Signer.Name, latency)
+	}
+	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, latency)
 	return nil
 }
