@@ -94,6 +94,7 @@ func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixe
 	bulk, pollers := result.Readers["bulk"], result.Readers["poller"]
 	fmt.Fprintf(b.Output, "precertificates: %.0f/s, %s, %d refusals, %d transport errors\n",
 		result.ReceiptsPerSecond, formatLatency(result.Latency), result.Refusals, result.TransportErrors)
+	fmt.Fprintf(b.Output, "p99 ms by second: %v\n", listP99(result.Summary, 0))
 	fmt.Fprintf(b.Output, "duplicates: %.0f/s offered, %.0f/s served, %s, %d transport errors\n",
 		float64(repeated.Submissions)/repeated.Seconds, repeated.ReceiptsPerSecond, formatLatency(repeated.AttemptLatency), repeated.TransportErrors)
 	fmt.Fprintf(b.Output, "monitors: slowest %.0f entries/s, all %.0f, %d failures\n", bulk.MinEntriesPerSecond, bulk.EntriesPerSecond, bulk.Failures)

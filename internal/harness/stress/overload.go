@@ -22,14 +22,17 @@ type OverloadOptions struct {
 // MeasureOverload measures the capacity for P-384 issuers and the cost of a
 // refusal, and then offers a multiple of that capacity without retries. Of the new
 // entries, 20% are precertificates, 40% certificates and 40% old.
-func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) error {
-	saturation, err := b.newSaturation(ctx, "p384", overload.CapacityEntries)
-	if err != nil {
-		return err
-	}
-	saturated, err := b.runPhase(ctx, saturation)
-	if err != nil {
-		return err
+func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) (err error) {
+	var saturation load.Options
+	var saturated phase
+	// The first phase only builds the nodes' tables for the issuer keys.
+	for _, entryCount := range []int{overload.CapacityEntries / 8, overload.CapacityEntries} {
+		if saturation, err = b.newSaturation(ctx, "p384", entryCount); err != nil {
+			return err
+		}
+		if saturated, err = b.runPhase(ctx, saturation); err != nil {
+			return err
+		}
 	}
 	refusalCost, err := b.measureRefusalCost(ctx, saturation)
 	if err != nil {
@@ -57,6 +60,8 @@ func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) e
 		class := result.Classes[name]
 		fmt.Fprintf(b.Output, "%s: %.1f%% served, p99 %.0f ms\n", name, 100*float64(class.Receipts)/float64(class.Submissions), class.Latency.P99)
 	}
+	precertificates := result.Classes[history.ClassNames[history.ClassPrecertificate]]
+	fmt.Fprintf(b.Output, "precertificate p99 ms by second: %v\n", listP99(precertificates, 0))
 	fmt.Fprintf(b.Output, "attempts: %s, %d transport errors\n%s\n", formatLatency(result.AttemptLatency), result.TransportErrors, result.formatUsage())
 	return nil
 }

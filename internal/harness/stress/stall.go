@@ -47,9 +47,9 @@ func (b *Bench) MeasureStall(ctx context.Context, retryTimeout time.Duration) er
 	}
 	fmt.Fprintf(b.Output, "attempts: %s, %d refusals, %d transport errors; %d failed checkpoint reads\n",
 		formatLatency(result.AttemptLatency), result.Refusals, result.TransportErrors, result.Readers["poller"].Failures)
-	series := listP99(result.Report, 0)
+	series := listP99(result.Summary, 0)
 	fmt.Fprintf(b.Output, "p99 ms by second: before %v, after %v\nRSS MiB during the stall: %v\n%s\n",
-		series[:min(2, len(series))], listP99(result.Report, healthyPeriod+b.Duration), residentMiB, result.formatUsage())
+		series[:min(2, len(series))], listP99(result.Summary, healthyPeriod+b.Duration), residentMiB, result.formatUsage())
 	return nil
 }
 

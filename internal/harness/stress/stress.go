@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	saturationConnections = 512
+	saturationConnections = 1536
 	// attemptTimeout exceeds the 2 s in which a node must answer, so that late answers are measured.
 	attemptTimeout = 5 * time.Second
 )
@@ -188,8 +188,8 @@ func formatLatency(latency load.Latency) string {
 }
 
 // listP99 returns the p99 latency of the submissions scheduled in each second from offset on.
-func listP99(report *load.Report, offset time.Duration) (milliseconds []int) {
-	for _, second := range report.Series[min(int(offset.Seconds()), len(report.Series)):] {
+func listP99(summary load.Summary, offset time.Duration) (milliseconds []int) {
+	for _, second := range summary.Series[min(int(offset.Seconds()), len(summary.Series)):] {
 		if second.Latency.Max > 0 {
 			milliseconds = append(milliseconds, int(second.Latency.P99))
 		} else if second.Scheduled > 0 {

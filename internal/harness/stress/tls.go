@@ -98,7 +98,7 @@ func (b *Bench) measureReconnection(ctx context.Context, name string, fail func(
 	}
 	fmt.Fprintf(b.Output, "%s: %d handshakes, write gap %.2f s, lost issuance %.3f s (survivors %.3f), p99 ms by second %v, send lag p99 %.0f ms\n",
 		name, handshakeCount.Load(), report.LongestWriteGap.Seconds, report.LostIssuanceSeconds, survivorLoss,
-		listP99(report, healthyPeriod), report.Generator.SendLag.P99)
+		listP99(report.Summary, healthyPeriod), report.Generator.SendLag.P99)
 	return sequencer, nil
 }
 
