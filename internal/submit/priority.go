@@ -71,7 +71,7 @@ func (h *Handler) admitSubmission(reservation *admission.Reservation, priority a
 
 // processorQueue runs signature work below the priority of all other goroutines,
 // so that a backlog forms here, where it is ordered and shed, and not in the Go
-// scheduler's run queues, where it would delay heartbeats and commits.
+// scheduler or its poller, where it would delay heartbeats and commits.
 type processorQueue struct {
 	*admission.Queue
 	// workSinceYield is in nanoseconds.
@@ -100,8 +100,8 @@ func (q *processorQueue) runWork(ctx context.Context, priority admission.Priorit
 	}
 	if q.workSinceYield.Add(int64(time.Since(start))) >= int64(period) {
 		q.workSinceYield.Store(0)
-		// The slot stays taken until the goroutines that are now runnable have run.
-		runtime.Gosched()
+		// The slot stays taken until the connections that are now ready have been served.
+		admission.YieldToNetwork()
 	}
 	return err
 }
