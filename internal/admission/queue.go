@@ -16,6 +16,8 @@ type Priority int
 const (
 	maxWaiters       = 8192
 	maxClientWaiters = maxWaiters * 3 / 4
+	// longBacklog distinguishes overload from a short pause of the process.
+	longBacklog = 128
 )
 
 var (
@@ -34,7 +36,8 @@ type Queue struct {
 }
 
 type priorityLevel struct {
-	maxDelay time.Duration
+	maxDelay    time.Duration
+	isShedEarly bool
 	// rotation lists the values of flows in service order.
 	rotation list.List
 	flows    map[Client]*flow
@@ -62,6 +65,15 @@ func NewQueue(slotCount int, maxDelays ...time.Duration) *Queue {
 		queue.levels[i] = priorityLevel{maxDelay: maxDelay, flows: map[Client]*flow{}}
 	}
 	return queue
+}
+
+// ShedEarly makes first and all lower priorities refuse a client with a long backlog
+// at an eighth of the delay limit. Each waiter makes an HTTP/1.1 client open another
+// connection, which costs more than a refusal. Call it before Acquire.
+func (q *Queue) ShedEarly(first Priority) {
+	for i := int(first); i < len(q.levels); i++ {
+		q.levels[i].isShedEarly = true
+	}
 }
 
 // Acquire takes a slot, which the caller must Release, or returns a refusal.
@@ -129,10 +141,17 @@ func (q *Queue) checkLimits(level *priorityLevel, client Client) error {
 		return nil
 	case clientFlow.waiters.Len() >= maxClientWaiters:
 		return errClientWaiters
-	case time.Since(clientFlow.getOldestWaiter().enqueuedAt) > level.maxDelay/2:
+	case time.Since(clientFlow.getOldestWaiter().enqueuedAt) > level.getRefusalDelay(clientFlow.waiters.Len()):
 		return errQueueDelay
 	}
 	return nil
+}
+
+func (l *priorityLevel) getRefusalDelay(waiterCount int) time.Duration {
+	if l.isShedEarly && waiterCount >= longBacklog {
+		return l.maxDelay / 8
+	}
+	return l.maxDelay / 2
 }
 
 // Release returns a slot.

@@ -84,7 +84,9 @@ func newProcessorQueue() *processorQueue {
 		// With every processor busy, the runtime polls the network only every 10 ms.
 		slotCount--
 	}
-	return &processorQueue{Queue: admission.NewQueue(slotCount, maxQueueDelays[:]...)}
+	queue := admission.NewQueue(slotCount, maxQueueDelays[:]...)
+	queue.ShedEarly(priorityCertificate)
+	return &processorQueue{Queue: queue}
 }
 
 func (q *processorQueue) runWork(ctx context.Context, priority admission.Priority, client admission.Client, work func() error) error {
