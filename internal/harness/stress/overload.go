@@ -21,7 +21,7 @@ type OverloadOptions struct {
 
 // MeasureOverload measures the capacity for P-384 issuers and the cost of a
 // refusal, and then offers a multiple of that capacity without retries. Of the new
-// entries, 20% are precertificates, 40% certificates and 40% old.
+// entries, 10% are precertificates, which should all fit, 40% certificates and 50% old.
 func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) (err error) {
 	var saturation load.Options
 	var saturated phase
@@ -43,7 +43,7 @@ func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) (
 
 	const duplicateShare = 0.05
 	options := b.newWorkload("p384", overload.Factor*capacity/(1-duplicateShare))
-	options.OldShare, options.PrecertificateShare, options.DuplicateShare, options.RetryTimeout = 0.4, 1.0/3, duplicateShare, 0
+	options.OldShare, options.PrecertificateShare, options.DuplicateShare, options.RetryTimeout = 0.5, 0.2, duplicateShare, 0
 	if err := b.writeCorpus(ctx, &options, countLeaves(options)); err != nil {
 		return err
 	}
