@@ -51,7 +51,6 @@ func NewServer(options Options) *http.Server {
 	return &http.Server{
 		Handler:        &router{options},
 		ConnState:      newConnectionTracker(options.Refusals, maxConnections).observeState,
-		ConnContext:    read.AttachConnection,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,

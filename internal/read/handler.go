@@ -199,7 +199,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
 	if request.Method != http.MethodHead {
 		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-		h.writes.writeBody(response, request, segment.Extent{Content: result.body, File: result.file, Offset: result.offset})
+		h.writes.writeBody(response, segment.Extent{Content: result.body, File: result.file, Offset: result.offset})
 	}
 	if result.buffer != nil {
 		tileBuffers.Put(result.buffer)

@@ -33,11 +33,7 @@ type pendingWrite struct {
 
 // writeBody ignores write errors: net/http closes the connection, and the
 // client detects the truncation from Content-Length.
-func (p *pendingWrites) writeBody(response http.ResponseWriter, request *http.Request, body segment.Extent) {
-	if len(body.Content) > minCorkedBytes {
-		setCork(request, 1)
-		defer setCork(request, 0)
-	}
+func (p *pendingWrites) writeBody(response http.ResponseWriter, body segment.Extent) {
 	element := p.addWrite(&pendingWrite{response, cap(body.Content)})
 	if output, ok := response.(io.ReaderFrom); ok && body.File != nil && len(body.Content) >= minSendfileBytes {
 		_, _ = output.ReadFrom(&extentReader{body})

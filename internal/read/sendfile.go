@@ -1,11 +1,7 @@
 package read
 
 import (
-	"context"
-	"crypto/tls"
 	"io"
-	"net"
-	"net/http"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,35 +9,8 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 )
 
-// journal/read-path.md has the gains.
-const (
-	// minCorkedBytes is the size of net/http's buffer. A longer response takes two
-	// writes, or one for each TLS record.
-	minCorkedBytes = 4 << 10
-	// minSendfileBytes excludes hash tiles, which have no checksum of their own.
-	minSendfileBytes = 16 << 10
-)
-
-type socketKey struct{}
-
-// AttachConnection is an http.Server.ConnContext that lets a Handler merge the
-// writes of one response into full packets.
-func AttachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if encrypted, ok := connection.(*tls.Conn); ok {
-		connection = encrypted.NetConn()
-	}
-	return context.WithValue(ctx, socketKey{}, getSocket(connection))
-}
-
-// setCork sets TCP_CORK to value, except under HTTP/2, where responses share the
-// connection. An error means that the connection is closed.
-func setCork(request *http.Request, value int) {
-	if socket, ok := request.Context().Value(socketKey{}).(syscall.RawConn); ok && request.ProtoMajor == 1 {
-		_ = socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, value)
-		})
-	}
-}
+// minSendfileBytes excludes hash tiles. See journal/read-path.md.
+const minSendfileBytes = 16 << 10
 
 // extentReader is the unsent part of a tile. net/http passes the TCP connection to
 // its WriteTo, or under TLS another writer.
