@@ -90,9 +90,10 @@ type Handler struct {
 
 type shardState struct {
 	Shard
-	lookups     batcher[ct.DedupKey, dedup.Result]
-	submissions batcher[sequencer.Submission, sequencer.Result]
-	progress    progress
+	lookups      batcher[ct.DedupKey, dedup.Result]
+	submissions  batcher[sequencer.Submission, sequencer.Result]
+	progress     progress
+	reachability reachability
 }
 
 // NewHandler registers the handler's metrics.

@@ -17,10 +17,17 @@ const maxCommitGap = 5 * time.Second
 func (h *Handler) Drain() { h.isDraining.Store(true) }
 
 // CheckHealth returns nil if this node reaches a majority of the write set of any
-// shard that is committing.
+// shard that is committing, and the sequencer of every such shard.
 func (h *Handler) CheckHealth(ctx context.Context) error {
 	if h.isDraining.Load() {
 		return errors.New("the node is shutting down")
+	}
+	var errs []error
+	for _, shard := range h.shards {
+		errs = append(errs, h.checkReachability(shard))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
 	}
 	return h.prober.ProbeShards(ctx)
 }
