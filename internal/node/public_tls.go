@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/public"
 	"navarretrust.example/tilelog/internal/publictls"
 )
 
@@ -38,6 +39,7 @@ func (n *node) openPublicTLS(c *components) (err error) {
 }
 
 func (c *components) servePublic(listener net.Listener) error {
+	listener = public.WrapListener(listener)
 	if c.publicServer.TLSConfig != nil {
 		return c.publicServer.ServeTLS(listener, "", "")
 	}

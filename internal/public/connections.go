@@ -2,6 +2,7 @@ package public
 
 import (
 	"container/list"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -43,6 +44,7 @@ func newConnectionTracker(refusals *refusal.Writer, limit int) *connectionTracke
 }
 
 func (t *connectionTracker) observeState(connection net.Conn, state http.ConnState) {
+	t.setIdle(connection, state == http.StateIdle)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch isTracked := t.removeConnection(connection); {
@@ -63,6 +65,19 @@ func (t *connectionTracker) observeState(connection net.Conn, state http.ConnSta
 	}
 }
 
+// setIdle has no effect on a connection that is not from WrapListener.
+func (t *connectionTracker) setIdle(connection net.Conn, isIdle bool) {
+	socket := connection
+	if encrypted, ok := connection.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	if watched, ok := socket.(*watchedConnection); ok && isIdle {
+		watched.idle.Store(&idlePeriod{tracker: t, connection: connection})
+	} else if ok {
+		watched.idle.Store(nil)
+	}
+}
+
 func (t *connectionTracker) removeConnection(connection net.Conn) (isTracked bool) {
 	tracked, isTracked := t.connections[connection]
 	delete(t.connections, connection)
@@ -75,7 +90,7 @@ func (t *connectionTracker) removeConnection(connection net.Conn) (isTracked boo
 	return isTracked
 }
 
-// refuseLateHeader answers 408 where net/http would close a new connection silently.
+// refuseLateHeader answers 408 where net/http would close the connection silently.
 func (t *connectionTracker) refuseLateHeader(connection net.Conn, deadline time.Time) {
 	defer connection.Close()
 	kind, message := t.refusals.Count(refusal.OtherEndpoint, refusal.NewTimeout("header", deadline))

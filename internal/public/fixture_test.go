@@ -142,6 +142,7 @@ func newFixture(test testing.TB) *fixture {
 		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
 		Refusals: refusals,
 	})
+	f.server.Listener = WrapListener(f.server.Listener)
 	f.server.Start()
 	f.server.Client().CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	test.Cleanup(f.server.Close)

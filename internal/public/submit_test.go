@@ -183,6 +183,17 @@ func TestBadSubmissionsChangeNothing(t *testing.T) {
 	f.expectSuccess("POST", addPreChainPath, body+strings.Repeat(" ", 262144-len(body)))
 }
 
+func TestLateHeaderOfSecondRequestIsRefused(t *testing.T) {
+	t.Parallel()
+	connection := newFixture(t).sendRaw("OPTIONS / HTTP/1.1\r\nHost: log\r\n\r\n")
+	responses := bufio.NewReader(connection)
+	must(http.ReadResponse(responses, nil)).Body.Close()
+	must(io.WriteString(connection, "GET /hea"))
+	if text := string(must(io.ReadAll(responses))); !strings.HasPrefix(text, "HTTP/1.1 408 ") && !strings.Contains(text, "the node stalled") {
+		t.Errorf("response is %q, expected status 408", text)
+	}
+}
+
 func TestIncompleteAndOversizedRequests(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
