@@ -4,9 +4,14 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/ct"
 )
 
 var clientA, clientB = Client(netip.MustParseAddr("192.0.2.1")), findClientInOtherBucket()
@@ -121,4 +126,52 @@ func TestReputationRecovers(t *testing.T) {
 	if reputation.IsSuspect(clientA) {
 		t.Error("client A is still suspect after valid requests")
 	}
+}
+
+func TestLongBacklogIsShedEarlyOnlyAtLowPriorities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(0, time.Second, time.Second)
+		queue.ShedEarly(1)
+		for i := range 2 * longBacklog {
+			go func() { _ = queue.Acquire(t.Context(), Priority(i%2), clientA) }()
+		}
+		go func() { _ = queue.Acquire(t.Context(), 1, clientB) }()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, queue.CheckBacklog(1, clientA))
+		time.Sleep(100 * time.Millisecond)
+		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
+		require.NoError(t, queue.CheckBacklog(0, clientA))
+		require.NoError(t, queue.CheckBacklog(1, clientB))
+	})
+}
+
+func TestCongestionIsRelativeToEachShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var congestion Congestion
+		measureExcess := func(shard ct.ShardName, latency time.Duration) time.Duration {
+			for range 200 {
+				time.Sleep(10 * time.Millisecond)
+				congestion.RecordLatency(shard, latency)
+			}
+			return congestion.GetExcessLatency().Round(time.Millisecond)
+		}
+		require.Zero(t, measureExcess("near", 5*time.Millisecond))
+		require.Zero(t, measureExcess("far", 100*time.Millisecond))
+		require.Equal(t, 75*time.Millisecond, measureExcess("near", 100*time.Millisecond))
+		time.Sleep(2 * maxSampleAge)
+		require.Zero(t, congestion.GetExcessLatency())
+	})
+}
+
+func TestYieldToNetworkLosesNoWakeup(t *testing.T) {
+	var finishedCount atomic.Int64
+	for range 4 {
+		go func() {
+			for range 500 {
+				YieldToNetwork()
+			}
+			finishedCount.Add(1)
+		}()
+	}
+	require.Eventually(t, func() bool { return finishedCount.Load() == 4 }, time.Minute, time.Millisecond)
 }
