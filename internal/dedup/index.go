@@ -123,6 +123,7 @@ func New(options Options) (*Index, error) {
 	}
 	for _, log := range options.Logs {
 		x.replicas[log.ID] = newReplica(x, log)
+		x.replicas[log.ID].localSource = x.getSource(log.ID, options.Name)
 		registerReplicaMetrics(options.Registerer, x.replicas[log.ID])
 	}
 	deduppb.RegisterIndexServer(options.Server, &server{index: x})

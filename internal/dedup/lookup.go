@@ -56,7 +56,7 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 	}
 	started := time.Now()
 	defer func() { x.metrics.lookupSeconds.Observe(time.Since(started).Seconds()) }()
-	if results := x.lookupInMemory(logID, keys); results != nil {
+	if results := x.LookupInMemory(shard, keys); results != nil {
 		return results, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -94,14 +94,15 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 	return l.results, nil
 }
 
-// lookupInMemory returns nil unless the local replica is current and can answer
+// LookupInMemory returns nil unless the local replica is current and can answer
 // without waiting for its disk. Such a lookup needs no hedge, and so no goroutine or timer.
-func (x *Index) lookupInMemory(logID ct.LogID, keys []ct.DedupKey) []Result {
+func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result {
+	logID := x.logIDs[shard]
 	r := x.replicas[logID]
 	if r == nil {
 		return nil
 	}
-	local, store, current := x.getSource(logID, x.options.Name), r.store.Load(), r.listCurrent()
+	local, store, current := r.localSource, r.store.Load(), r.listCurrent()
 	isElsewhere := func(key ct.DedupKey) bool { return !current.Contains(keystore.PartitionOf(key)) }
 	if store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
 		return nil

@@ -118,3 +118,24 @@ func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestLookupInMemoryNeedsACurrentUndemotedReplica(t *testing.T) {
+	c := newCluster(t, 1)
+	c.log.appendEntries(100)
+	c.startNodes(c.nodes...)
+	c.waitUntilIndexed(c.nodes...)
+	index, keys := c.nodes[0].Index, []ct.DedupKey{makeEntry(7).Key, makeEntry(-1).Key}
+	results := index.LookupInMemory(testShard, keys)
+	if len(results) != 2 || !results[0].Found || results[0].Index != 7 || results[1].Found || results[1].Watermark != 100 {
+		t.Fatalf("got %+v, expected a hit at index 7 and a miss at watermark 100", results)
+	}
+	index.ReportStaleMiss(testShard, results[1])
+	if index.LookupInMemory(testShard, keys) != nil && results[1].source.getDemotion() > 0 {
+		t.Error("a demoted replica answered")
+	}
+	results[1].source.demotedAt.Store(nil)
+	c.nodes[0].getReplica().updateState(func(state *replicaState) { state.checkpointSize = 2 * maxLag })
+	if index.LookupInMemory(testShard, keys) != nil {
+		t.Error("a lagging replica answered")
+	}
+}

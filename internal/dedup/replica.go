@@ -27,10 +27,11 @@ var errNothingHeld = errors.New("the node holds no partition of the shard")
 
 // replica is one storage node's part of one shard's index.
 type replica struct {
-	index    *Index
-	log      *ct.Log
-	writeSet WriteSet
-	logger   *slog.Logger
+	index       *Index
+	log         *ct.Log
+	writeSet    WriteSet
+	logger      *slog.Logger
+	localSource *source
 	// store is nil while the node holds no partition.
 	store atomic.Pointer[keystore.Store]
 	// checkMutex admits one checkKey at a time.

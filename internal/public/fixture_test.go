@@ -70,6 +70,8 @@ func (b *backend) setSubmit(override func(context.Context) (sequencer.Result, er
 	b.overrideSubmit.Store(&override)
 }
 
+func (*backend) LookupInMemory(ct.ShardName, []ct.DedupKey) []dedup.Result { return nil }
+
 func (b *backend) Lookup(ctx context.Context, _ ct.ShardName, keys []ct.DedupKey) ([]dedup.Result, error) {
 	b.lookupCalls.Add(1)
 	if override := b.overrideLookup.Load(); override != nil {

@@ -58,18 +58,23 @@ func chooseTimestampEncoding(records []ct.KeyRecord) timestampEncoding {
 
 // encodeKeyBlocks encodes the records of a whole segment, given in index order.
 func encodeKeyBlocks(records []ct.KeyRecord, timestamps timestampEncoding) [][]byte {
-	var positionsByBlock [keyBlockCount][]uint16
+	// Each element has bytes 1 to 6 of a key, then its position, so sorting rarely reads a record.
+	var positionsByBlock [keyBlockCount][]uint64
 	for position := range records {
-		firstByte := records[position].Key[0]
-		positionsByBlock[firstByte] = append(positionsByBlock[firstByte], uint16(position))
+		key := &records[position].Key
+		positionsByBlock[key[0]] = append(positionsByBlock[key[0]], binary.BigEndian.Uint64(key[1:])&^math.MaxUint16|uint64(position))
 	}
 	blocks := make([][]byte, keyBlockCount)
 	for firstByte, positions := range positionsByBlock {
-		slices.SortFunc(positions, func(a, b uint16) int {
-			return cmp.Or(bytes.Compare(records[a].Key[:], records[b].Key[:]), cmp.Compare(a, b))
+		slices.SortFunc(positions, func(a, b uint64) int {
+			if a^b > math.MaxUint16 {
+				return cmp.Compare(a, b)
+			}
+			return cmp.Or(bytes.Compare(records[uint16(a)].Key[:], records[uint16(b)].Key[:]), cmp.Compare(a, b))
 		})
 		block := make([]byte, 0, len(positions)*(timestampOffset+timestamps.width))
-		for _, position := range positions {
+		for _, element := range positions {
+			position := uint16(element)
 			var delta [8]byte
 			binary.BigEndian.PutUint64(delta[:], uint64(records[position].Timestamp-timestamps.base))
 			block = append(block, records[position].Key[1:]...)

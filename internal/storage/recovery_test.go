@@ -142,10 +142,12 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 	t.Parallel()
 	cluster := newTestCluster(t, 4)
 	wiped, intact := cluster.nodes[0], cluster.nodes[1]
-	writeCopies(0, cluster.nodes...)
+	// A fourth running copy would be removed as surplus.
+	writeCopies(0, wiped, cluster.nodes[2], cluster.nodes[3])
 	cluster.startAll()
 	cluster.isWriteSetDown.Store(true)
 	intact.stop()
+	writeCopies(0, intact)
 	foreign := buildForeignSegment(t)
 	for _, node := range cluster.nodes[2:] {
 		node.writeFile(getID(0), foreign)

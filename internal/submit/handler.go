@@ -37,6 +37,7 @@ const (
 
 // Index is the part of *dedup.Client that a Handler uses. Its hits are untrusted.
 type Index interface {
+	LookupInMemory(ct.ShardName, []ct.DedupKey) []dedup.Result
 	Lookup(context.Context, ct.ShardName, []ct.DedupKey) ([]dedup.Result, error)
 	ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result)
 	ReportStaleMiss(ct.ShardName, dedup.Result)

@@ -94,11 +94,19 @@ func isRetryable(err error) bool {
 		refused.Kind == refusal.DuplicateUnverified)
 }
 
+// lookupKey batches only the lookups that need a disk or another node.
+func (s *submission) lookupKey(ctx context.Context, key ct.DedupKey) (dedup.Result, error) {
+	if results := s.handler.index.LookupInMemory(s.shard.Signer.Name, []ct.DedupKey{key}); results != nil {
+		return results[0], nil
+	}
+	return s.shard.lookups.sendItem(ctx, key, lookupCost)
+}
+
 // logOnce resumes after the steps that earlier attempts completed.
 func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 	if !s.isMiss {
 		key := s.parsed.Leaf().Key()
-		found, err := s.shard.lookups.sendItem(ctx, key, lookupCost)
+		found, err := s.lookupKey(ctx, key)
 		if err != nil {
 			return receipt{}, refusal.IndexUnavailable.Wrap(err)
 		}

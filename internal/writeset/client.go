@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
@@ -49,6 +50,9 @@ type shard struct {
 	log *ct.Log
 	// local is nil on a node without the storage role.
 	local *replica.Replica
+	// sample has the storage nodes last asked for the write set. Only the running query uses it.
+	sample    protocol.WriteSet
+	sampledAt time.Time
 
 	mutex sync.Mutex
 	// last is the most recent query that has finished.

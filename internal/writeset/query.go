@@ -2,6 +2,7 @@ package writeset
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -17,6 +18,8 @@ const (
 	queryInterval = 2 * time.Millisecond
 	// searchWidth storage nodes are asked for a write set that is out of sight.
 	searchWidth = 9
+	// absentSampleLifetime keeps the polling of a shard that is not created from connecting every pair of nodes.
+	absentSampleLifetime = time.Minute
 )
 
 type queryResult struct {
@@ -114,7 +117,10 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 
 	if previous.err != nil || !previous.head.Exists() {
 		read.Head = protocol.Head{}
-		startCalls(read.Query(previous.head.Membership.Members().Union(s.sampleStorageNodes())))
+		if !errors.Is(previous.err, ErrNotCreated) || len(s.sample) < searchWidth || time.Since(s.sampledAt) > absentSampleLifetime {
+			s.sample, s.sampledAt = s.sampleStorageNodes(), time.Now()
+		}
+		startCalls(read.Query(previous.head.Membership.Members().Union(s.sample)))
 		if s.Lock != nil {
 			startOperation(func() func() {
 				record, err := s.readLockRecord(ctx)

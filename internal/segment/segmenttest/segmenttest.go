@@ -2,6 +2,7 @@
 package segmenttest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"navarretrust.example/tilelog/internal/tree"
 )
 
+const cachedSize = 4 * ct.SegmentSize
+
 // Log is an unbounded, deterministic log. The zero value has minimal entries.
 type Log struct {
 	// templates, if not empty, are repeated as the entries.
@@ -20,10 +23,23 @@ type Log struct {
 	maxLeafBytes int
 	// roots maps a segment index to a func() ct.Hash.
 	roots sync.Map
+	// tiles maps a ct.Tile within the first cachedSize minimal entries to its content.
+	tiles sync.Map
 }
 
 // ReadTile returns an uncompressed tile of level 2 or lower.
 func (l *Log) ReadTile(tile ct.Tile) ([]byte, error) {
+	if len(l.templates) > 0 || tile.End() > cachedSize {
+		return l.generateTile(tile), nil
+	}
+	content, found := l.tiles.Load(tile)
+	if !found {
+		content, _ = l.tiles.LoadOrStore(tile, l.generateTile(tile))
+	}
+	return bytes.Clone(content.([]byte)), nil
+}
+
+func (l *Log) generateTile(tile ct.Tile) []byte {
 	first := tile.Index * ct.TileWidth
 	content := make([]byte, 0, tile.Width*max(ct.HashSize, l.maxLeafBytes))
 	for index := first; index < first+uint64(tile.Width); index++ {
@@ -34,7 +50,7 @@ func (l *Log) ReadTile(tile ct.Tile) ([]byte, error) {
 			content = append(content, hash[:]...)
 		}
 	}
-	return content, nil
+	return content
 }
 
 func (l *Log) appendLeaf(buffer []byte, index uint64) (ct.Leaf, []byte) {
