@@ -68,3 +68,5 @@ unreachable for 10 s, as long as a majority of the lock nodes remains.
   rollback. A joining node now offers them first.
 - A leader whose fsync hung went on announcing itself, and restarted nodes tried to join through it. Announcements now
   carry the Raft term.
+  That was not enough: a starting learner asks the listed members for the member list, and the stalled one's is out of date. The
+  leader now also removes a member whose applied index is stuck before it admits a learner.

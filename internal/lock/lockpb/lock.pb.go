@@ -70,6 +70,7 @@ type Status struct {
 	IsOpen                bool   `protobuf:"varint,6,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
 	ClusterAgeNanoseconds int64  `protobuf:"varint,7,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
 	RaftTerm              uint64 `protobuf:"varint,8,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	AppliedIndex          uint64 `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -156,6 +157,13 @@ func (x *Status) GetClusterAgeNanoseconds() int64 {
 func (x *Status) GetRaftTerm() uint64 {
 	if x != nil {
 		return x.RaftTerm
+	}
+	return 0
+}
+
+func (x *Status) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -350,7 +358,7 @@ var File_internal_lock_lockpb_lock_proto protoreflect.FileDescriptor
 const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/lock/lockpb/lock.proto\x12\x0ftilelog.lock.v1\"\x0f\n" +
-	"\rStatusRequest\"\x83\x02\n" +
+	"\rStatusRequest\"\xa8\x02\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\ais_idle\x18\x02 \x01(\bR\x06isIdle\x12\x1d\n" +
@@ -361,7 +369,8 @@ const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\tis_leader\x18\x05 \x01(\bR\bisLeader\x12\x17\n" +
 	"\ais_open\x18\x06 \x01(\bR\x06isOpen\x126\n" +
 	"\x17cluster_age_nanoseconds\x18\a \x01(\x03R\x15clusterAgeNanoseconds\x12\x1b\n" +
-	"\traft_term\x18\b \x01(\x04R\braftTerm\"A\n" +
+	"\traft_term\x18\b \x01(\x04R\braftTerm\x12#\n" +
+	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\"A\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"o\n" +

@@ -151,7 +151,7 @@ func (i *instance) refreshState(majority int) {
 func (i *instance) describeCluster() *lockpb.Status {
 	status := &lockpb.Status{
 		ClusterId: uint64(i.Server.Cluster().ID()), IsLeader: i.isLeader(), IsOpen: i.isOpen.Load(),
-		ClusterAgeNanoseconds: int64(time.Since(i.foundingTime)), RaftTerm: i.Server.Term(),
+		ClusterAgeNanoseconds: int64(time.Since(i.foundingTime)), RaftTerm: i.Server.Term(), AppliedIndex: i.Server.AppliedIndex(),
 	}
 	for _, member := range i.Server.Cluster().Members() {
 		status.MemberIds = append(status.MemberIds, uint64(member.ID))

@@ -70,7 +70,7 @@ func (i *instance) awaitPromotion(ctx context.Context) (err error) {
 }
 
 // admitLearner runs on the leader, and returns the learner's initial cluster. It
-// also removes unreachable members, whose timeouts would delay the learner's start.
+// also removes silent and stalled members, which would keep the learner from starting.
 func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerURL string) (*lockpb.JoinResponse, error) {
 	m.membershipMutex.Lock()
 	defer m.membershipMutex.Unlock()
@@ -87,13 +87,14 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 	}) {
 		return nil, status.Error(codes.Unavailable, "another learner is starting")
 	}
+	appliedIndex := current.Server.AppliedIndex()
 	if err := current.removeMembers(ctx, 0, func(member *membership.Member) bool {
 		return member.Name == string(name) || member.PeerURLs[0] == peerURL
 	}); err != nil {
 		return nil, err
 	}
 	if err := current.removeMembers(ctx, len(lock.ListNodes(m.options.Nodes()))/2+1, func(member *membership.Member) bool {
-		return !m.peers.isReachable(topology.NodeName(member.Name))
+		return !m.peers.isWorking(topology.NodeName(member.Name), appliedIndex)
 	}); err != nil {
 		return nil, err
 	}

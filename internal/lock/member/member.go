@@ -211,7 +211,7 @@ func (m *Member) Resign(ctx context.Context) error {
 		return nil
 	}
 	for _, voter := range current.listVoters() {
-		if m.peers.isReachable(topology.NodeName(voter.Name)) {
+		if m.peers.isWorking(topology.NodeName(voter.Name), current.Server.AppliedIndex()) {
 			return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
 		}
 	}

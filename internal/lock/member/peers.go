@@ -24,7 +24,9 @@ type peerView struct {
 	statusTime time.Time
 	// failureTime is when polls began to fail, or zero.
 	failureTime time.Time
-	isPolling   bool
+	// progressTime is when its applied index last changed.
+	progressTime time.Time
+	isPolling    bool
 }
 
 func (v *peerView) hasFailedFor(duration time.Duration) bool {
@@ -72,6 +74,9 @@ func (t *peerTable) pollPeer(ctx context.Context, name topology.NodeName) *lockp
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	view := t.getView(name)
+	if status.GetAppliedIndex() != view.status.GetAppliedIndex() || status.GetClusterId() == 0 {
+		view.progressTime = startTime
+	}
 	view.status, view.statusTime, view.isPolling = status, startTime, false
 	if err == nil {
 		view.failureTime = time.Time{}
@@ -81,8 +86,11 @@ func (t *peerTable) pollPeer(ctx context.Context, name topology.NodeName) *lockp
 	return status
 }
 
-func (t *peerTable) isReachable(name topology.NodeName) bool {
+// isWorking reports whether the node answers, and is not stuck below appliedIndex
+// as a member with a stalled disk is.
+func (t *peerTable) isWorking(name topology.NodeName, appliedIndex uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.views[name] != nil && t.views[name].status != nil
+	view := t.getView(name)
+	return view.status != nil && (view.status.AppliedIndex >= appliedIndex || view.statusTime.Sub(view.progressTime) < leaderlessTimeout)
 }
