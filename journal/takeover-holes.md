@@ -70,6 +70,9 @@ The head that ended a write set change reached only members that were then wiped
 asked only the new set, while the latest surviving head was the joint one and needed an old member too. No takeover ever
 completed. A failed fence now resets the hint to what the members reported.
 
+That was half of it. A longer run found the same symptom three more times: the later head survived, but only on the member
+that it removed, so every poll raised the hint again. The next attempt now also asks the members that the failed fence needed.
+
 ## 9. A resumed node said "ready" from before its pause (fault harness, seed 1, round 26)
 
 A node was paused for 15 s, so the write set shrank to the other two. On resuming it still reported its old state. The

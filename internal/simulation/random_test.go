@@ -102,7 +102,7 @@ func TestSeedReplaysIdentically(t *testing.T) {
 
 // These seeds lie outside the default range, and each once found a fault.
 func TestRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{124703} {
+	for _, seed := range []uint64{124703, 457645, 559402} {
 		if w := runSeed(seed); w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)
 		}

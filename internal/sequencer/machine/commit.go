@@ -102,11 +102,11 @@ func (t *term) cutBatch() {
 // sequenceSubmission adds the submission to b unless the log already holds its
 // key. The index covers entries below the watermark, and the window the rest.
 func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[ct.Fingerprint][]byte, timestamp ct.Timestamp) Result {
-	if result, isDuplicate := t.window.get(submission.Key); isDuplicate {
-		return result
-	}
 	if submission.Watermark < t.window.start {
 		return Result{Outcome: StaleWatermark}
+	}
+	if result, isDuplicate := t.window.get(submission.Key); isDuplicate {
+		return result
 	}
 	if t.lifecycle != protocol.Active || t.frontier.Size() == ct.MaxTreeSize {
 		return Result{Outcome: Frozen}

@@ -27,6 +27,8 @@ type shard struct {
 	// ask and which counter to exceed; a takeover adopts only what a fence reports.
 	latestEpoch protocol.Epoch
 	latestHead  protocol.Head
+	// requiredMembers are those that the last failed fence needed, until a takeover succeeds.
+	requiredMembers protocol.WriteSet
 
 	// operatorEvidence is the newest checkpoint given to Recover, or zero.
 	operatorEvidence ct.TreeHead

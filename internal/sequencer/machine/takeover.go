@@ -120,10 +120,10 @@ func (t *term) learnBootIDs() error {
 	if t.cause == CauseCreation {
 		membership = t.record.Head.Membership
 	}
-	members := membership.Members().Union(t.plan.writeSet)
+	members := membership.Members().Union(t.plan.writeSet).Union(t.requiredMembers)
 	t.probePeers(members, func() bool {
 		// A node that was not polling waits briefly for all: a latecomer costs another epoch.
-		isSettled := t.isStandby() || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
+		isSettled := t.isStandby() && t.requiredMembers == nil || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
 		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
 	})
 	for _, member := range members {
@@ -178,8 +178,10 @@ func (t *term) fenceFollowers(followers []*follower) (protocol.Reports, error) {
 	t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 || hasQuorum() })
 	// An operator's recovery is judged by checkForRollback alone.
 	if t.err == nil && !hasQuorum() && t.cause != CauseOperatorRecovery {
-		// The head that selected the followers may have been lost with a disk.
+		// The head that selected the followers may be lost, or survive only on a
+		// node that it no longer names.
 		t.latestHead = reports.FindLatestHead(t.record.Head)
+		t.requiredMembers = t.latestHead.Membership.Members()
 		return nil, newQuorumError(getMembership(), reports.Contains)
 	}
 	return slices.Clip(reports), t.err

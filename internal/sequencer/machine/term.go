@@ -147,6 +147,7 @@ func (t *term) recordTakeover() {
 	t.takeovers = append(t.takeovers[max(0, len(t.takeovers)+1-maxRecordedTakeovers):], takeover)
 	t.logger.Info("took over", "epoch", t.epoch.Counter, "cause", t.cause, "duration", takeover.Duration,
 		"tree_size", t.head.Size, "write_set", t.head.Membership.Members())
+	t.requiredMembers = nil
 	t.setProblem("")
 	t.finishTakeover(nil)
 	t.env.After(0, t.shard.advance)
