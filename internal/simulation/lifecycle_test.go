@@ -33,3 +33,18 @@ func TestRetirementNeedsFreezeAndIsPermanent(t *testing.T) {
 	w.expect(!w.obtainReceipts(1, 5*time.Second), "no receipt from a retired shard")
 	w.expect(w.runCommand(freezeShard) == nil && w.findSequencer().getStatus().Head.Lifecycle == protocol.Retired, "the shard to stay retired")
 }
+
+// The queue outlives a term, so a pending freeze must not be confirmed by a term that does not freeze.
+func TestFreezeThatSpansAChangeOfTermIsNotConfirmedFalsely(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	c.crash()
+	w.runFor(time.Minute)
+	b.crash()
+	a.submitNew()
+	w.runFor(100 * time.Millisecond)
+	err := w.runCommand(func(done func(error)) {
+		a.process.machine.Freeze(shardName, done)
+		b.start()
+	})
+	w.expect(err != nil || !w.obtainReceipts(3, 5*time.Second), "no receipt after a confirmed freeze")
+}

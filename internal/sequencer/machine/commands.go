@@ -96,8 +96,7 @@ func (m *Machine) Retire(name ct.ShardName, done func(error)) {
 }
 
 func (s *shard) advanceLifecycle(lifecycle protocol.Lifecycle, done func(error)) {
-	s.term.lifecycle = max(s.term.lifecycle, lifecycle)
-	s.enqueue(&request{done: func(_ []Result, err error) { done(err) }})
+	s.enqueue(&request{lifecycle: lifecycle, done: func(_ []Result, err error) { done(err) }})
 }
 
 // freezeIfDue compares the configured time with a batch's timestamp, which one

@@ -76,6 +76,7 @@ func (t *term) cutBatch() {
 	for t.window != nil && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
 		b.requests, entriesLength = append(b.requests, r), entriesLength+r.length
+		t.lifecycle = max(t.lifecycle, r.lifecycle)
 	}
 	b.entries, b.length = make([]byte, 0, entriesLength), b.length+entriesLength
 	timestamp := max(t.head.Timestamp+1, t.machine.readBoundedClock(t.head.Membership.Current))

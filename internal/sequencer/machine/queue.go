@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -72,6 +73,8 @@ type request struct {
 	deadline time.Time
 	results  []Result
 	done     func([]Result, error)
+	// lifecycle is the least that the request's batch has, in whichever term it is cut.
+	lifecycle protocol.Lifecycle
 }
 
 // Submit queues submissions, whose leaves it does not modify. issuers may omit
