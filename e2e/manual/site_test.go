@@ -296,11 +296,26 @@ func (s *site) runUnderLoad(shard string, nodes []string, procedure func()) *loa
 	require.NoError(s.t, <-done)
 	result, err := history.Verify(s.t.Context(), history.VerifyOptions{RecordFiles: []string{options.RecordFile}, TLS: options.TLS})
 	require.NoError(s.t, err)
+	s.requireOnlyFreezeErrors(options.RecordFile)
 	delete(result.Violations, history.RuleFinalError) // A freeze causes them, so callers check report.FinalErrors.
 	require.NoError(s.t, result.Err())
 	require.Zero(s.t, report.Unanswered)
 	s.t.Logf("%d receipts, %d final errors, longest write gap %.3f s", report.Receipts, report.FinalErrors, report.LongestWriteGap.Seconds)
 	return report
+}
+
+// requireOnlyFreezeErrors expects every submission's final error to be 403 shard_frozen.
+func (s *site) requireOnlyFreezeErrors(recordFile string) {
+	reader, err := history.OpenRecord(recordFile, new(history.Header))
+	require.NoError(s.t, err)
+	defer reader.Close()
+	require.NoError(s.t, reader.ForEach(func(event *history.Event) error {
+		isFrozen := event.Status == http.StatusForbidden && strings.Contains(event.Detail, "shard_frozen")
+		if event.Kind == history.KindSubmission && event.IsFinalError() && !isFrozen {
+			return fmt.Errorf("a submission has status %d, expected 403 shard_frozen: %q", event.Status, event.Detail)
+		}
+		return nil
+	}))
 }
 
 // requireNoLoss is runUnderLoad for a procedure during which every submission must get a receipt.
