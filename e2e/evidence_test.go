@@ -175,7 +175,7 @@ func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 
 	shard := cluster.Target.Logs[0].Name
 	require.ErrorContains(t, runOnEmptyCluster("shard", "create", shard), "outside evidence has a checkpoint of size 266")
-	require.NoError(t, runOnEmptyCluster("import", "cutover", "--read-only", shard, shardURL))
+	require.NoError(t, runOnEmptyCluster("import", "cutover", "--read-only", "--min-checkpoint-age=5s", shard, shardURL))
 	require.Equal(t, expected.RootHash, cluster.readCheckpoint(cluster.Nodes[0]).RootHash)
 	response, err := cluster.Nodes[1].SubmitChain(t.Context(), cluster.issueChain())
 	require.NoError(t, err)

@@ -206,7 +206,7 @@ func TestImportRefusesBadSources(t *testing.T) {
 	cluster.requireFailure("is a fork", "import cutover", directory, "--tesseract-directory", forked)
 	cluster.requireNothingSigned()
 
-	cluster.requireOutput("took over", "import cutover", directory, "--read-only")
+	cluster.requireOutput("took over", "import cutover", directory, "--read-only", "--min-checkpoint-age=5s")
 	cluster.requireOriginalIndexes(512, segmentSize+512)
 	response, err := cluster.Nodes[0].SubmitChain(t.Context(), cluster.issueChain())
 	require.NoError(t, err)

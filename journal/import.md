@@ -88,3 +88,10 @@ flip in the importer from reaching all three copies.
 
 The synthetic source hashes the whole log once at start, at 0.44 µs per entry on all cores, and keeps 32 bytes per
 segment. Leaf hashes include the index, so no subtree can be reused.
+
+## An idle source is not a stopped source
+
+A read-only cutover first took 5 s without a new checkpoint as proof of a stopped source. That was wrong: an idle
+TesseraCT republishes every 30 s, and would later grow while the cluster signs the old size with newer timestamps. A
+fixed 2-minute observation would delay every rebuild. The command instead waits until the checkpoint's own timestamp is
+2 minutes old, so a log that stopped long ago still costs 5 s.

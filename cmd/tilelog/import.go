@@ -97,7 +97,9 @@ func newImportCutoverCommand() *cobra.Command {
 	flags.StringVar(&key.File, "source-key", "", "fence any other stopped log by renaming this key `file`")
 	flags.StringVar(&key.Address, "source-address", "", "with --source-key: `host:port` on which the stopped log listened")
 	flags.StringVar(&key.FinalCheckpointFile, "final-checkpoint", "", "with --source-key: `file` with the checkpoint of all that the log committed")
-	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source does not change")
+	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source is stopped for good")
+	minCheckpointAge := flags.Duration("min-checkpoint-age", fence.DefaultMinCheckpointAge,
+		"with --read-only and no fence: must exceed the source's idle checkpoint interval plus any cache lifetime")
 	command.MarkFlagsRequiredTogether("source-key", "source-address", "final-checkpoint")
 	command.MarkFlagsMutuallyExclusive("sunlight-lock", "tesseract-directory", "source-key")
 	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
@@ -110,7 +112,8 @@ func newImportCutoverCommand() *cobra.Command {
 		case key.File != "":
 			applyFence = key.Apply
 		case *readOnly:
-			applyFence = fence.Unchanging
+			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
+			applyFence = fence.Unchanging(*minCheckpointAge)
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}

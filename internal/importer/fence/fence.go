@@ -10,13 +10,17 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
 	// Marker is prepended to a source's commit record, which the source then cannot parse.
 	Marker = "fenced by tilelog import v1\n"
-	// observationDuration spans several checkpoints of a running source.
+	// observationDuration spans several checkpoints of a busy source.
 	observationDuration = 5 * time.Second
+	// DefaultMinCheckpointAge spans several checkpoints of an idle source. TesseraCT
+	// republishes every 30 s by default.
+	DefaultMinCheckpointAge = 2 * time.Minute
 )
 
 // FinalTree is the last tree that a fenced source committed, published or not.
@@ -30,22 +34,29 @@ type FinalTree struct {
 // Fence fences the log that publishes to source. It can be repeated, with the same result.
 type Fence func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error)
 
-// Unchanging fences nothing. It is for a copy whose log no longer exists, and
-// takes its checkpoint as final if it does not change.
-func Unchanging(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
-	first, err := source.ReadCheckpoint(ctx, log)
-	if err != nil {
-		return FinalTree{}, err
+// Unchanging fences nothing. It is for a log that is stopped for good, and takes its
+// checkpoint as final if it does not change for observationDuration, nor before its
+// timestamp is minCheckpointAge old.
+func Unchanging(minCheckpointAge time.Duration) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+		first, err := source.ReadCheckpoint(ctx, log)
+		if err != nil {
+			return FinalTree{}, err
+		}
+		deadline := time.Now().Add(minCheckpointAge - max(0, time.Since(first.Timestamp.Time())))
+		for wait.Sleep(ctx, observationDuration) {
+			isOldEnough := !time.Now().Before(deadline)
+			switch latest, err := source.ReadCheckpoint(ctx, log); {
+			case err != nil:
+				return FinalTree{}, err
+			case latest.TreeHead != first.TreeHead:
+				return FinalTree{}, errors.New("the source still publishes checkpoints; stop it first")
+			case isOldEnough:
+				return FinalTree{TreeHead: first.TreeHead, Source: source}, nil
+			}
+		}
+		return FinalTree{}, ctx.Err()
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(observationDuration):
-	}
-	second, err := source.ReadCheckpoint(ctx, log)
-	if err == nil && second.TreeHead != first.TreeHead {
-		err = errors.New("the source still publishes checkpoints; stop it first")
-	}
-	return FinalTree{TreeHead: first.TreeHead, Source: source}, err
 }
 
 // verifyCovers refuses a commit record that is older than a checkpoint which was

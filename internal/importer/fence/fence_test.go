@@ -13,9 +13,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
 	"navarretrust.example/tilelog/internal/staticlog/synthetic/synthetictest"
@@ -136,11 +138,36 @@ func TestUnchangingRefusesRunningSource(t *testing.T) {
 	log := generateLog(5)
 	synctest.Test(t, func(t *testing.T) {
 		head := log.Checkpoint.TreeHead
-		_, err := Unchanging(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+		_, err := Unchanging(0)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
 			head.Timestamp++
 			checkpoint, err := log.Signer.SignCheckpoint(head)
 			return checkpoint.Note, err
 		})
 		require.ErrorContains(t, err, "still publishes")
 	})
+}
+
+func TestUnchangingWaitsForMinCheckpointAge(t *testing.T) {
+	generateLog, _ := synthetictest.NewGenerator(t)
+	log := generateLog(5)
+	for name, test := range map[string]struct {
+		age, republishInterval, expectedDuration time.Duration
+		isAccepted                               bool
+	}{
+		"running idle source":     {0, 30 * time.Second, 30 * time.Second, false},
+		"recently stopped source": {time.Minute, time.Hour, time.Minute, true},
+		"old checkpoint":          {time.Hour, time.Hour, observationDuration, true},
+		"future timestamp":        {-time.Hour, time.Hour, DefaultMinCheckpointAge, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			head, start := log.Checkpoint.TreeHead, time.Now()
+			_, err := Unchanging(DefaultMinCheckpointAge)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+				head.Timestamp = ct.NewTimestamp(start.Add(time.Since(start).Truncate(test.republishInterval) - test.age))
+				checkpoint, err := log.Signer.SignCheckpoint(head)
+				return checkpoint.Note, err
+			})
+			require.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
+			require.Equal(t, test.expectedDuration, time.Since(start), name)
+		})
+	}
 }
