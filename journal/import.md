@@ -95,3 +95,10 @@ A read-only cutover first took 5 s without a new checkpoint as proof of a stoppe
 TesseraCT republishes every 30 s, and would later grow while the cluster signs the old size with newer timestamps. A
 fixed 2-minute observation would delay every rebuild. The command instead waits until the checkpoint's own timestamp is
 2 minutes old, so a log that stopped long ago still costs 5 s.
+
+## A dry run precedes the fence
+
+The cluster's preconditions were first checked after the irreversible fence, so a witness without the key, wrong mirror
+credentials or a stopped storage node left neither log serving. `CheckImport` now runs the creation's own code up to the
+epoch claim, and then checks the clocks and the outside evidence. It is not part of the reservation, because a copy
+should not wait for a witness's registration. A node can still fail between the dry run and the first commit.

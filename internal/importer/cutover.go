@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -32,6 +33,11 @@ func (m *Importer) CutOver(ctx context.Context, applyFence fence.Fence, isFrozen
 		return Outcome{}, err
 	}
 	defer unsealed.close()
+	if unsealed != nil {
+		if err := m.checkCluster(ctx); err != nil {
+			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
+		}
+	}
 	start := time.Now()
 	final, err := applyFence(ctx, m.Log, m.Source)
 	if err != nil {
@@ -92,6 +98,25 @@ func (m *Importer) prepareCutover(ctx context.Context) (*tail, error) {
 		return nil, fmt.Errorf("source: %w", err)
 	}
 	return unsealed, nil
+}
+
+// checkCluster runs the shard's creation as a dry run. Each attempt reads a new
+// checkpoint, because a running source may have advanced a witness meanwhile.
+func (m *Importer) checkCluster(ctx context.Context) error {
+	var warning sync.Once
+	return retryOperation(ctx, func() error {
+		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+		if err != nil {
+			return fmt.Errorf("source: %w", err)
+		}
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note)
+		// createShard waits for an earlier cutover that is about to be committed.
+		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
+			return nil
+		}
+		warning.Do(func() { m.Logger.Warn("the cluster cannot take over yet", "error", err, "timeout", retryTimeout) })
+		return err
+	})
 }
 
 func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, unsealed *tail, isFrozen bool) (Outcome, error) {

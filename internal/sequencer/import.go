@@ -28,6 +28,11 @@ func (c *Client) ReserveImport(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action})
 }
 
+// CheckImport is a dry run of Import for the source's checkpoint signedNote.
+func (c *Client) CheckImport(ctx context.Context, shard ct.ShardName, signedNote []byte) error {
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_CheckImport{CheckImport: signedNote}})
+}
+
 // ImportedTree is the caller's side of machine.ImportedTree.
 type ImportedTree struct {
 	Head       ct.TreeHead

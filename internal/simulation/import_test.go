@@ -159,3 +159,36 @@ func TestFrozenImportSignsOnlySourceTree(t *testing.T) {
 	s.expect(!s.obtainReceipts(1, 5*time.Second) && s.checker.lastSigned.Root == s.imported.Head.Root, "no tree but the source's")
 	s.requireNoViolation(t, 0)
 }
+
+func TestImportDryRunChecksPreconditions(t *testing.T) {
+	for name, injectFault := range map[string]func(*importSource){
+		"no fault":               nil,
+		"unregistered key":       func(s *importSource) { s.evidenceError = errors.New("status 404") },
+		"one source is down":     func(s *importSource) { s.evidenceError = machine.ErrPartialEvidence },
+		"outside evidence ahead": func(s *importSource) { s.evidence.Size = s.imported.Head.Size + 1 },
+		"future timestamp": func(s *importSource) {
+			s.imported.Head.Timestamp += 60_000
+			s.imported.SignedNote = must(getSigner().SignCheckpoint(s.imported.Head)).Note
+		},
+		"storage nodes are down": func(s *importSource) {
+			s.hosts[2].crash()
+			s.hosts[3].crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startImport(1)
+			signed := s.checker.lastSigned
+			if injectFault != nil {
+				injectFault(s)
+			}
+			err := s.runCommand(func(done func(error)) { s.hosts[0].process.machine.CheckImport(shardName, s.imported.SignedNote, done) })
+			t.Log(err)
+			s.expect((err == nil) == (injectFault == nil), "an error if and only if a fault was injected")
+			s.expect(slices.Equal(s.lock.value, s.reservation) && s.checker.lastSigned == signed, "an unchanged lock record and no signature")
+			if err == nil {
+				s.expect(s.runCutover(s.hosts[0]) == nil, "a completed import")
+			}
+			s.requireNoViolation(t, 0)
+		})
+	}
+}

@@ -56,8 +56,9 @@ type world struct {
 	checker checker
 	// freezeTimes is shared by every machine.
 	freezeTimes map[ct.ShardName]ct.Timestamp
-	// evidence answers FetchEvidence.
-	evidence ct.TreeHead
+	// evidence and evidenceError answer FetchEvidence.
+	evidence      ct.TreeHead
+	evidenceError error
 	// violation is the first broken promise.
 	violation error
 }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -32,6 +33,8 @@ var (
 	ErrInvalidImport = errors.New("invalid import")
 
 	errReserved = fmt.Errorf("%w as an import, which only `tilelog import cutover` completes", ErrAlreadyExists)
+	// errDryRunPassed ends the term of a successful CheckImport.
+	errDryRunPassed = errors.New("the dry run passed")
 )
 
 // ImportedTree is the final tree of a log that signs nothing any more.
@@ -45,6 +48,8 @@ type ImportedTree struct {
 	// first has the base, whose segments must be durable, and together they carry
 	// every issuer of the tree.
 	ReadChunk func(callback func(*protocolpb.Chunk, error))
+
+	isDryRun bool
 }
 
 // ReserveImport keeps a shard from being created in any way but Import.
@@ -55,6 +60,45 @@ func (m *Machine) ReserveImport(name ct.ShardName, done func(error)) {
 		}
 		done(err)
 	})
+}
+
+// CheckImport verifies that the lock, the storage nodes, the clocks and the outside
+// evidence would admit an Import of the checkpoint signedNote. It writes neither to
+// the lock nor to storage.
+func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, done func(error)) {
+	m.Import(name, &ImportedTree{SignedNote: signedNote, isDryRun: true}, func(err error) {
+		if errors.Is(err, errDryRunPassed) {
+			err = nil
+		}
+		done(err)
+	})
+}
+
+// finishDryRun makes those checks of a cutover that follow claimEpoch and need no entries.
+func (t *term) finishDryRun() error {
+	signed, err := t.signer.VerifyCheckpoint(t.imported.SignedNote)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidImport, err)
+	}
+	if err := t.checkSourceClock(signed.Timestamp, t.record.Head.Membership.Current); err != nil {
+		return err
+	}
+	evidence, err := t.fetchEvidence()
+	if err != nil {
+		return fmt.Errorf("every witness and the mirror must answer: %w", err)
+	}
+	evidence.Root = cmp.Or(evidence.Root, signed.Root)
+	if !(protocol.Head{TreeHead: signed.TreeHead}).Covers(evidence) {
+		return fmt.Errorf("outside evidence has a checkpoint of size %d that is ahead of the source's, of size %d", evidence.Size, signed.Size)
+	}
+	return errDryRunPassed
+}
+
+func (t *term) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
+	if lead := timestamp.Time().Sub(t.machine.readBoundedClock(writeSet).Time()); lead > maxSourceClockLead {
+		return fmt.Errorf("the source's last timestamp is %v ahead of the cluster's clocks", lead)
+	}
+	return nil
 }
 
 // Import creates a shard that continues imported. After any error other than
@@ -107,8 +151,8 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 	if err != nil {
 		return genesis, fmt.Errorf("%w: %w", ErrInvalidImport, err)
 	}
-	if lead := adopted.Timestamp.Time().Sub(t.machine.readBoundedClock(genesis.Membership.Current).Time()); lead > maxSourceClockLead {
-		return genesis, fmt.Errorf("the source's last timestamp is %v ahead of the cluster's clocks", lead)
+	if err := t.checkSourceClock(adopted.Timestamp, genesis.Membership.Current); err != nil {
+		return genesis, err
 	}
 	containsSigned := false
 	for {

@@ -62,7 +62,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return halt("a majority of the write set has a copied, damaged, empty or missing data directory")
 	}
-	evidence, err := awaitResult(t, func(callback func(ct.TreeHead, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
+	evidence, err := t.fetchEvidence()
 	// A source that stopped following long ago must not stand in for a silent one.
 	isSufficient := err == nil || errors.Is(err, ErrPartialEvidence) && isEvidenceRecent(evidence, adopted.TreeHead)
 	if evidence.Root == (ct.Hash{}) {
@@ -75,6 +75,10 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		return fmt.Errorf("waiting for a witness or the mirror to answer: %w", err)
 	}
 	return nil
+}
+
+func (t *term) fetchEvidence() (ct.TreeHead, error) {
+	return awaitResult(t, func(callback func(ct.TreeHead, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
 }
 
 func describeMembers(reports protocol.Reports, membership protocol.Membership) string {

@@ -23,6 +23,9 @@ func (t *term) takeOver() error {
 	if err := t.learnBootIDs(); err != nil {
 		return err
 	}
+	if t.imported != nil && t.imported.isDryRun {
+		return t.finishDryRun()
+	}
 	// From here on the previous sequencer cannot commit.
 	if err := t.claimEpoch(); err != nil {
 		return err

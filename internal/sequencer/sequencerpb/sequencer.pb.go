@@ -177,6 +177,7 @@ type Command struct {
 	//
 	//	*Command_Create_
 	//	*Command_ReserveImport_
+	//	*Command_CheckImport
 	//	*Command_Recover_
 	//	*Command_Freeze_
 	//	*Command_Retire_
@@ -249,6 +250,15 @@ func (x *Command) GetReserveImport() *Command_ReserveImport {
 	return nil
 }
 
+func (x *Command) GetCheckImport() []byte {
+	if x != nil {
+		if x, ok := x.Action.(*Command_CheckImport); ok {
+			return x.CheckImport
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRecover() *Command_Recover {
 	if x != nil {
 		if x, ok := x.Action.(*Command_Recover_); ok {
@@ -306,6 +316,11 @@ type Command_ReserveImport_ struct {
 	ReserveImport *Command_ReserveImport `protobuf:"bytes,11,opt,name=reserve_import,json=reserveImport,proto3,oneof"`
 }
 
+type Command_CheckImport struct {
+	// A signed checkpoint of the source.
+	CheckImport []byte `protobuf:"bytes,12,opt,name=check_import,json=checkImport,proto3,oneof"`
+}
+
 type Command_Recover_ struct {
 	Recover *Command_Recover `protobuf:"bytes,3,opt,name=recover,proto3,oneof"`
 }
@@ -329,6 +344,8 @@ type Command_TakeOverFrom struct {
 func (*Command_Create_) isCommand_Action() {}
 
 func (*Command_ReserveImport_) isCommand_Action() {}
+
+func (*Command_CheckImport) isCommand_Action() {}
 
 func (*Command_Recover_) isCommand_Action() {}
 
@@ -656,11 +673,12 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\xbb\x04\n" +
+	"_sequencer\"\xe0\x04\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
-	"\x0ereserve_import\x18\v \x01(\v2+.tilelog.sequencer.v1.Command.ReserveImportH\x00R\rreserveImport\x12A\n" +
+	"\x0ereserve_import\x18\v \x01(\v2+.tilelog.sequencer.v1.Command.ReserveImportH\x00R\rreserveImport\x12#\n" +
+	"\fcheck_import\x18\f \x01(\fH\x00R\vcheckImport\x12A\n" +
 	"\arecover\x18\x03 \x01(\v2%.tilelog.sequencer.v1.Command.RecoverH\x00R\arecover\x12>\n" +
 	"\x06freeze\x18\x04 \x01(\v2$.tilelog.sequencer.v1.Command.FreezeH\x00R\x06freeze\x12>\n" +
 	"\x06retire\x18\n" +
@@ -747,6 +765,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 	file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[2].OneofWrappers = []any{
 		(*Command_Create_)(nil),
 		(*Command_ReserveImport_)(nil),
+		(*Command_CheckImport)(nil),
 		(*Command_Recover_)(nil),
 		(*Command_Freeze_)(nil),
 		(*Command_Retire_)(nil),
