@@ -35,13 +35,14 @@ targets pass its name to clients.
 
 More partitions spread better, but every replica follows the write set and every lookup batch fans out to every
 partition. With 256, a batch at 3,000 submissions/s is one call per key, and 768 nodes poll three write set members.
-With 16, at most 48 nodes follow a shard, however large the cluster. By calculation that is at most 1,200 reads/s and
-5.8 MB/s over the write set at 3,000 entries/s, and 48 long polls per second when idle. Followers receive all keys and
-discard those of other partitions; filtering at the source would cut the bytes by 16, and is the next step at 30,000/s.
+With 16, at most 48 nodes follow a shard, however large the cluster. At first each read all keys every 40 ms: by
+calculation 1,200 reads/s and 5.8 MB/s at 3,000 entries/s. The calls cost more than the bytes, and the sequencer's window
+makes a lag of 1,000 entries harmless, so the period now adapts up to 250 ms: 192 reads/s. The member also sends one byte
+for a key of another partition, which keeps positions as indexes: 0.5 MB/s.
 
 ## Rebuilding instead of copying
 
-Only rebuilding from segments was built. It runs at about 750,000 keys per CPU-second, reads from many nodes, cannot
+Only rebuilding from segments was built. With Pebble it ran at about 750,000 keys per CPU-second (now 1.7 million). It reads from many nodes, cannot
 propagate one replica's damage, and also serves import and restart. Copying tables from a peer would use less CPU
 and needs a second protocol. The cost: by extrapolation a wiped node with 8 × 10^9 keys needs about 3 hours of one core.
 It is `ready` meanwhile if f+1 other replicas are current.

@@ -104,7 +104,7 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 	}
 	local, store, current := r.localSource, r.store.Load(), r.listCurrent()
 	isElsewhere := func(key ct.DedupKey) bool { return !current.Contains(keystore.PartitionOf(key)) }
-	if store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
+	if state, _ := r.getState(); !state.isCreated || store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
 		return nil
 	}
 	matches, watermarks, err := store.LookupCached(keys)

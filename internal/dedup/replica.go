@@ -34,6 +34,8 @@ type replica struct {
 	localSource *source
 	// store is nil while the node holds no partition.
 	store atomic.Pointer[keystore.Store]
+	// lookupSeen reports a lookup in a shard that is not known to be created.
+	lookupSeen chan struct{}
 	// checkMutex admits one checkKey at a time.
 	checkMutex sync.Mutex
 
@@ -66,6 +68,7 @@ func newReplica(index *Index, log *ct.Log) *replica {
 	r := &replica{
 		index: index, log: log, writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
 		state: replicaState{unrecovered: keystore.AllPartitions}, formerHolders: map[topology.NodeName]formerHolder{},
+		lookupSeen: make(chan struct{}, 1),
 	}
 	r.changed, r.signalChange = context.WithCancel(context.Background())
 	return r
@@ -119,6 +122,12 @@ func subtractMaxLag(size ct.TreeSize) ct.TreeSize { return size - min(size, maxL
 
 // lookup answers from the local store. Without one, every key is a miss at watermark 0.
 func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
+	if state, _ := r.getState(); state.hasCheckpoint && !state.isCreated {
+		select {
+		case r.lookupSeen <- struct{}{}:
+		default:
+		}
+	}
 	result.knownSize, result.formerHolders = r.getKnownSize(), r.listFormerHolders()
 	if store := r.store.Load(); store != nil {
 		result.matches, result.watermarks, err = store.Lookup(keys)

@@ -17,18 +17,21 @@ const (
 	preferredTailKeys = 1024
 	minTailInterval   = 20 * time.Millisecond
 	maxTailInterval   = 250 * time.Millisecond
-	maxTailKeys       = 16384
-	writeSetTimeout   = 5 * time.Second
+	// absentShardInterval is the polling period of a shard that is not created, imported or looked up.
+	absentShardInterval = 5 * time.Second
+	maxTailKeys         = 16384
+	writeSetTimeout     = 5 * time.Second
 )
 
 // followLog indexes unsealed entries as they are published, until ctx ends.
 func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
-	for delay := time.Duration(0); waitForChange(ctx, nil, time.After(delay)); {
+	for delay := time.Duration(0); waitForChange(ctx, r.lookupSeen, time.After(delay)); {
 		if err := r.readBounds(ctx); err != nil {
-			if errors.Is(err, writeset.ErrNotCreated) {
-				r.updateState(func(state *replicaState) { state.hasCheckpoint = true })
+			maxDelay := retryInterval
+			if errors.Is(err, writeset.ErrNotCreated) && r.updateState(func(state *replicaState) { state.hasCheckpoint = true }).sealedSize == 0 {
+				delay, maxDelay = 2*delay+retryInterval, absentShardInterval
 			}
-			delay = min(delay+2*minTailInterval, retryInterval)
+			delay = min(delay+2*minTailInterval, maxDelay)
 			continue
 		}
 		var err error

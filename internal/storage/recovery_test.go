@@ -107,6 +107,7 @@ func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
 	}
 	writeCopies(0, cluster.nodes[:2]...)
 	cluster.startAll()
+	cluster.sealedSize.Store(ct.SegmentSize)
 	stale := cluster.nodes[0]
 	stale.wipe()
 	cluster.wipeCatalog()
