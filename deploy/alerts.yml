@@ -55,6 +55,21 @@ groups:
           summary: "{{ $labels.instance }} has under 10 GB of free disk space."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdiskalmostfull
 
+      - alert: TilelogLogInconsistent
+        expr: tilelog_monitor_inconsistent == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "tilelog monitor has seen two conflicting checkpoints."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogloginconsistent
+
+      - alert: TilelogOutsideCheckFailing
+        expr: tilelog_monitor_up == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.check }} check of {{ $labels.url }} fails."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogoutsidecheckfailing
+
       - alert: TilelogMetricsMissing
         expr: absent(up{job="tilelog"} == 1)
         for: 2m

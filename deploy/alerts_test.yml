@@ -216,3 +216,13 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 45m, exp_samples: []}
       - {expr: *firing, eval_time: 90m, exp_samples: [{labels: '{alertname="TilelogRootsUpdateFailing"}', value: 1}]}
+
+  - name: the outside monitor sees an outage, and then a fork
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_monitor_up', values: '0x10'}
+      - {series: 'tilelog_monitor_inconsistent', values: '0x5 1x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="TilelogOutsideCheckFailing"}', value: 1}, {labels: '{alertname="TilelogLogInconsistent"}', value: 1}]}

@@ -22,7 +22,8 @@ reinstallation without a restart, and a purge that kept the data. `systemd-analy
 Three nodes in one emulated machine on a saturated host needed 75 s and two attempts to found the lock.
 
 **Rolling upgrade.** At a load average of 90 to 100 on 8 cores, two runs at 180 submissions/s had 760 and 515 failed
-attempts, with handovers of up to 0.9 s. A third, on tmpfs, had none, with handovers of up to 0.4 s.
+attempts, with handovers of up to 0.9 s. A third, on tmpfs, had none, with handovers of up to 0.4 s. A fourth, on disk
+and a later commit, also had none. The cause of the slow handovers was not isolated.
 
 **Not run.** The Dockerfile, the arm64 binary, and the dashboard in Grafana. The dashboard's queries are checked with
 promtool, and its metric names against a live node.

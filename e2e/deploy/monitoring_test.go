@@ -17,8 +17,10 @@ import (
 	"navarretrust.example/tilelog/internal/harness"
 )
 
-// optionalMetrics need outside_evidence and public_tls.
-var optionalMetrics = []string{"tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds"}
+// optionalMetrics need outside_evidence, public_tls and `tilelog monitor`.
+var optionalMetrics = []string{
+	"tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
+}
 
 func readText(t *testing.T, pathElements ...string) string {
 	t.Helper()

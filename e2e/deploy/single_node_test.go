@@ -83,13 +83,16 @@ func (node *singleNode) runOperatorCommand(arguments ...string) string {
 	return runProgram(node.t, "", append(append([]string{node.command[0]}, arguments...), "--operator", node.bundles.OperatorDirectory())...)
 }
 
-// fetchPath posts body, or sends a GET request if it is nil, until the status is 200.
-func (node *singleNode) fetchPath(path string, body []byte) (content []byte) {
+func (node *singleNode) fetchPath(path string, body []byte) []byte {
+	return node.fetchURL(fmt.Sprintf("http://%s/%s/%s", node.listen.Public, fixtureShard.Name, path), body)
+}
+
+// fetchURL posts body, or sends a GET request if it is nil, until the status is 200.
+func (node *singleNode) fetchURL(url string, body []byte) (content []byte) {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
 	}
-	url := fmt.Sprintf("http://%s/%s/%s", node.listen.Public, fixtureShard.Name, path)
 	require.NoError(node.t, harness.WaitUntil(node.t.Context(), func() error {
 		request, err := http.NewRequestWithContext(node.t.Context(), method, url, bytes.NewReader(body))
 		require.NoError(node.t, err)
@@ -99,7 +102,7 @@ func (node *singleNode) fetchPath(path string, body []byte) (content []byte) {
 		}
 		defer response.Body.Close()
 		if content, err = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s has status %d, expected 200: %s", path, response.StatusCode, content)
+			return fmt.Errorf("%s has status %d, expected 200: %s", url, response.StatusCode, content)
 		}
 		return err
 	}))
