@@ -8,6 +8,41 @@ false miss logs a certificate twice. Each receipt costs one lookup and three ins
 All figures are from 2 cores of a shared machine with a load average between 5 and 23, without cgo. They are single
 runs unless two are given. The same setting varied by 40% between runs, so only large differences mean anything.
 
+The first store used Pebble; the sections from "Record layout" on describe it. It is in the parent of the commit
+"Replace Pebble in the deduplication index by sorted runs with per-bucket filters".
+
+## Sorted runs instead of Pebble
+
+The budget is 15 µs per receipt, for one miss and three insertions. Pebble took 40 µs at 10^7 keys, and tuning could not
+close that: it reads a table's filter whole, so large levels had none and cost an index block and a data block per miss,
+and its compaction pays for sequence numbers, deletions and variable-length keys. Here keys are uniform, of fixed
+length, never deleted singly, and a function of the log. So the position of a key's filter can be computed, and a file
+name (partition, start, end) replaces the manifest.
+
+| CPU time; load average 60 to 80 on 8 cores | Pebble | Runs |
+|---|---|---|
+| Append at 10^7 keys, merges included, alternating runs | 7.5, 7.0 µs | 2.5, 2.2 µs |
+| Miss in that store (runs: mean from half that size up) | 19.6, 17.6 µs | 4.0, 3.7 µs |
+| Sum per receipt | 42, 39 µs | 11.5, 10.3 µs |
+| Miss through `Lookup`, p50, 10^8 built keys | 44 µs | 3.5 µs |
+| Build at 10^8 keys, per key; runs with a radix sort | 1.1 to 1.3 µs | 0.58 µs |
+| Bytes per key | 46.4 to 48.6 | 47.0 |
+
+At 10^6 appended keys the sum is 6.9 µs, so it still grows with the logarithm of the size: each run too large to keep
+its filters in memory costs a system call. A live store of 10^9 keys has about five such runs per partition, which
+suggests 15 to 20 µs. A run at 10^8 appended keys did not finish in its 7 minutes. Only a merge ratio of 2 was measured.
+
+Not built: a filter beside Pebble, which leaves the insertions at 21 µs; and mapped files, whose page faults block a
+thread invisibly and count as resident memory.
+
+A local lookup had a goroutine and a timer, to hedge around a stalled disk, and the submit node batched it in another.
+With `RWF_NOWAIT` it runs on the request's goroutine and falls back if a page is missing. On three nodes at 300
+submissions/s, where processor caches are cold, lookups went from 18 to 5 profile samples of 10 ms per 6,000 receipts.
+Following the write set less often took the followers from 9 samples to 2.
+
+Building 10^9 keys on 60 two-core machines took about 8 minutes, set by the nodes with two partitions. A partition is
+244,000 remote reads of 256 keys, eight at a time; more readers or larger reads were not tried.
+
 ## Record layout
 
 The whole record is the Pebble key: key, index, timestamp. The lowest index sorts first, so insertion needs neither a

@@ -38,8 +38,15 @@ func (r *replica) checkKey(ctx context.Context, key ct.DedupKey) error {
 
 func (r *replica) isLogged(ctx context.Context, record segment.IndexedKey) (bool, error) {
 	_, publishedSize, err := r.writeSet.ReadBounds(ctx, r.log.Name)
-	if err != nil || ct.TreeSize(record.Index) >= publishedSize {
+	if err != nil {
 		return false, err
+	}
+	if latest := r.writeSet.LatestCheckpoint(r.log.Name); ct.TreeSize(record.Index) >= max(publishedSize, latest.Size) {
+		// The member that this replica follows can be ahead of a majority.
+		if record.Timestamp > latest.Timestamp {
+			return false, fmt.Errorf("entry %d is newer than the checkpoint", record.Index)
+		}
+		return false, nil
 	}
 	entries, err := r.writeSet.ReadFilteredKeys(ctx, r.log.Name, record.Index, 1, protocol.AllKeys)
 	switch {

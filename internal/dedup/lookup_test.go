@@ -76,7 +76,7 @@ func (c *testCluster) writeFalseRecord(node *testNode, falseKey segment.IndexedK
 		}
 	}
 	sortKeys(keys)
-	store, err := keystore.Open(keystore.Options{Directory: getStorePath(node.directory, testLog.ID), FS: vfs.Default})
+	store, err := keystore.Open(keystore.Options{LogID: testLog.ID, Directory: getStorePath(node.directory, testLog.ID), FS: vfs.Default})
 	requireNoError(c.t, err)
 	produceChunks := func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(keys) }
 	requireNoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))
@@ -137,5 +137,18 @@ func TestLookupInMemoryNeedsACurrentUndemotedReplica(t *testing.T) {
 	c.nodes[0].getReplica().updateState(func(state *replicaState) { state.checkpointSize = 2 * maxLag })
 	if index.LookupInMemory(testShard, keys) != nil {
 		t.Error("a lagging replica answered")
+	}
+}
+
+func TestHitAheadOfTheCheckpointDiscardsNothing(t *testing.T) {
+	c := newCluster(t, 1)
+	c.log.appendEntries(100)
+	c.startNodes(c.nodes...)
+	c.waitUntilIndexed(c.nodes...)
+	r, entry := c.nodes[0].getReplica(), makeEntry(100)
+	store := r.store.Load()
+	requireNoError(t, store.Append(keystore.AllPartitions, 100, []ct.KeyRecord{entry}))
+	if err := r.checkKey(t.Context(), entry.Key); err == nil || store.Health().Err() != nil {
+		t.Fatalf("checkKey returned %v and left health %v, expected an error and a healthy store", err, store.Health().Err())
 	}
 }

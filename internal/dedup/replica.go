@@ -140,7 +140,7 @@ func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 // runStores keeps a store open while the node holds partitions, and replaces a corrupt one.
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
-		Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default, MergeLimiter: r.index.mergeLimiter,
+		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default, MergeLimiter: r.index.mergeLimiter,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()

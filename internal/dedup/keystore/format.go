@@ -21,8 +21,8 @@ import (
 //	record = key (32) || index (5) || timestamp (8)
 //
 // Numbers are big-endian, and checksums are CRC-32C. Records are sorted, so the first
-// with a key is the original. A bucket's own CRC starts from the xxHash of the file
-// name plus the bucket's index, which binds it to its position.
+// with a key is the original. A bucket's own CRC starts from the xxHash of the log ID
+// and file name, plus the bucket's index, which binds it to its position.
 const (
 	keyLength    = len(ct.DedupKey{})
 	recordLength = keyLength + 5 + 8
@@ -118,7 +118,9 @@ func (id runID) countEntries() ct.TreeSize { return id.end - id.start }
 
 func (id runID) countBuckets() int64 { return int64(id.countEntries()/entriesPerBucket) + 1 }
 
-func (id runID) computeSeed() uint32 { return uint32(xxhash.Sum64String(id.String())) }
+func (id runID) computeSeed(logID ct.LogID) uint32 {
+	return uint32(xxhash.Sum64(append(logID[:], id.String()...)))
+}
 
 // findBucket is monotonic in the keys of one partition.
 func (id runID) findBucket(key *ct.DedupKey) int64 {

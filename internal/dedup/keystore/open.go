@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/ct"
 )
 
 const temporarySuffix = ".tmp"
@@ -28,6 +30,7 @@ var (
 
 // Options configures a Store.
 type Options struct {
+	LogID     ct.LogID
 	Directory string
 	FS        vfs.FS
 	// MergeLimiter, if not nil, limits the bytes per second that merges write.
@@ -77,7 +80,7 @@ func (s *Store) loadRuns() error {
 			err = errors.Join(err, filesystem.Remove(s.getPath(id.String())))
 			continue
 		}
-		opened, err := openRun(filesystem, s.getPath(id.String()), id)
+		opened, err := s.openRun(id)
 		if err != nil {
 			return err
 		}

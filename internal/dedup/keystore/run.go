@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ const (
 	ioBufferBytes    = 128 << 10
 )
 
+var errUnreadableSector = errors.New("input/output error on reading")
+
 // run is an open, immutable run file.
 type run struct {
 	runID
@@ -36,12 +39,12 @@ type run struct {
 	size       int64
 }
 
-func openRun(filesystem vfs.FS, path string, id runID) (*run, error) {
-	file, err := filesystem.Open(path, vfs.RandomReadsOption)
+func (s *Store) openRun(id runID) (*run, error) {
+	file, err := s.options.FS.Open(s.getPath(id.String()), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{runID: id, seed: id.computeSeed(), file: file, descriptor: int(file.Fd())}
+	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), file: file, descriptor: int(file.Fd())}
 	if err := r.loadBuckets(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -68,11 +71,20 @@ func (r *run) loadBuckets() error {
 	return nil
 }
 
+// ReadAt reports an unreadable sector as damage, which a rebuild repairs and a restart does not.
+func (r *run) ReadAt(buffer []byte, offset int64) (int, error) {
+	length, err := r.file.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) {
+		err = errUnreadableSector
+	}
+	return length, err
+}
+
 // readFunc is readFromDisk or readFromPageCache.
 type readFunc func(r *run, buffer []byte, offset int64) error
 
 func (r *run) readFromDisk(buffer []byte, offset int64) error {
-	if length, err := r.file.ReadAt(buffer, offset); length < len(buffer) {
+	if length, err := r.ReadAt(buffer, offset); length < len(buffer) {
 		return fmt.Errorf("read %s at offset %d: %w", r.runID, offset, err)
 	}
 	return nil
@@ -157,7 +169,7 @@ func scanRuns(runs []*run, visit func(*record) error) error {
 	var cursors []*cursor
 	for _, r := range runs {
 		newReader := func(start, end int64) *bufio.Reader {
-			return bufio.NewReaderSize(io.NewSectionReader(r.file, start, end-start), int(min(end-start, ioBufferBytes)))
+			return bufio.NewReaderSize(io.NewSectionReader(r, start, end-start), int(min(end-start, ioBufferBytes)))
 		}
 		boundary := r.countBuckets() * bucketLength
 		c := &cursor{run: r, buckets: newReader(0, boundary), records: newReader(boundary, r.size)}

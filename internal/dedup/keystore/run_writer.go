@@ -31,7 +31,7 @@ type runWriter struct {
 type recordSource func(add func(*record) error) error
 
 // writeRunFile fills and fsyncs file. It limits the bytes per second unless limiter is nil.
-func writeRunFile(ctx context.Context, file vfs.File, id runID, limiter *rate.Limiter, source recordSource) error {
+func (s *Store) writeRunFile(ctx context.Context, file vfs.File, id runID, limiter *rate.Limiter, source recordSource) error {
 	dirtyBytes := 0
 	output := writeAtFunc(func(content []byte, offset int64) (int, error) {
 		err := ctx.Err()
@@ -46,7 +46,7 @@ func writeRunFile(ctx context.Context, file vfs.File, id runID, limiter *rate.Li
 		}
 		return file.WriteAt(content, offset)
 	})
-	w := &runWriter{id: id, seed: id.computeSeed(), offset: id.countBuckets() * bucketLength}
+	w := &runWriter{id: id, seed: id.computeSeed(s.options.LogID), offset: id.countBuckets() * bucketLength}
 	expectedRecordBytes := int64(id.countEntries()) * int64(recordLength) / PartitionCount
 	w.buckets = bufio.NewWriterSize(io.NewOffsetWriter(output, 0), int(min(w.offset, ioBufferBytes)))
 	w.records = bufio.NewWriterSize(io.NewOffsetWriter(output, w.offset), int(min(expectedRecordBytes, ioBufferBytes)))

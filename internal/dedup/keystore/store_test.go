@@ -263,6 +263,27 @@ func TestFullDiskIsNotCorruption(t *testing.T) {
 	requireNoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
 }
 
+func TestUnreadableAndForeignRunsAreCorruption(t *testing.T) {
+	log, _ := makeEntries(0, 100)
+	filesystem := vfs.NewMem()
+	store := openStore(t, filesystem, "store")
+	requireNoError(t, errors.Join(store.Append(AllPartitions, 0, log), store.Close()))
+	unreadable := errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	for name, options := range map[string]Options{
+		"unreadable sector": {Directory: "store", FS: unreadable},
+		"another log":       {Directory: "store", FS: filesystem, LogID: ct.LogID{1}},
+	} {
+		if _, err := Open(options); !errors.Is(err, ErrCorrupt) || errors.Is(err, ErrDisk) {
+			t.Errorf("%s: Open returned %v, expected only ErrCorrupt", name, err)
+		}
+	}
+}
+
 func TestMergesKeepOriginalsAndBoundTheRunCount(t *testing.T) {
 	const batchSize, batchCount = 1000, 32
 	log, _ := makeEntries(0, batchSize*batchCount)

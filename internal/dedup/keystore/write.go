@@ -120,7 +120,7 @@ func (s *Store) createRun(ctx context.Context, id runID, dropCount int, limiter 
 	if err != nil {
 		return s.reportFault(err)
 	}
-	if err = errors.Join(writeRunFile(ctx, file, id, limiter, source), file.Close()); err == nil {
+	if err = errors.Join(s.writeRunFile(ctx, file, id, limiter, source), file.Close()); err == nil {
 		isInstalled, err = s.installRun(path, id, dropCount)
 		err = s.reportFault(err)
 	} else if ctx.Err() == nil {
@@ -145,7 +145,7 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	if err := s.options.FS.Rename(temporaryPath, s.getPath(id.String())); err != nil {
 		return false, err
 	}
-	opened, err := openRun(s.options.FS, s.getPath(id.String()), id)
+	opened, err := s.openRun(id)
 	if err != nil {
 		return false, err
 	}
