@@ -39,6 +39,13 @@ groups:
           summary: "More than 1 read is refused per 100 responses."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogreadsrefused
 
+      - alert: TilelogEvidenceConflict
+        expr: max by (shard, source) (tilelog_evidence_conflict) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.source }} holds a tree that shard {{ $labels.shard }} does not extend."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogevidenceconflict
+
       - alert: TilelogLastCopy
         expr: min by (shard, data) (tilelog_shard_copies < 2 < tilelog_shard_expected_copies)
         for: 2m

@@ -160,6 +160,15 @@ tests:
       - {expr: *firing, eval_time: 140m, exp_samples: []}
       - {expr: *firing, eval_time: 155m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
 
+  - name: a fork in the mirror
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_evidence_conflict{shard="a",source="mirror"}', values: '_x5 1x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="TilelogEvidenceConflict"}', value: 1}]}
+
   - name: a lagging mirror
     interval: 1m
     input_series:

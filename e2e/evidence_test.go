@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -92,6 +93,44 @@ func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
 			cluster.waitForCurrentTree(checkpointURL)
 		})
 	}
+}
+
+func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	cluster.appendEntries(10)
+	cluster.killNodes(cluster.Nodes...)
+	older := cluster.takeSnapshots(cluster.Nodes...)
+	mirror, shardURL, _ := cluster.startMirror()
+	cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
+	cluster.startNodes(cluster.Nodes...)
+	cluster.waitForWrites(cluster.Nodes...)
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+
+	// The cold start misses the rollback, because no source is configured.
+	cluster.killNodes(cluster.Nodes...)
+	cluster.restoreSnapshots(disk.BlockLevel, older...)
+	cluster.configureEvidence(config.OutsideEvidence{IsNone: true})
+	cluster.startNodes(cluster.Nodes...)
+	cluster.waitForWrites(cluster.Nodes...)
+
+	// Only detector reads the mirror, so the other nodes halt on its command.
+	cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
+	_, detector, _ := cluster.findRoles()
+	cluster.restartNodes(detector)
+	cluster.waitUntil(func() error {
+		for _, node := range cluster.Nodes {
+			if status, _ := cluster.FetchBody(t.Context(), node.AdminURL+"/status.json"); !strings.Contains(string(status), "the log has forked") {
+				_, err := cluster.RunCommand(t.Context(), "shard", "move", cluster.Target.Logs[0].Name, string(detector.Name),
+					"--operator", cluster.GetBundles().OperatorDirectory())
+				return errors.Join(fmt.Errorf("%s reports no fork", node), err)
+			}
+		}
+		return nil
+	})
+	cluster.submitRefusedChains(3, cluster.Nodes...)
+	last := cluster.readCheckpoint(detector)
+	cluster.submitRefusedChains(3, cluster.Nodes...)
+	require.Equal(t, last.Text, cluster.readCheckpoint(detector).Text)
 }
 
 func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {

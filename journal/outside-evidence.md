@@ -70,3 +70,16 @@ sequencer keeps them in memory and the other nodes ask it, at most four times a 
 
 The mirror trails the receipts by design, and a signed checkpoint does not say that it was the last. So there is no case
 in which a shard rebuilt from the mirror alone may accept writes.
+
+## Conflicts while serving
+
+A conflict found while publishing was first reported only as lag, and signing continued.
+
+| Option | Verdict |
+|---|---|
+| Halt if a source is ahead of a checkpoint that is read afterwards | Rejected: one majority read can return a half-published checkpoint that the next one misses. |
+| Halt on a witness's 409 or 422 | Rejected: the answer is unsigned, so one faulty third party could stop the log. It raises the alert after 10 s. |
+| Halt on two signed heads that no append-only log can both have | Chosen: sizes never decrease as timestamps increase, so the order of the reads is irrelevant. |
+
+Halting only the sequencer would let each standby sign in turn, so the halt is sent to all of them. It is not stored: the
+mirror keeps the proof, and a stored flag would be subject to the same rollbacks.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,8 +35,10 @@ type Options struct {
 	Tiles   *tiles.Reader
 	// IsSequencer selects the shards that this node publishes. Two publishers are safe.
 	IsSequencer func(ct.ShardName) bool
-	Registerer  prometheus.Registerer
-	Logger      *slog.Logger
+	// HaltShard stops every reachable node from signing for the shard.
+	HaltShard  func(ctx context.Context, shard ct.ShardName, reason string)
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
 }
 
 // Service runs on every node with the sequencer role.
@@ -53,6 +56,9 @@ type shard struct {
 	// known merges every answer so far, so that a halted shard does not resume when
 	// the source that is ahead stops answering.
 	known ct.TreeHead
+
+	// haltReason is nil until the mirror proves a fork.
+	haltReason atomic.Pointer[string]
 }
 
 // NewService checks the keys and credentials of the sources. It sends no request.
@@ -78,6 +84,11 @@ func NewService(options Options) (*Service, error) {
 		}
 		for _, signer := range options.Signers {
 			s.shards[signer.Name].sources["mirror"] = bucket.OpenShard(signer.Log, options.Tiles)
+		}
+	}
+	for shardName, state := range s.shards {
+		for sourceName, target := range state.sources {
+			state.sources[sourceName] = &conflictDetector{source: target, service: s, shardName: shardName, sourceName: sourceName}
 		}
 	}
 	return s, nil

@@ -27,6 +27,7 @@ var errStillPublishing = errors.New("the attempt is still running")
 type metrics struct {
 	lag      *prometheus.GaugeVec
 	failures *prometheus.CounterVec
+	conflict *prometheus.GaugeVec
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -39,6 +40,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		failures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tilelog_evidence_failures_total", Help: "Failed attempts to publish a checkpoint to the source.",
 		}, labels),
+		conflict: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tilelog_evidence_conflict", Help: "1 while the source holds a tree that the shard does not extend; otherwise absent.",
+		}, labels),
 	}
 }
 
@@ -48,6 +52,10 @@ func (s *Service) Run(ctx context.Context) error {
 	for name := range s.shards {
 		shards.Go(func() {
 			for ticks := time.Tick(publishInterval); waitForTick(ctx, ticks); {
+				if s.haltIfForked(ctx, name) {
+					continue
+				}
+				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 				if s.options.IsSequencer(name) {
 					s.publishShard(ctx, name, ticks)
 				}

@@ -116,14 +116,8 @@ func (s *Shard) readState(ctx context.Context, checkpoint ct.Checkpoint, hashes 
 	if err != nil {
 		return nil, err
 	}
-	if head.Size > checkpoint.Size || head.Timestamp > checkpoint.Timestamp {
-		return nil, fmt.Errorf("the mirror's checkpoint (size %d, timestamp %d) is ahead of the cluster's (size %d, timestamp %d)",
-			head.Size, head.Timestamp, checkpoint.Size, checkpoint.Timestamp)
-	}
-	if root, err := tlog.TreeHash(int64(head.Size), hashes); err != nil {
+	if err := verifyPredecessor(head, checkpoint.TreeHead, hashes); err != nil {
 		return nil, err
-	} else if head.Size > 0 && root != head.Root {
-		return nil, fmt.Errorf("the mirror's tree of size %d is no prefix of the cluster's", head.Size)
 	}
 	uploadedSize, err := s.readProgress(ctx, checkpoint.Size, hashes)
 	if err == nil && !s.isServiceChecked {

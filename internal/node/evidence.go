@@ -22,6 +22,7 @@ func (n *node) openEvidence(c *components) (err error) {
 		IsSequencer: func(shard ct.ShardName) bool {
 			return slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.Name == shard && status.IsServing })
 		},
+		HaltShard:  c.sequencer.HaltShard,
 		Registerer: n.metrics,
 		Logger:     slog.Default(),
 	})

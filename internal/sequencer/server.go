@@ -91,7 +91,7 @@ func (s *Service) submit(ctx context.Context, request *sequencerpb.SubmitRequest
 
 func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (*sequencerpb.CommandResponse, error) {
 	role := pki.RoleOperator
-	if command.GetTakeOverFrom() != nil {
+	if command.GetTakeOverFrom() != nil || command.GetHaltReason() != "" {
 		role = topology.RoleSequencer
 	}
 	if err := peer.RequireRole(ctx, role); err != nil {
@@ -127,6 +127,8 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 		m.Freeze(shard, done)
 	case *sequencerpb.Command_Retire_:
 		m.Retire(shard, done)
+	case *sequencerpb.Command_HaltReason:
+		m.Halt(shard, action.HaltReason, done)
 	case *sequencerpb.Command_MoveTo:
 		m.Move(shard, topology.NodeName(action.MoveTo), done)
 	case *sequencerpb.Command_TakeOverFrom:

@@ -61,7 +61,7 @@ func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
 		err := s.requestCosignature(ctx, checkpoint)
 		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {
 			if conflict.size > checkpoint.Size {
-				return fmt.Errorf("%w, which is ahead of the checkpoint of size %d", err, checkpoint.Size)
+				return fmt.Errorf("%w: %w, which is ahead of the checkpoint of size %d", ErrInconsistent, err, checkpoint.Size)
 			}
 			s.size, s.signatureLine = conflict.size, nil
 			err = s.requestCosignature(ctx, checkpoint)

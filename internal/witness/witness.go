@@ -27,6 +27,10 @@ const (
 	maxIdleConnections = 32
 )
 
+// ErrInconsistent reports that a checkpoint does not extend the witness's tree. That
+// is also the case if another publisher has sent a newer checkpoint.
+var ErrInconsistent = errors.New("the witness has cosigned a tree that is no prefix of this one")
+
 // Client calls one witness. It is safe for concurrent use.
 type Client struct {
 	url        string
@@ -105,7 +109,7 @@ func (c *Client) parseResponse(statusCode int, content, signedNote []byte) ([]by
 	case http.StatusForbidden:
 		return nil, errors.New("status 403: the witness has another key for the shard's origin")
 	case http.StatusUnprocessableEntity:
-		return nil, errors.New("status 422: the witness has cosigned a tree that is no prefix of this one")
+		return nil, fmt.Errorf("status 422: %w", ErrInconsistent)
 	}
 	return nil, fmt.Errorf("status %d: %.100q", statusCode, content)
 }

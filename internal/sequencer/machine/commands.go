@@ -61,7 +61,7 @@ func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)
 				s.operatorEvidence = checkpoint.TreeHead
 			}
 		}
-		if s.hasWorkingSequencer() {
+		if s.haltError == nil && s.hasWorkingSequencer() {
 			done(nil)
 		} else {
 			s.startTerm(CauseOperatorRecovery, done)

@@ -77,6 +77,18 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	return nil
 }
 
+// Halt ends the shard's term, and fails every later takeover by this process.
+func (m *Machine) Halt(name ct.ShardName, reason string, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if s.haltError == nil {
+			s.haltError = fmt.Errorf("%w: %s", ErrHalted, reason)
+			s.logger.Error("halting the shard", "reason", reason)
+		}
+		done(nil)
+		return nil
+	})
+}
+
 func (t *term) fetchEvidence() (ct.TreeHead, error) {
 	return awaitResult(t, func(callback func(ct.TreeHead, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
 }

@@ -32,6 +32,8 @@ type shard struct {
 
 	// operatorEvidence is the newest checkpoint given to Recover, or zero.
 	operatorEvidence ct.TreeHead
+	// haltError is set by Halt, and never cleared.
+	haltError error
 
 	// queue survives a change of term on this node.
 	queue      []*request
@@ -50,9 +52,13 @@ type shard struct {
 
 // advance does all that the current state allows. Every event ends with it.
 func (s *shard) advance() {
-	if s.term == nil {
+	switch {
+	case s.haltError != nil:
+		s.endTerm(s.haltError)
+		s.setProblem(s.haltError.Error())
+	case s.term == nil:
 		s.watchSequencer()
-	} else {
+	default:
 		s.reviewTerm()
 	}
 	if t := s.term; t != nil {

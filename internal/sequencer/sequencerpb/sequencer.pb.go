@@ -183,6 +183,7 @@ type Command struct {
 	//	*Command_Retire_
 	//	*Command_MoveTo
 	//	*Command_TakeOverFrom
+	//	*Command_HaltReason
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -304,6 +305,15 @@ func (x *Command) GetTakeOverFrom() *protocolpb.Epoch {
 	return nil
 }
 
+func (x *Command) GetHaltReason() string {
+	if x != nil {
+		if x, ok := x.Action.(*Command_HaltReason); ok {
+			return x.HaltReason
+		}
+	}
+	return ""
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -341,6 +351,10 @@ type Command_TakeOverFrom struct {
 	TakeOverFrom *protocolpb.Epoch `protobuf:"bytes,6,opt,name=take_over_from,json=takeOverFrom,proto3,oneof"`
 }
 
+type Command_HaltReason struct {
+	HaltReason string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3,oneof"`
+}
+
 func (*Command_Create_) isCommand_Action() {}
 
 func (*Command_ReserveImport_) isCommand_Action() {}
@@ -356,6 +370,8 @@ func (*Command_Retire_) isCommand_Action() {}
 func (*Command_MoveTo) isCommand_Action() {}
 
 func (*Command_TakeOverFrom) isCommand_Action() {}
+
+func (*Command_HaltReason) isCommand_Action() {}
 
 type CommandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +689,7 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\xe0\x04\n" +
+	"_sequencer\"\x83\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -684,7 +700,9 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06retire\x18\n" +
 	" \x01(\v2$.tilelog.sequencer.v1.Command.RetireH\x00R\x06retire\x12\x19\n" +
 	"\amove_to\x18\x05 \x01(\tH\x00R\x06moveTo\x12B\n" +
-	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x1a\b\n" +
+	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x12!\n" +
+	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
+	"haltReason\x1a\b\n" +
 	"\x06Create\x1a\x0f\n" +
 	"\rReserveImport\x1a)\n" +
 	"\aRecover\x12\x1e\n" +
@@ -771,6 +789,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 		(*Command_Retire_)(nil),
 		(*Command_MoveTo)(nil),
 		(*Command_TakeOverFrom)(nil),
+		(*Command_HaltReason)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,50 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"navarretrust.example/tilelog/internal/ct"
+)
+
+// ErrFork reports two signed heads that no append-only log can both have. It does not
+// depend on the order in which they were read, so a stale read cannot cause it.
+var ErrFork = errors.New("the log has forked or was rolled back")
+
+// verifyPredecessor returns nil if local may replace mirrored. Both heads must have
+// verified signatures. hashes reads the tree of local.
+func verifyPredecessor(mirrored, local ct.TreeHead, hashes tlog.HashReader) error {
+	newError := func(relation string) error {
+		return fmt.Errorf("the mirror's checkpoint (size %d, timestamp %d) %s the cluster's (size %d, timestamp %d)",
+			mirrored.Size, mirrored.Timestamp, relation, local.Size, local.Timestamp)
+	}
+	if mirrored.Size > local.Size && mirrored.Timestamp <= local.Timestamp {
+		return fmt.Errorf("%w: %w", ErrFork, newError("is larger but not newer than"))
+	}
+	if mirrored.Size > 0 && mirrored.Size <= local.Size {
+		root, err := computePrefixRoot(local, mirrored.Size, hashes)
+		if err != nil {
+			return err
+		}
+		if root != mirrored.Root {
+			return fmt.Errorf("%w: %w", ErrFork, newError("is no prefix of"))
+		}
+	}
+	if mirrored.Timestamp > local.Timestamp {
+		return newError("is ahead of")
+	}
+	return nil
+}
+
+// computePrefixRoot authenticates its result against head.Root, so that a damaged
+// hash is an error and not a fork.
+func computePrefixRoot(head ct.TreeHead, prefixSize ct.TreeSize, hashes tlog.HashReader) (ct.Hash, error) {
+	root, rootErr := tlog.TreeHash(int64(prefixSize), hashes)
+	proof, proofErr := tlog.ProveTree(int64(head.Size), int64(prefixSize), hashes)
+	if err := errors.Join(rootErr, proofErr); err != nil {
+		return ct.Hash{}, err
+	}
+	return root, tlog.CheckTree(proof, int64(head.Size), head.Root, int64(prefixSize), root)
+}
