@@ -51,6 +51,8 @@ type Service struct {
 type shard struct {
 	sources   map[string]source
 	collector witness.Collector
+	// publishers is nil unless this node publishes the shard.
+	publishers atomic.Pointer[[]*publisher]
 
 	mutex sync.Mutex
 	// known merges every answer so far, so that a halted shard does not resume when

@@ -78,8 +78,10 @@ func TestStuckSourceLagsAlone(t *testing.T) {
 		for name, expected := range map[string]float64{"healthy": 1.25, "stuck": 20} {
 			require.Equal(t, expected, testutil.ToFloat64(service.metrics.lag.WithLabelValues(string(tilestest.Shard), name)))
 		}
+		require.Equal(t, []string{"the stuck of shard " + string(tilestest.Shard) + " lags by 21s: the attempt is still running"}, service.ListLaggingSources())
 		hasResigned.Store(true)
 		time.Sleep(publishInterval)
 		require.Zero(t, testutil.CollectAndCount(service.metrics.lag))
+		require.Empty(t, service.ListLaggingSources())
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -85,6 +87,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-c
 	var publishers []*publisher
 	for sourceName, target := range s.shards[name].sources {
 		publishers = append(publishers, &publisher{
+			name:     sourceName,
 			source:   target,
 			lag:      s.metrics.lag.WithLabelValues(string(name), sourceName),
 			failures: s.metrics.failures.WithLabelValues(string(name), sourceName),
@@ -92,6 +95,8 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-c
 			readTime: time.Now(),
 		})
 	}
+	s.shards[name].publishers.Store(&publishers)
+	defer s.shards[name].publishers.Store(nil)
 	for isActive := true; isActive; isActive = waitForTick(ctx, ticks) && s.options.IsSequencer(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
@@ -103,8 +108,29 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-c
 	}
 }
 
+// ListLaggingSources describes each source that lags by more than warningLag, for
+// the shards that this node publishes.
+func (s *Service) ListLaggingSources() (descriptions []string) {
+	for name, state := range s.shards {
+		publishers := state.publishers.Load()
+		if publishers == nil {
+			continue
+		}
+		for _, p := range *publishers {
+			p.mutex.Lock()
+			if lag := time.Since(p.readTime); lag > warningLag {
+				descriptions = append(descriptions, fmt.Sprintf("the %s of shard %s lags by %s: %v", p.name, name, lag.Round(time.Second), cmp.Or(p.lastError, errStillPublishing)))
+			}
+			p.mutex.Unlock()
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
+}
+
 // publisher tracks the attempts for one source.
 type publisher struct {
+	name     string
 	source   source
 	lag      prometheus.Gauge
 	failures prometheus.Counter

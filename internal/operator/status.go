@@ -40,6 +40,8 @@ type NodeDescription struct {
 	// LogIDs and WriteSetSize are from the configuration that the node started with.
 	LogIDs       [][]byte `json:"log_ids,omitempty"`
 	WriteSetSize int      `json:"write_set_size,omitempty"`
+	// LaggingEvidence describes the witnesses and mirrors that the node fails to keep current.
+	LaggingEvidence []string `json:"lagging_evidence,omitempty"`
 }
 
 func (d NodeDescription) hasLog(log *ct.Log) bool {
@@ -199,6 +201,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	}
 	for _, node := range status.Nodes {
 		status.Problems = append(status.Problems, c.listNodeProblems(node)...)
+		status.Problems = append(status.Problems, node.LaggingEvidence...)
 	}
 	for i := range status.Shards {
 		shard := &status.Shards[i]
