@@ -56,32 +56,48 @@ func chooseTimestampEncoding(records []ct.KeyRecord) timestampEncoding {
 	return timestampEncoding{base: lowest, width: (bits.Len64(uint64(highest-lowest)) + 7) / 8}
 }
 
+// sortPositions returns the positions of a segment's records in order of key and
+// position. Keys are uniform, so a counting sort by two bytes leaves about one record
+// in each bucket (journal/command-timing.md).
+func sortPositions(records []ct.KeyRecord) []uint16 {
+	offsets := make([]uint32, 1<<16)
+	for i := range records {
+		offsets[binary.BigEndian.Uint16(records[i].Key[:])]++
+	}
+	var total, start uint32
+	for prefix, count := range offsets {
+		offsets[prefix], total = total, total+count
+	}
+	positions := make([]uint16, len(records))
+	for position := range records {
+		offset := &offsets[binary.BigEndian.Uint16(records[position].Key[:])]
+		positions[*offset] = uint16(position)
+		*offset++
+	}
+	for _, end := range offsets {
+		if end-start > 1 {
+			slices.SortFunc(positions[start:end], func(a, b uint16) int {
+				return cmp.Or(bytes.Compare(records[a].Key[:], records[b].Key[:]), cmp.Compare(a, b))
+			})
+		}
+		start = end
+	}
+	return positions
+}
+
 // encodeKeyBlocks encodes the records of a whole segment, given in index order.
 func encodeKeyBlocks(records []ct.KeyRecord, timestamps timestampEncoding) [][]byte {
-	// Each element has bytes 1 to 6 of a key, then its position, so sorting rarely reads a record.
-	var positionsByBlock [keyBlockCount][]uint64
-	for position := range records {
-		key := &records[position].Key
-		positionsByBlock[key[0]] = append(positionsByBlock[key[0]], binary.BigEndian.Uint64(key[1:])&^math.MaxUint16|uint64(position))
-	}
-	blocks := make([][]byte, keyBlockCount)
-	for firstByte, positions := range positionsByBlock {
-		slices.SortFunc(positions, func(a, b uint64) int {
-			if a^b > math.MaxUint16 {
-				return cmp.Compare(a, b)
-			}
-			return cmp.Or(bytes.Compare(records[uint16(a)].Key[:], records[uint16(b)].Key[:]), cmp.Compare(a, b))
-		})
-		block := make([]byte, 0, len(positions)*(timestampOffset+timestamps.width))
-		for _, element := range positions {
-			position := uint16(element)
-			var delta [8]byte
-			binary.BigEndian.PutUint64(delta[:], uint64(records[position].Timestamp-timestamps.base))
-			block = append(block, records[position].Key[1:]...)
-			block = binary.BigEndian.AppendUint16(block, position)
-			block = append(block, delta[8-timestamps.width:]...)
-		}
-		blocks[firstByte] = block
+	blocks, recordSize := make([][]byte, keyBlockCount), timestampOffset+timestamps.width
+	content := make([]byte, 0, len(records)*recordSize)
+	for _, position := range sortPositions(records) {
+		record := &records[position]
+		var delta [8]byte
+		binary.BigEndian.PutUint64(delta[:], uint64(record.Timestamp-timestamps.base))
+		blockStart := len(content) - len(blocks[record.Key[0]])
+		content = append(content, record.Key[1:]...)
+		content = binary.BigEndian.AppendUint16(content, position)
+		content = append(content, delta[8-timestamps.width:]...)
+		blocks[record.Key[0]] = slices.Clip(content[blockStart:])
 	}
 	return blocks
 }
