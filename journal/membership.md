@@ -63,6 +63,12 @@ A probe timed out after one interval, so a slow answer counted as none, and a sl
 Now a probe may take two or three intervals, and a miss counts only if the observer can read the lock within half an interval.
 Both changes were made together, after the measurements above. The cost is that nobody is marked down while lock reads take over 0.5 s.
 
+## A frozen original is probed once
+
+A moved node whose old address accepted connections without answering took 30 s to be ready: its peers probed that address
+for 10 s, and then each attempt to register did. The node now probes while its peers do, and reuses a timeout for 10 s.
+An in-process test registers after 10 s. A refused connection is not reused, because repeating it costs nothing.
+
 ## Limits
 
 - Nothing above 100 nodes has a valid measurement.
