@@ -92,6 +92,10 @@ func (w writer) writeBundle(node config.Node) error {
 	if _, err := w.issueCertificate(directory, node.Name, node.Roles...); err != nil {
 		return err
 	}
+	// Extracting the bundle gives /etc/tilelog this mode.
+	if err := os.Chmod(directory, 0o700); err != nil {
+		return err
+	}
 	if err := w.copyFiles(directory, node.Shared, node.Shards); err != nil {
 		return fmt.Errorf("write bundle of node %s: %w", node.Name, err)
 	}

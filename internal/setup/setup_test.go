@@ -113,6 +113,9 @@ func TestBundlesHoldOnlyTheSecretsOfTheirRoles(t *testing.T) {
 	mirror := "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: s3}}"
 	require.NoError(t, runInitialize(t, "submit, sequencer", "storage", "none", mirror))
 	require.NoDirExists(t, "nodes/n4/files")
+	info, err := os.Stat("nodes/n1")
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
 	require.NoError(t, CheckFile("nodes/n1/config.yaml"))
 	require.NoError(t, runInitialize(t))
 	require.Len(t, readFiles(t, "nodes/n4/log-keys/*.key.pem"), 2)
