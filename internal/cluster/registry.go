@@ -138,6 +138,17 @@ func (r *Registry) Changed() <-chan struct{} { return r.snapshot.Load().changed 
 // registered in it. It is never true for a refused clone.
 func (r *Registry) Synced() bool { return r.isRegistered.Load() }
 
+// ListJoinedNodes is like Nodes, but omits this node until it has registered, unless it
+// has the lock role. A table of only the seeds and itself would make every starting
+// node a standby, and their polling would keep the lock from starting.
+func (r *Registry) ListJoinedNodes() []topology.Node {
+	self := r.options.Self
+	if r.Synced() || self.HasRole(topology.RoleLock) {
+		return r.Nodes()
+	}
+	return slices.DeleteFunc(slices.Clone(r.Nodes()), func(node topology.Node) bool { return node.Name == self.Name })
+}
+
 // BootID returns the identifier of this process.
 func (r *Registry) BootID() BootID { return r.bootID }
 

@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	pollInterval     = 50 * time.Millisecond
-	attemptTimeout   = 5 * time.Second
-	progressInterval = 5 * time.Second
+	pollInterval          = 50 * time.Millisecond
+	attemptTimeoutPerNode = 500 * time.Millisecond
+	attemptTimeout        = 5 * time.Second
+	progressInterval      = 5 * time.Second
 )
 
 // Options configures Run.
@@ -111,7 +112,7 @@ func prepareDirectory(directory string, options Options) (*layout, Manifest, err
 // advanceStartup creates the shards if that is still due, and returns nil once
 // every node is ready and every shard has a sequencer.
 func (l *layout) advanceStartup(ctx context.Context, manifest Manifest) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(len(manifest.Nodes))*attemptTimeoutPerNode)
 	defer cancel()
 	if !l.ShardsCreated {
 		// Shards are spread over the nodes that have joined when they are created.

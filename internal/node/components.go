@@ -170,7 +170,7 @@ func (n *node) openWriteSets(c *components) error {
 			FreezeTimes:   n.listFreezeTimes(),
 			Lock:          c.lock,
 			Transport:     transport,
-			Nodes:         c.registry.Nodes,
+			Nodes:         c.registry.ListJoinedNodes,
 			WallClock:     n.options.Now,
 			FetchEvidence: c.fetchEvidence,
 			Registerer:    n.metrics,
