@@ -21,9 +21,9 @@ name (partition, start, end) replaces the manifest.
 
 | CPU time; load average 60 to 80 on 8 cores | Pebble | Runs |
 |---|---|---|
-| Append at 10^7 keys, merges included, alternating runs | 7.5, 7.0 µs | 2.5, 2.2 µs |
-| Miss in that store (runs: mean from half that size up) | 19.6, 17.6 µs | 4.0, 3.7 µs |
-| Sum per receipt | 42, 39 µs | 11.5, 10.3 µs |
+| Append at 10^7 keys, merges included, alternating runs | 7.5, 7.0, 7.1 µs | 2.5, 2.2, 2.6 µs |
+| Miss in that store (runs: mean from half that size up) | 19.6, 17.6, 17.8 µs | 4.0, 3.7, 4.2 µs |
+| Sum per receipt | 42, 39, 39 µs | 11.5, 10.3, 12.0 µs |
 | Miss through `Lookup`, p50, 10^8 built keys | 44 µs | 3.5 µs |
 | Build at 10^8 keys, per key; runs with a radix sort | 1.1 to 1.3 µs | 0.58 µs |
 | Bytes per key | 46.4 to 48.6 | 47.0 |
