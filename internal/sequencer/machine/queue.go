@@ -82,6 +82,11 @@ type request struct {
 // an error.
 func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
 	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
+		// An empty request is a health probe, which must not cost a commit.
+		if len(submissions) == 0 && s.term != nil {
+			done(nil, nil)
+			return nil
+		}
 		s.cacheIssuers(issuers)
 		r := &request{submissions: submissions, issuers: map[ct.Fingerprint][]byte{}, done: done}
 		for _, submission := range submissions {
