@@ -187,7 +187,11 @@ func TestLateHeaderOfSecondRequestIsRefused(t *testing.T) {
 	t.Parallel()
 	connection := newFixture(t).sendRaw("OPTIONS / HTTP/1.1\r\nHost: log\r\n\r\n")
 	responses := bufio.NewReader(connection)
-	must(http.ReadResponse(responses, nil)).Body.Close()
+	first, err := http.ReadResponse(responses, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.Body.Close()
 	must(io.WriteString(connection, "GET /hea"))
 	if text := string(must(io.ReadAll(responses))); !strings.HasPrefix(text, "HTTP/1.1 408 ") && !strings.Contains(text, "the node stalled") {
 		t.Errorf("response is %q, expected status 408", text)
