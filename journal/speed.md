@@ -1,0 +1,104 @@
+# Speed of the write path
+
+All figures are from 8-core AMD EPYC virtual machines with other tenants: three nodes on 4 cores, the client on the other
+4, a pre-generated corpus, 12 s runs. Machines differ, so lists of figures are in the same machine order.
+
+## Roofline
+
+| Per receipt | µs | Why |
+|---|---|---|
+| Verify the leaf | 30 to 47 (RSA-2048), 40 (P-256), 172 (P-384) | [signature verification](signature-verification.md) |
+| Sign the receipt | 35 | standard library |
+| `net/http` and its system calls | 60 | from the profile |
+| SHA-256 of 1.2 KB, 9 times | 12 | key and leaf hash on 3 members, and at submission and sequencing |
+| Parse; gzip once; index 3 times | 10; 6; 10 | measured alone |
+| 5 KB over TLS between nodes, 6 KB of WAL | about 25 | estimated |
+| **Sum** | **about 195, 200 and 330** | |
+
+A batch adds a fixed cost: 6 fsyncs (2 in series), 4 round trips in series, and about 10 calls between nodes.
+
+## Where the time goes
+
+CPU µs per receipt by profile, P-256, after the changes below, on a machine that was slow at the time:
+
+| | Saturation (8,664/s) | 3,000/s |
+|---|---|---|
+| `net/http` | 69 | 120 |
+| Sign; verify | 65; 56 | 62; 70 |
+| gRPC | 39 | 140 |
+| WAL writes | 39 | 48 |
+| Parse and handler | 35 | 71 |
+| Sequencer, forwarding and members | 36 | 83 |
+| Seal; index | 20; 10 | none sealed; 20 |
+| etcd | 12 | 107 |
+| Scheduler, stacks, garbage collection, other | 33 | 152 |
+| Sum | 414 | 875 |
+
+The wrong guess was that signatures would dominate. They are 29% at saturation and 15% at the real peak rate. At 3,000/s
+nearly every step starts on a core that was asleep, and the same parsing costs 50 µs instead of 14.
+
+## Changes, each by itself
+
+| Change | Measure | Before | After | Kept |
+|---|---|---|---|---|
+| Per-issuer tables | µs at saturation, P-256, 4 machines | 395, 325, 348, 355 | 343, 302, 302, 340 | yes |
+| Batch every 8 ms and forward every 4, not 5 and 2 | µs at 3,000/s | 1,067, 1,009, 935, 1,034 | 957, 863, 755, 916 | yes |
+| | p99 ms | 43.9, 28.3, 23.6, 39.7 | 31.3, 22.3, 22.3, 29.4 | |
+| 2 ms and 1 ms instead | µs at 3,000/s | as above | 1,153, 1,162, 1,104, 1,152 | no; p99 did not improve consistently |
+| Look up every 2 ms, not 1 | µs at 3,000/s | 957, 863, 755, 916 | 975, 952, 821, 821 | no |
+| `GOGC=400` | µs at saturation | 343, 302, 302, 340 | 379, 304, 345, 394 | no: slower |
+| `GOMAXPROCS=2` | µs at 3,000/s | 1,067, 1,009, 935, 1,034 | 959, 833, 785, 998 | no: it only helps nodes that share cores |
+| Profile-guided optimization | µs at saturation, median of 3: RSA, P-256, P-384 | 327, 316, 570 | 338, 315, 533 | no: within the noise except for P-384 |
+
+The index's change is in [its own entry](dedup-store.md).
+
+The goal of a quarter of the peers' CPU is missed, and the roofline above says that this design cannot reach it for RSA-2048 or
+P-256: `net/http`, one signature and one verification take 135 µs before anything is replicated. What remains untried: a
+cheaper HTTP server library, streams instead of unary calls, and one lock transaction for several shards.
+
+## Adaptive group commit against a fixed period
+
+Commit `85b6aec` cuts batches on multiples of 8 ms. Three machines:
+
+| | Adaptive p50 / p99 ms | Fixed p50 / p99 ms |
+|---|---|---|
+| 46/s | 6.8 / 17.5, 14.0 / 34.6, 6.7 / 15.5 | 10.4 / 16.5, 17.9 / 31.3, 11.3 / 17.2 |
+| 3,000/s | 15.2 / 30.0, 37.4 / 108.0, 14.6 / 27.2 | 14.9 / 28.3, 29.4 / 81.7, 14.0 / 28.9 |
+
+CPU was equal within 1% at 3,000/s. Adaptive is 4 ms faster at the median of the daily mean rate, and no better in the
+tail; on the overloaded second machine it was worse. It stays for the median.
+
+## Holding requests across a takeover against refusing them
+
+Commit `e16e38a` refuses at once. Three alternating runs of 3 kills and 3 pauses at 3,000/s, through the surviving nodes:
+
+| | Holding | Refusing |
+|---|---|---|
+| Refusals per failure, worst | 0, 0, 0 | 1,558, 1,497, 1,574 |
+| Worst latency, s | 0.87, 0.88, 0.86 | 2.11, 2.09, 2.10 |
+| Lost issuance seconds, worst | 0, 0, 0 | 0.023, 0.015, 0.025 |
+
+Holding wins, because `Retry-After: 1` is longer than a takeover. Its cost showed later: see entry 13 of
+[the holes](takeover-holes.md).
+
+## A slow node
+
+Quorums hide a slow follower, but a slow sequencer or lock leader still sends heartbeats. Each of them could watch its
+own commit latency, but would not know whether it or the other is to blame. Instead a leading node times one fsync and one
+round trip, compares with a peer, and gives up both roles after six slow rounds. With fsync +130 ms or a link +50 ms, p99 was
+227 to 537 ms until the handover and 27 to 30 ms from 5 s on.
+
+## 30,000 receipts/s on one shard
+
+Nine 8-core machines, whose network is a user-space tunnel with a round trip of 2 to 3 ms.
+
+| Attempt | Result |
+|---|---|
+| Open loop, clients on all nine nodes, 2 MiB appends | Collapse: the clients' retries saturated their own machines; 6,300/s |
+| Closed loop, 3,600 connections to the six nodes outside the write set, 16 s | 33,000/s, p99 193 ms |
+| Open loop at 30,000/s to those six, 30 s, 2 MiB appends | all answered, p99 1,674 ms |
+| The same with 4 MiB appends (kept) | all answered, p99 616 ms |
+
+No machine was short of CPU. The likely limit is one append in flight per member: transfer, hashing and fsync run in
+series. At this rate the third member fell behind and caught up only after the load, because the relayed copy is no
+faster than the stream. Pipelined appends are the next step.
