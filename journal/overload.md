@@ -48,6 +48,40 @@ yield every 10 ms; the table above predates that. Alternating 6 s runs at 4,000/
 The machine had 37 to 91 runnable threads, so this is inconclusive and needs repeating on a quiet one. A refusal costs
 a parse, and a refused duplicate a lookup too, so a large enough flood takes the CPU whatever the order.
 
+### Collapse at 3 times capacity
+
+`tilelog-harness stress overload` on otherwise idle cores, 2 for each node, with 20% precertificates. The design above
+collapsed: of 40,406/s it served 1,341/s, 19% of the capacity left after refusals, and only 25% of precertificates. With 4
+cores it served 39%. With 1 core, and so 3,900 requests/s for each node, it did not collapse.
+
+The explanation comes from the runtime's source; the profile of such a run was lost when the client ran out of file
+descriptors. A goroutine that calls `runtime.Gosched` is still runnable, and the scheduler prefers it to the network.
+Connections are then polled only 128 at a time every 10 ms, which is 12,800 a second. The backlog forms in epoll's list,
+where peers' messages wait behind all clients and nothing is shed. Second, each waiting request makes an HTTP/1.1 client
+open another connection.
+
+| Variant | Share of the capacity left | Precertificate p99, ms | Peak MiB |
+|---|---|---|---|
+| Neither change | 19%; another run exhausted the client's 20,000 descriptors | 1,850 | 910 |
+| Yield by waiting for an eventfd, which queues behind all ready connections | 101%; another run exhausted them | 1,168 | 643 |
+| Refuse at an eighth of the delay limit once a client has 128 waiters | 88% (one run) | 1,484 | 698 |
+| Both | 97%, 118% | 767, 568 | 584, 481 |
+
+Both are used. Early refusal applied to every class in that table, and now spares precertificates, so that a burst of them
+is queued. With 10% precertificates, alternating:
+
+| | Neither | Both |
+|---|---|---|
+| Share of the capacity left | 135%, 101%, 95% | 95%, 155%, 93% |
+| Precertificates served | 100%, 98.8%, 86.9% | 100%, 100%, 100% |
+| Precertificate p99, ms | 514, 1,144, 1,576 | 641, 193, 654 |
+| Median time to any answer, ms | 78, 77, 94 | 19, 10, 24 |
+| Transport errors | 0, 0, 18,481 | 0, 0, 0 |
+| Peak MiB | 515, 778, 990 | 443, 370, 647 |
+
+On this mix the old code did not collapse, and the gain is in latency and memory, not throughput. The 4-core case, at
+75,000 requests/s, was not repeated. Under overload, verification is 20% of the profile, signing 6%, and net/http outside the handler 29%.
+
 ## Reads
 
 - A slot covers producing a response, not sending it. Otherwise 16 stalled connections would stop all downloads.
@@ -56,5 +90,23 @@ a parse, and a refused duplicate a lookup too, so a large enough flood takes the
 - Sending costs CPU outside the slot, so bulk slots pause for 16 times the duration of a `runtime.Gosched`. That is
   microseconds while a processor is idle. The pause is capped at 12 ms, which leaves 1,333 tiles/s less fetch time; 40
   monitors at 4,500 entries/s need 703. This sees contention inside the process, and other processes only indirectly.
+- That pause was too weak. Beside 30,000 duplicates/s, precertificates had a p99 of 40 ms without monitors and 338 ms with
+  them (one run each), while each monitor read 30,000 entries/s. Reads were only 18% of the CPU profile, so the disk is
+  a suspect too. The pause now also follows the latency of new entries itself: its moving mean above twice the shard's
+  minimum plus 15 ms. The minimum keeps a distant sequencer from looking like congestion. By itself, alternating:
+
+  | | Scheduler delay only | With receipt latency |
+  |---|---|---|
+  | Precertificate p50, ms | 66, 94, 57 | 36, 55, 28 |
+  | Precertificate p99, ms | 168, 218, 161 | 143, 185, 92 |
+  | Slowest monitor, entries/s | 25,786, 16,165, 43,680 | 15,613, 9,574, 20,248 |
+
+  With this, the two overload changes and those of read-path.md all disabled, p99 was 557, 245 and 119 ms, against 250, 115
+  and 83. Signing is 13% of that profile, nearly all for duplicates; a cache of receipts was not tried.
 - `BulkBytesPerSecond` is off by default, because a node cannot know its link speed and a wrong cap breaks the read rate
   that Chrome requires. It has not been measured on a limited link.
+
+## Stalls
+
+No change was needed. Before all of the changes above, stalls of 15 s gave a slowest attempt of 1.57 s, a peak of 502 MiB and a
+normal p99 one second after their end. The hold timeout of 1.5 s bounds the requests in flight.
