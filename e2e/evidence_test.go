@@ -120,7 +120,7 @@ func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
 	cluster.waitUntil(func() error {
 		for _, node := range cluster.Nodes {
 			if status, _ := cluster.FetchBody(t.Context(), node.AdminURL+"/status.json"); !strings.Contains(string(status), "the log has forked") {
-				_, err := cluster.RunCommand(t.Context(), "shard", "move", cluster.Target.Logs[0].Name, string(detector.Name),
+				_, err := cluster.RunCommand(t.Context(), "shard", "move", cluster.Target.Logs[0].Name, detector.Name,
 					"--operator", cluster.GetBundles().OperatorDirectory())
 				return errors.Join(fmt.Errorf("%s reports no fork", node), err)
 			}
