@@ -70,3 +70,5 @@ unreachable for 10 s, as long as a majority of the lock nodes remains.
   carry the Raft term.
   That was not enough: a starting learner asks the listed members for the member list, and the stalled one's is out of date. The
   leader now also removes a member whose applied index is stuck before it admits a learner.
+- In the half second before a second cluster dissolves, a client can reach it. An original once read its clone's registration
+  there and exited. A registered node now yields only to a conflict that lasts 5 s.

@@ -19,7 +19,7 @@ import (
 
 // optionalMetrics need outside_evidence, public_tls and `tilelog monitor`.
 var optionalMetrics = []string{
-	"tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
+	"tilelog_evidence_conflict", "tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
 }
 
 func readText(t *testing.T, pathElements ...string) string {

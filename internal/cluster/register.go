@@ -12,6 +12,8 @@ import (
 // returning to a lock that has lost the record.
 func (r *Registry) keepRegistered(ctx context.Context) error {
 	var retry <-chan time.Time
+	// conflictTime is when another boot replaced this one's registration, or zero.
+	var conflictTime time.Time
 	for {
 		isRetry := false
 		select {
@@ -23,8 +25,15 @@ func (r *Registry) keepRegistered(ctx context.Context) error {
 		}
 		stored, actual := r.getOwnRecords()
 		isOwnBoot := stored.revision != 0 && stored.BootID == r.bootID
+		if isOwnBoot {
+			conflictTime = time.Time{}
+		} else if conflictTime.IsZero() && r.Synced() && stored.Address != actual.Address {
+			conflictTime = time.Now()
+		}
 		switch {
-		case stored.revision == 0 && !r.isFollowing.Load():
+		// The table may come from a second lock cluster, founded with a clone during a
+		// partition, which is about to dissolve.
+		case stored.revision == 0 && !r.isFollowing.Load(), time.Since(conflictTime) < r.options.DownAfter/2:
 			retry = time.After(retryInterval)
 			continue
 		case isOwnBoot && !stored.Suspected && equalNodes(stored.Node, actual.Node):

@@ -61,7 +61,7 @@ func (t *term) takeOver() error {
 
 // readRecord sets t.record. Only an operator's command proceeds without one.
 func (t *term) readRecord() error {
-	knownEpoch := t.latestEpoch
+	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
 	encoded, err := awaitResult(t, func(callback func([]byte, error)) { t.env.GetRecord(t.signer.ID, callTimeout, callback) })
 	if err != nil {
 		return fmt.Errorf("waiting for the lock: %w", err)
@@ -78,8 +78,9 @@ func (t *term) readRecord() error {
 	case t.cause == CauseOperatorRecovery:
 	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
 		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
-	case t.record.Epoch.Counter < knownEpoch.Counter:
-		t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch)
+	case t.record.Epoch.Counter < knownEpoch.Counter, t.record.Head.Size < committedSize:
+		t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch,
+			"lock_size", t.record.Head.Size, "committed_size", committedSize)
 	}
 	return nil
 }
