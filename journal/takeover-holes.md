@@ -111,4 +111,4 @@ of standbys count as missing heartbeats. One standby's complaint does not, or tw
 Five nodes shared 8 cores with the load. After a cold start with two stale disks, calls between nodes took seconds, the
 lock kept electing leaders, and the cluster was not ready in 30 s. The logs did not show where the CPU went, but the code had an
 amplifier: each held request was forwarded again every 64 ms, which is up to 23 times the normal traffic, exactly while nodes
-catch up. Requests now wait behind one shared empty probe per shard, and are sent when it has committed.
+catch up. Requests now wait behind one shared empty probe per shard, and are sent when a sequencer that commits has answered it.

@@ -90,7 +90,7 @@ func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []S
 	return c.submitTo(ctx, target, shard, submissions)
 }
 
-// awaitSequencer returns the known sequencer, or waits until one commits an empty
+// awaitSequencer returns the known sequencer, or waits until one answers an empty
 // request. All callers share those probes, so an outage causes no retransmissions.
 func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
 	var probeErr error

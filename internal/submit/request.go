@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	maxBodyBytes = 256 << 10
+	maxBodyBytes      = 256 << 10
+	maxDiscardedBytes = 4 << 20
 	// pooledBufferBytes holds a typical body of 3 to 8 KB.
 	pooledBufferBytes = 16 << 10
 	// requestBytes is what a typical request retains: the connection's buffers and
@@ -35,6 +36,10 @@ var (
 // readChain returns the DER certificates of an add-chain or add-pre-chain request.
 func readChain(request *http.Request, deadline time.Time, reservation *admission.Reservation) ([][]byte, error) {
 	if request.ContentLength > maxBodyBytes {
+		// Closing with unread bytes resets the connection, which can destroy the response.
+		if request.ContentLength <= maxDiscardedBytes && request.Header.Get("Expect") == "" {
+			_, _ = io.Copy(io.Discard, request.Body)
+		}
 		return nil, errBodyTooLarge
 	}
 	if err := reservation.Grow(requestBytes, memoryLimitPercents[priorityPrecertificate]); err != nil {

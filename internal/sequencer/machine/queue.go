@@ -82,8 +82,8 @@ type request struct {
 // an error.
 func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
 	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
-		// An empty request is a health probe, which must not cost a commit.
-		if len(submissions) == 0 && s.term != nil {
+		// An empty request is a probe. It waits for a commit only while commits are stalled.
+		if len(submissions) == 0 && s.isServing() && s.encodeHeartbeat() != nil {
 			done(nil, nil)
 			return nil
 		}
