@@ -63,12 +63,6 @@ A probe timed out after one interval, so a slow answer counted as none, and a sl
 Now a probe may take two or three intervals, and a miss counts only if the observer can read the lock within half an interval.
 Both changes were made together, after the measurements above. The cost is that nobody is marked down while lock reads take over 0.5 s.
 
-## A frozen original is probed once
-
-A moved node whose old address accepted connections without answering took 30 s to be ready: its peers probed that address
-for 10 s, and then each attempt to register did. The node now probes while its peers do, and reuses a timeout for 10 s.
-An in-process test registers after 10 s. A refused connection is not reused, because repeating it costs nothing.
-
 ## Limits
 
 - Nothing above 100 nodes has a valid measurement.
@@ -76,3 +70,9 @@ An in-process test registers after 10 s. A refused connection is not reused, bec
   Batched deltas, relayed by the lock nodes' registries, would remove that from etcd.
 - Above 32 nodes `status.json` shows other nodes from the table, which describes a restarted node's previous boot until it registers.
 - A lock that loses its keys loses the tombstones of removed nodes. One that `seeds` still lists reappears as `down` on nodes that restart.
+
+## Reusing a timed-out clone probe (tried and removed)
+
+A node whose old address is silent probes it three times in series, and is ready after 30 s. Commit `fca731d` reused the
+first timeout, which gave 10 s. The clone test then failed: the partition healed in between, and the clone replaced its live
+original on the strength of the old verdict. Each registration probes afresh again.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,9 +31,6 @@ func (r *Registry) Admit(ctx context.Context) error {
 	if err := r.checkNoOtherBoot(ctx, self.Name, self.Address, r.bootID); err != nil {
 		return err
 	}
-	// The peers probe the previous address too, so the timeouts overlap.
-	ownVerdict := make(chan error, 1)
-	go func() { ownVerdict <- r.checkPreviousAddress(ctx, r.getRow(self.Name).Address) }()
 	// The first verdict suffices, so one frozen peer delays no restart.
 	recipients := r.listRecipients()
 	verdicts := make(chan error, len(recipients))
@@ -46,32 +42,10 @@ func (r *Registry) Admit(ctx context.Context) error {
 			return toCloneError(err)
 		}
 	}
-	return <-ownVerdict
-}
-
-// timedOutProbe is the last probe of this node's previous address that timed out.
-type timedOutProbe struct {
-	// mutex is held during a probe, so that a concurrent caller can reuse its result.
-	mutex     sync.Mutex
-	address   string
-	startTime time.Time
-}
-
-// checkPreviousAddress returns an error that wraps ErrClone if another boot of this
-// node answers at address. A timeout is reused for one further cloneProbeTimeout.
-func (r *Registry) checkPreviousAddress(ctx context.Context, address string) error {
-	last := &r.timedOutProbe
-	last.mutex.Lock()
-	defer last.mutex.Unlock()
-	if address == r.options.Self.Address || address == last.address && time.Since(last.startTime) < 2*cloneProbeTimeout {
-		return nil
+	if previous := r.getRow(self.Name).Address; previous != self.Address {
+		return r.checkNoOtherBoot(ctx, self.Name, previous, r.bootID)
 	}
-	startTime := time.Now()
-	err := r.checkNoOtherBoot(ctx, r.options.Self.Name, address, r.bootID)
-	if err == nil && time.Since(startTime) >= cloneProbeTimeout {
-		last.address, last.startTime = address, startTime
-	}
-	return err
+	return nil
 }
 
 // toCloneError returns nil unless err is a refusal by Announce.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -301,32 +300,6 @@ func TestMovedNodeIsFoundWithoutTheLock(t *testing.T) {
 	c.waitForNode(c.nodes, "n3", "moved and ready", func(node topology.Node) bool {
 		return node.Address == moved.Address && node.State == topology.StateReady
 	})
-}
-
-func TestMovedNodeProbesFrozenOriginalOnce(t *testing.T) {
-	c := startCluster(t, 4)
-	original := c.peers.Peers[2]
-	c.nodes[2].stop()
-	// The kernel completes connections that the listener never accepts.
-	frozen, err := net.Listen("tcp", original.Address)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer frozen.Close()
-	moved, startTime := c.peers.Add("n3", original.Roles...), time.Now()
-	registry, err := c.admitNode(moved, "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	admissionTime := time.Now()
-	c.runNode(moved, registry)
-	c.waitUntil("n3 is registered", registry.Synced)
-	t.Logf("registered after %v", time.Since(startTime))
-	registry.timedOutProbe.mutex.Lock()
-	defer registry.timedOutProbe.mutex.Unlock()
-	if probeTime := registry.timedOutProbe.startTime; probeTime.IsZero() || probeTime.After(admissionTime) {
-		t.Errorf("the last probe started at %v, expected during Admit, which returned at %v", probeTime, admissionTime)
-	}
 }
 
 func TestCacheFile(t *testing.T) {

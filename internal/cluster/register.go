@@ -47,7 +47,7 @@ func (r *Registry) keepRegistered(ctx context.Context) error {
 			}
 			continue
 		case !isOwnBoot && stored.Address != actual.Address:
-			if err := r.checkPreviousAddress(ctx, stored.Address); err != nil {
+			if err := r.checkNoOtherBoot(ctx, actual.Name, stored.Address, r.bootID); err != nil {
 				return err
 			}
 		}

@@ -65,8 +65,6 @@ type Registry struct {
 	isRegistered atomic.Bool // the lock has held this boot's record
 	isFollowing  atomic.Bool // the last attempt to read the lock succeeded
 
-	timedOutProbe timedOutProbe
-
 	mutex sync.Mutex
 	self  topology.Node
 	table table
