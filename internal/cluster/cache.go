@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 // cache is the content of Options.CacheFile.
@@ -55,18 +55,33 @@ func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 }
 
 // keepCache rewrites the cache file after changes, at most once per probe interval.
+// A removal is written at once: after a cold start, a stale cache would restore the node.
 func (r *Registry) keepCache(ctx context.Context) error {
 	for {
 		changed := r.Changed()
 		if r.Synced() {
-			if err := r.writeCache(r.Nodes()); err != nil {
+			nodes := r.Nodes()
+			if err := r.writeCache(nodes); err != nil {
 				r.options.Logger.Warn("cannot cache the membership table", "error", err)
 			}
-			wait.Sleep(ctx, r.getProbeInterval()+100*r.getPublishDelay())
+			r.waitForRemoval(ctx, nodes, r.getProbeInterval()+100*r.getPublishDelay())
 		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-changed:
+		}
+	}
+}
+
+// waitForRemoval returns when the table has fewer nodes than cached, or after timeout.
+func (r *Registry) waitForRemoval(ctx context.Context, cached []topology.Node, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for changed := r.Changed(); len(r.Nodes()) >= len(cached); changed = r.Changed() {
+		select {
+		case <-ctx.Done():
+			return
 		case <-changed:
 		}
 	}
