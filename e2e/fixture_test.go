@@ -261,6 +261,10 @@ func (cluster fixture) requireRefusals(nodes ...*harness.Node) {
 // and that the whole history keeps every promise.
 func (cluster fixture) requireRecovery() {
 	cluster.HealNetwork()
+	cluster.requireService()
+}
+
+func (cluster fixture) requireService() {
 	cluster.waitUntilReady(cluster.Nodes...)
 	cluster.waitForWrites(cluster.Nodes...)
 	cluster.verifyHistory()

@@ -64,8 +64,11 @@ func TestSchedule02ResumedSequencerWithRolledBackMemberSignsNothing(t *testing.T
 	cluster.requireNoCheckpoint(nodeB, nodeC)
 
 	// The etcd cluster itself has forked; the member that kept the lost writes cannot rejoin.
+	// Its links stay cut, because a delayed heartbeat from it makes the restored etcd member panic.
 	cluster.killNodes(cluster.EtcdMembers[0])
-	cluster.requireRecovery()
+	cluster.Reconnect(nodeList{nodeA}, machineB)
+	cluster.Reconnect(nodeList{nodeA}, machineC)
+	cluster.requireService()
 }
 
 // Nearest form: the sequencer keeps the lock and resends whatever B lacks, while

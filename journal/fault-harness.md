@@ -63,3 +63,12 @@ The first run with the embedded lock violated no safety check, and hit two liven
 - Schedule 10 first expected a node to discard another log's WAL. It exits and names both log IDs, which loses no data.
 - Twelve clusters in parallel, at a load average of 160, failed by timeout: even `status.json` took over 3 s. The limits
   were left unchanged. With five in parallel, at a load average of about 90, each of the 25 fault kinds passed.
+
+## Two failures that were the tests' own
+
+- Schedule 2 failed once in about ten runs. Healing the network delivered a heartbeat that the proxy had held from the
+  killed external etcd member, and the restored member panicked (`tocommit out of range`), so the lock had no quorum. The dead
+  member's links now stay cut. The assertions and timeouts are unchanged.
+- `cold-starts --count 50 --seed 85` exited with 75 of 856,235 submissions unanswered. For the one traced in the record, the
+  client's exponential backoff had placed its attempts in later total outages, until it gave up after 60 s; all 75 ended
+  on a refused connection. The history verified. The harness still reports that as a failure.
