@@ -151,7 +151,9 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 	writeCopies(0, intact)
 	foreign := buildForeignSegment(t)
 	for _, node := range cluster.nodes[2:] {
+		node.stop()
 		node.writeFile(getID(0), foreign)
+		node.start()
 	}
 	requireNoError(t, os.Remove(wiped.getPath(getID(0))))
 	for _, report := range wiped.store.VerifyCopies(t.Context(), getID(0), getRoot(t, 0)) {
@@ -159,11 +161,21 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 			t.Fatalf("node %s reported a verified copy", report.Node)
 		}
 	}
-	wiped.waitUntilBlockedBy(errWriteSetDown.Error())
-	time.Sleep(observationPeriod)
-	if _, err := os.Stat(wiped.getPath(getID(0))); err == nil || len(wiped.store.Waiting()) == 0 {
-		t.Fatalf("node accepted an unverified copy (Stat error %v)", err)
+	requireNoCopy := func() {
+		time.Sleep(observationPeriod)
+		for _, node := range cluster.nodes[2:] {
+			_, err := os.Stat(node.getPath(getID(0)))
+			requireNoError(t, err) // The foreign copies must still be on offer.
+		}
+		if _, err := os.Stat(wiped.getPath(getID(0))); err == nil || len(wiped.store.Waiting()) == 0 {
+			t.Fatalf("node accepted an unverified copy (Stat error %v)", err)
+		}
 	}
+	wiped.waitUntilBlockedBy(errWriteSetDown.Error())
+	requireNoCopy()
+	wiped.wipe()
+	wiped.start()
+	requireNoCopy()
 	cluster.isWriteSetDown.Store(false)
 	intact.start()
 	wiped.waitUntilReady()
