@@ -52,6 +52,9 @@ nearly every step starts on a core that was asleep, and the same parsing costs 5
 
 The index's change is in [its own entry](dedup-store.md).
 
+Beside the peers at 4,000 connections, the medians were 431, 409 and 704 µs against TesseraCT's 855, 889 and 2,580 (RSA-2048,
+P-256, P-384). At 1,024 connections, on another machine, ours were 327, 316 and 570.
+
 The goal of a quarter of the peers' CPU is missed, and the roofline above says that this design cannot reach it for RSA-2048 or
 P-256: `net/http`, one signature and one verification take 135 µs before anything is replicated. What remains untried: a
 cheaper HTTP server library, streams instead of unary calls, and one lock transaction for several shards.
