@@ -69,7 +69,7 @@ func (r *run) readCorpus(emit func(*leaf) error) error {
 	}
 	return reader.ForEach(func(next *leaf) error {
 		if next.Log < 0 || next.Log >= len(r.logs) || next.Issuer < 0 || next.Issuer >= len(r.issuers) ||
-			next.Class > history.ClassOld || len(next.DER) < corruptedByteCount {
+			next.Class > history.ClassOld || len(next.DER) < corruptionEnd {
 			return fmt.Errorf("corpus %s has a malformed leaf", path)
 		}
 		return emit(next)

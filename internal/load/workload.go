@@ -20,8 +20,9 @@ const (
 	recentPoolSize = 1 << 12
 	oldPoolSize    = 1 << 15
 	maxLookahead   = 1 << 15
-	// corruptedByteCount signature bytes are replaced, so invalid leaves are unique.
-	corruptedByteCount = 8
+	// DER[corruptionStart:corruptionEnd] lies within the serial number of a testca leaf.
+	corruptionStart = 20
+	corruptionEnd   = corruptionStart + 8
 )
 
 // harmonicNumbers[i] is the sum of 1/k for k from 1 to i+1.
@@ -160,15 +161,17 @@ func (w *workload) drawEarlierLeaf() *leaf {
 	return w.recent[(w.leafCount-1-age)%recentPoolSize]
 }
 
-// corruptLeaf mostly damages the signature, which is the most expensive fault
-// for a log to find, and otherwise truncates the DER.
+// corruptLeaf mostly invalidates the signature, which is the most expensive fault
+// for a log to find, and otherwise truncates the DER. It changes the signed content,
+// because a precertificate that differs only in its signature is a duplicate.
 func (w *workload) corruptLeaf(corrupted leaf) *leaf {
 	corrupted.Key, corrupted.ChainDigest = nil, nil
-	offset := len(corrupted.DER) - corruptedByteCount
-	original := binary.BigEndian.Uint64(corrupted.DER[offset:])
-	corrupted.DER = slices.Clip(corrupted.DER[:offset])
+	corrupted.DER = slices.Clone(corrupted.DER)
 	if w.random.IntN(4) > 0 {
-		corrupted.DER = binary.BigEndian.AppendUint64(corrupted.DER, original^(w.random.Uint64()|1))
+		serial := corrupted.DER[corruptionStart:corruptionEnd]
+		binary.BigEndian.PutUint64(serial, binary.BigEndian.Uint64(serial)^(w.random.Uint64()|1))
+	} else {
+		corrupted.DER = corrupted.DER[:len(corrupted.DER)-1]
 	}
 	return &corrupted
 }
