@@ -88,3 +88,10 @@ A checker tested only against our own formats could share our misreading of them
 v0.1.1 (8,725 receipts, 455 checkpoints, 238 tile reads) passed every P1, P2 and P3 rule. The checker reported status
 500 for valid submissions and write gaps, nearly all while the machine was overloaded, and different signatures for
 duplicates, which static-ct-api permits and our P5 does not.
+
+## Invalid leaves
+
+`--invalid-share` first replaced signature bytes of an earlier leaf. But a precertificate's logged content excludes its
+signature, so tilelog answered such a leaf as a duplicate, and `verify-history` reported 88 false violations beside 32,154
+receipts. Verifying the signatures of duplicates would have hidden that, at the cost of one verification each. The generator
+changes the serial number instead. `TestInvalidSubmissionsGetNoReceipt` fails with the old generator.

@@ -76,3 +76,10 @@ Both changes were made together, after the measurements above. The cost is that 
 A node whose old address is silent probes it three times in series, and is ready after 30 s. Commit `fca731d` reused the
 first timeout, which gave 10 s. The clone test then failed: the partition healed in between, and the clone replaced its live
 original on the strength of the old verdict. Each registration probes afresh again.
+
+## A removed node returns after a cold start (open)
+
+The first guess was that only the delay before the membership cache is written could restore a removed node, so commit
+`52bde6c` caches a removal at once. That covers current disks only. In 2 of 2 cold starts with one disk from before the removal, the
+restored node listed the removed one again; 8 of 18 `status` calls reported degraded, and `node remove` succeeded on the
+third attempt. No receipt was affected. Untried: keeping tombstones in the cache, so that current disks override a stale one.
