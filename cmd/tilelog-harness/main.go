@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
 	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
-		newColdStartsCommand(space), newSlowNodeCommand(space), newSaturateCommand(space),
+		newColdStartsCommand(space), newSlowNodeCommand(space), newSaturateCommand(space), newIdleCommand(space),
 		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
 	return root
 }

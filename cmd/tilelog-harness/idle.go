@@ -1,0 +1,24 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/harness/scenario"
+)
+
+func newIdleCommand(space *workspace) *cobra.Command {
+	command := &cobra.Command{Use: "idle", Args: cobra.NoArgs, Short: "Measure the CPU, memory, sockets and traffic of idle nodes"}
+	var options scenario.IdleOptions
+	command.Flags().DurationVar(&options.WarmUp, "warm-up", 75*time.Second, "delay before the measurement; unused connections close after 1m")
+	command.Flags().DurationVar(&options.Duration, "duration", 30*time.Second, "length of the measurement")
+	command.RunE = func(*cobra.Command, []string) error {
+		options.Output = command.OutOrStdout()
+		return space.runOnDev(command, "", func(cluster *harness.Cluster) error {
+			return scenario.MeasureIdleCost(command.Context(), cluster, options)
+		})
+	}
+	return command
+}
