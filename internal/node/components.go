@@ -286,11 +286,12 @@ func (n *node) openPublicAPI(c *components) error {
 			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
 				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,
 			}),
-			Tiles:      c.tiles,
-			Clients:    clients,
-			Congestion: congestion,
-			Refusals:   refusals,
-			Registerer: n.metrics,
+			DescribeShard: c.writeSets.Describe,
+			Tiles:         c.tiles,
+			Clients:       clients,
+			Congestion:    congestion,
+			Refusals:      refusals,
+			Registerer:    n.metrics,
 		})
 	}
 	c.publicServer = public.NewServer(public.Options{Submit: c.submissions, Read: reads, Refusals: refusals, Routes: n.listDocumentRoutes(c, refusals)})

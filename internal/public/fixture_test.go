@@ -29,6 +29,7 @@ import (
 	"navarretrust.example/tilelog/internal/submit"
 	"navarretrust.example/tilelog/internal/testca"
 	"navarretrust.example/tilelog/internal/tiles/tilestest"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 const (
@@ -55,6 +56,8 @@ type backend struct {
 	// The overrides, while set, replace the respective call.
 	overrideLookup atomic.Pointer[func(context.Context) (dedup.Result, error)]
 	overrideSubmit atomic.Pointer[func(context.Context) (sequencer.Result, error)]
+	// modifyDescription, while set, changes what the write set reports.
+	modifyDescription atomic.Pointer[func(context.Context, *writeset.Description) error]
 
 	lookupCalls, submitCalls, falseHits, staleMisses atomic.Int64
 
@@ -114,6 +117,14 @@ func (b *backend) Submit(ctx context.Context, _ ct.ShardName, submissions []sequ
 	return results, nil
 }
 
+func (b *backend) describeShard(ctx context.Context, name ct.ShardName) (description writeset.Description, err error) {
+	description.Checkpoint, err = b.ReadCheckpoint(ctx, name)
+	if modify := b.modifyDescription.Load(); modify != nil {
+		err = (*modify)(ctx, &description)
+	}
+	return description, err
+}
+
 // fixture is the public server of one node, on loopback.
 type fixture struct {
 	*backend
@@ -137,7 +148,7 @@ func newFixture(test testing.TB) *fixture {
 	f.submit = submit.NewHandler(submit.Options{
 		Shards: []submit.Shard{{Signer: f.Signer, Policy: chain.Policy{NotAfterEnd: time.Now().AddDate(1, 0, 0)}}},
 		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
-		Congestion: congestion,
+		Congestion: congestion, DescribeShard: f.describeShard,
 	})
 	f.server.Config = NewServer(Options{
 		Submit:   f.submit,

@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 // holdTimeout bounds everything from the request's header to signing, including
@@ -60,8 +61,10 @@ type Options struct {
 	Roots     *roots.Store
 	Index     Index
 	Sequencer Sequencer
-	Tiles     *tiles.Reader
-	Clients   admission.Identifier
+	// DescribeShard queries a majority of a write set.
+	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	Tiles         *tiles.Reader
+	Clients       admission.Identifier
 	// Congestion receives the latencies of new entries.
 	Congestion *admission.Congestion
 	Refusals   *refusal.Writer
@@ -77,8 +80,10 @@ type Handler struct {
 	tiles     *tiles.Reader
 	clients   admission.Identifier
 	refusals  *refusal.Writer
-	prober    *tiles.Prober
 	metrics   metrics
+
+	prober        *tiles.Prober
+	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
 
 	memory     *admission.Memory
 	processors *processorQueue
@@ -111,7 +116,7 @@ func NewHandler(options Options) *Handler {
 		congestion: options.Congestion,
 		processors: newProcessorQueue(),
 	}
-	h.prober = options.Tiles.NewProber(h.checkProgress)
+	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProgress), options.DescribeShard
 	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
 	for _, shard := range options.Shards {
 		name := shard.Signer.Name

@@ -22,14 +22,21 @@ func (h *Handler) CheckHealth(ctx context.Context) error {
 	if h.isDraining.Load() {
 		return errors.New("the node is shutting down")
 	}
-	var errs []error
+	var probes []*sequencerProbe
 	for _, shard := range h.shards {
-		errs = append(errs, h.checkReachability(shard))
+		if probe := h.startProbe(shard); probe != nil {
+			probes = append(probes, probe)
+		}
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err := h.prober.ProbeShards(ctx); err != nil {
 		return err
 	}
-	return h.prober.ProbeShards(ctx)
+	for _, probe := range probes {
+		if <-probe.done; probe.err != nil {
+			return probe.err
+		}
+	}
+	return nil
 }
 
 func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {

@@ -26,16 +26,3 @@ func TestCommitGap(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyCommitsWithoutThisNodeAreMissed(t *testing.T) {
-	var tracked reachability
-	for i, probe := range []struct {
-		timestamp ct.Timestamp
-		err       error
-		expected  int
-	}{{5, errTakeover, 1}, {5, errTakeover, 1}, {6, errTakeover, 2}, {0, nil, 0}, {7, errTakeover, 1}} {
-		if tracked.recordProbe(probe.timestamp, probe.err); tracked.missedCommits != probe.expected {
-			t.Errorf("probe %d: missedCommits is %d, expected %d", i, tracked.missedCommits, probe.expected)
-		}
-	}
-}

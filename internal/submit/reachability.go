@@ -5,66 +5,93 @@ import (
 	"sync"
 	"time"
 
-	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
+// journal/health.md explains these values.
 const (
 	sequencerProbeInterval = time.Second
-	// maxMissedCommits probes span more than a takeover.
-	maxMissedCommits = 3
+	// probeValidity is how long a passed probe counts, so one slow answer fails no check.
+	probeValidity = 3 * time.Second
+	// A probe queries the write set after slowProbeDelay without an answer, and
+	// again after a further heartbeatWindow.
+	slowProbeDelay  = 100 * time.Millisecond
+	heartbeatWindow = 400 * time.Millisecond
 )
 
-// reachability detects a sequencer that commits, but that this node cannot reach.
+// reachability detects a sequencer that is serving, but that this node cannot reach.
+// Only health checks start probes.
 type reachability struct {
-	mutex     sync.Mutex
-	isProbing bool
-	probedAt  time.Time
-	// missedCommits counts the failed probes since the last success that each found a
-	// checkpoint newer than timestamp. A halted shard adds none.
-	missedCommits int
-	timestamp     ct.Timestamp
-	err           error
+	mutex sync.Mutex
+	// latest is nil before the first health check.
+	latest              *sequencerProbe
+	isProbing           bool
+	startedAt, passedAt time.Time
 }
 
-// checkReachability returns the verdict of earlier probes and starts the next, so
-// that a frozen sequencer does not delay a health check.
-func (h *Handler) checkReachability(shard *shardState) error {
+type sequencerProbe struct {
+	// Closing done publishes err.
+	done chan struct{}
+	err  error
+}
+
+// startProbe starts a probe if one is due. It returns nil if a probe passed within
+// probeValidity, and otherwise the probe whose result decides the health check.
+func (h *Handler) startProbe(shard *shardState) *sequencerProbe {
 	r := &shard.reachability
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isProbing && time.Since(r.probedAt) >= sequencerProbeInterval {
-		r.isProbing, r.probedAt = true, time.Now()
-		go func() { r.recordProbe(h.probeSequencer(shard)) }()
+	if !r.isProbing && time.Since(r.startedAt) >= sequencerProbeInterval {
+		probe := &sequencerProbe{done: make(chan struct{})}
+		r.latest, r.isProbing, r.startedAt = probe, true, time.Now()
+		go func() {
+			defer close(probe.done)
+			probe.err = h.probeSequencer(shard)
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			if r.isProbing = false; probe.err == nil {
+				r.passedAt = time.Now()
+			}
+		}()
 	}
-	if r.missedCommits < maxMissedCommits {
+	if time.Since(r.passedAt) < probeValidity {
 		return nil
 	}
-	return refusal.SequencerUnavailable.Errorf("shard %s commits, but this node cannot reach its sequencer: %w", shard.Signer.Name, r.err)
+	return r.latest
 }
 
-// probeSequencer sends an empty batch. It returns an error, with the time of the
-// last commit, only if that fails although the shard is committing.
-func (h *Handler) probeSequencer(shard *shardState) (ct.Timestamp, error) {
+// probeSequencer sends empty batches. It returns an error only if none is answered
+// while the shard commits and the write set receives heartbeats in one epoch, which
+// excludes a halted shard, a failed sequencer and a takeover.
+func (h *Handler) probeSequencer(shard *shardState) error {
 	name := shard.Signer.Name
-	ctx, cancel := context.WithTimeout(context.Background(), holdTimeout)
+	// An answer cancels ctx.
+	ctx, cancel := context.WithTimeout(context.Background(), tiles.ProbeTimeout)
 	defer cancel()
-	_, submitErr := shard.submissions.send(ctx, name, nil)
-	if submitErr != nil {
-		if checkpoint, err := h.tiles.ReadCheckpoint(context.Background(), name); err == nil && h.checkProgress(name, checkpoint) == nil {
-			return checkpoint.Timestamp, submitErr
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil {
+			if _, err := shard.submissions.send(ctx, name, nil); err == nil {
+				return
+			}
+			wait.Sleep(ctx, maxRetryDelay)
 		}
+	}()
+	if wait.Sleep(ctx, slowProbeDelay); ctx.Err() != nil {
+		return nil
 	}
-	return 0, nil
-}
-
-func (r *reachability) recordProbe(timestamp ct.Timestamp, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil {
-		r.missedCommits = 0
-	} else if timestamp > r.timestamp {
-		r.missedCommits++
+	before, err := h.describeShard(ctx, name)
+	isCommitting := err == nil && h.checkProgress(name, before.Checkpoint) == nil
+	if !isCommitting || before.HeartbeatAge > heartbeatWindow {
+		return nil
 	}
-	r.isProbing, r.timestamp, r.err = false, timestamp, err
+	if wait.Sleep(ctx, heartbeatWindow); ctx.Err() != nil {
+		return nil
+	}
+	if after, err := h.describeShard(ctx, name); err == nil && ctx.Err() == nil && after.Epoch == before.Epoch && after.HeartbeatAge < heartbeatWindow {
+		return refusal.SequencerUnavailable.Errorf("shard %s commits, but this node cannot reach its sequencer %s", name, after.Sequencer)
+	}
+	return nil
 }

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	probeTimeout = 750 * time.Millisecond
+	// ProbeTimeout bounds a health check.
+	ProbeTimeout = 750 * time.Millisecond
 	// probeHedgeDelay is how long the shard that passed last is probed alone.
 	probeHedgeDelay = 25 * time.Millisecond
 )
@@ -30,7 +31,7 @@ func (r *Reader) NewProber(checkCheckpoint func(ct.ShardName, ct.Checkpoint) err
 
 // ProbeShards returns nil once any shard is healthy, or the errors of all shards.
 func (p *Prober) ProbeShards(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	results := make(chan error, len(p.reader.shards))
 	lastHealthy := p.lastHealthy.Load()

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -87,6 +88,8 @@ type Description struct {
 	// Sequencer owns the highest Epoch promised, and may still be taking over.
 	Sequencer topology.NodeName
 	Epoch     protocol.EpochCounter
+	// HeartbeatAge is the lowest among the members that hold the tail of Epoch.
+	HeartbeatAge time.Duration
 	// NextWriteSet is set while the write set changes.
 	WriteSet, NextWriteSet protocol.WriteSet
 	// A retired shard is also frozen.
@@ -109,6 +112,12 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 	for _, report := range result.reports {
 		if report.Promised.Counter > description.Epoch {
 			description.Sequencer, description.Epoch = report.Promised.Owner, report.Promised.Counter
+		}
+	}
+	description.HeartbeatAge = math.MaxInt64
+	for _, report := range result.reports {
+		if report.Head.Epoch.Counter == description.Epoch {
+			description.HeartbeatAge = min(description.HeartbeatAge, report.HeartbeatAge)
 		}
 	}
 	if result.err == nil {
