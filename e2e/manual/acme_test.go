@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/harness/ports"
 	"navarretrust.example/tilelog/internal/pki"
 )
@@ -58,8 +59,8 @@ func (s *site) startPebble(challengePort, validitySeconds int) string {
 	defer loopback.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(loopback.TLS.Certificates[0].PrivateKey)
 	require.NoError(s.t, err)
-	require.NoError(s.t, pki.WritePEM(s.join("pebble.key"), "PRIVATE KEY", key, 0o600))
-	require.NoError(s.t, pki.WritePEM(s.join("pebble.pem"), "CERTIFICATE", loopback.Certificate().Raw, 0o600))
+	require.NoError(s.t, durable.WritePrivateFile(s.join("pebble.key"), pki.EncodePEM("PRIVATE KEY", key)))
+	require.NoError(s.t, durable.WritePrivateFile(s.join("pebble.pem"), pki.EncodePEM("CERTIFICATE", loopback.Certificate().Raw)))
 	s.environment = append(s.environment, "SSL_CERT_FILE="+s.join("pebble.pem"))
 
 	reserveAddress := func() string { return ports.FormatAddress(s.reservePorts(1)) }

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/harness"
 	"navarretrust.example/tilelog/internal/harness/ports"
 	"navarretrust.example/tilelog/internal/harness/process"
@@ -111,7 +112,7 @@ func (s *site) readFile(path string) string {
 }
 
 func (s *site) writeFile(name, content string) {
-	require.NoError(s.t, pki.WriteFile(filepath.Join(s.workstation, name), []byte(content), 0o600))
+	require.NoError(s.t, durable.WritePrivateFile(filepath.Join(s.workstation, name), []byte(content)))
 }
 
 func (s *site) reservePorts(count int) int {

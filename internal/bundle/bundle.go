@@ -22,6 +22,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -156,5 +157,5 @@ func copyPrivateFile(source, destination string) error {
 	if err != nil {
 		return err
 	}
-	return pki.WriteFile(destination, content, 0o600)
+	return durable.WritePrivateFile(destination, content)
 }

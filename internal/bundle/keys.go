@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/pki"
 )
 
@@ -38,7 +39,7 @@ func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, mayGener
 	originFile := d.join("log-keys", string(shard.Name)+".origin")
 	content, err := config.ReadTextFile(originFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return pki.WriteFile(originFile, []byte(shard.Origin+"\n"), 0o644)
+		return durable.WriteFile(originFile, []byte(shard.Origin+"\n"))
 	}
 	if stored := strings.TrimSpace(string(content)); err == nil && stored != shard.Origin {
 		return fmt.Errorf("the origin cannot change from %q to %q; if the shard was never created, delete %s", stored, shard.Origin, originFile)
@@ -69,5 +70,5 @@ func (d Directory) createLogKey(shard config.Shard, mayGenerate bool) (err error
 	if err != nil {
 		return err
 	}
-	return pki.WritePEM(d.PublicKeyFile(shard.Name), "PUBLIC KEY", der, 0o644)
+	return durable.WriteFile(d.PublicKeyFile(shard.Name), pki.EncodePEM("PUBLIC KEY", der))
 }

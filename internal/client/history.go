@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/staticlog"
 )
 
@@ -58,14 +58,14 @@ func (h *history) loadState() (err error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.MkdirAll(h.directory, 0o755)
+	return durable.CreateDirectory(h.directory)
 }
 
 func (h *history) saveFile(suffix string, content []byte) error {
 	if h.directory == "" {
 		return nil
 	}
-	return renameio.WriteFile(h.formatPath(suffix), content, 0o644)
+	return durable.WriteFile(h.formatPath(suffix), content)
 }
 
 func (h *history) setConflict(notes []byte) {

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
-	"github.com/google/renameio/v2"
+
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 // Load reads the file at path, applies defaults, resolves relative paths
@@ -74,7 +75,7 @@ func (n *Node) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, 0o644)
+	return durable.WriteFile(path, content)
 }
 
 // ApplyDefaults sets the optional fields that are empty.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/goccy/go-yaml"
-	"github.com/google/renameio/v2"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 // OperatorFile is the name of an operator directory's configuration.
@@ -56,5 +56,5 @@ func (o *Operator) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, OperatorFile), content, 0o644)
+	return durable.WriteFile(filepath.Join(directory, OperatorFile), content)
 }

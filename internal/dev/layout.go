@@ -10,10 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"navarretrust.example/tilelog/internal/bundle"
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/testca"
 	"navarretrust.example/tilelog/internal/topology"
@@ -159,5 +158,5 @@ func writeJSON[T any](path string, value T) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(content, '\n'), 0o644)
+	return durable.WriteFile(path, append(content, '\n'))
 }

@@ -8,8 +8,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/pki"
 )
 
 // tombstoneDirectory has one empty file for each log ID whose storage was deleted.
@@ -59,7 +59,7 @@ func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
 	if slices.ContainsFunc(n.keys.Logs, func(log *ct.Log) bool { return log.Name == name || log.ID == logID }) {
 		return fmt.Errorf("shard %s is still in the node's configuration", name)
 	}
-	if err := pki.WriteFile(n.getTombstonePath(logID), nil, 0o644); err != nil {
+	if err := durable.WriteFile(n.getTombstonePath(logID), nil); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(n.joinDataPath(walDirectory), string(name)))

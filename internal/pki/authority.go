@@ -13,8 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -118,9 +117,9 @@ func (a *Authority) Renew(directory string, name topology.NodeName, roles ...top
 func (a *Authority) writeCAFile(path string) error {
 	var content []byte
 	for _, authority := range append([]*Authority{a}, a.AlsoTrusted...) {
-		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.keyPair.Leaf.Raw})...)
+		content = append(content, EncodePEM("CERTIFICATE", authority.keyPair.Leaf.Raw)...)
 	}
-	return WriteFile(path, content, 0o644)
+	return durable.WriteFile(path, content)
 }
 
 // writeKeyPair certifies a new key. A nil issuer makes the certificate self-signed.
@@ -137,7 +136,7 @@ func writeKeyPair(files Files, template *x509.Certificate, issuer *tls.Certifica
 	if err != nil {
 		return err
 	}
-	return WritePEM(files.CertificateFile, "CERTIFICATE", der, 0o644)
+	return durable.WriteFile(files.CertificateFile, EncodePEM("CERTIFICATE", der))
 }
 
 // CreateKeyFile generates a P-256 key and writes it to path as PKCS #8, mode 0600.
@@ -150,22 +149,10 @@ func CreateKeyFile(path string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, WritePEM(path, "PRIVATE KEY", der, 0o600)
+	return key, durable.WritePrivateFile(path, EncodePEM("PRIVATE KEY", der))
 }
 
-// WritePEM atomically writes one PEM block to path, creating its directory.
-func WritePEM(path, blockType string, der []byte, mode os.FileMode) error {
-	return WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), mode)
-}
-
-// WriteFile atomically writes content to path with exactly mode, creating its directory.
-func WriteFile(path string, content []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	// renameio gives the new file the mode of the one that it replaces.
-	if err := os.Chmod(path, mode); err != nil && !os.IsNotExist(err) {
-		return err
-	}
-	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)))
+// EncodePEM returns der as one PEM block.
+func EncodePEM(blockType string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})
 }

@@ -20,8 +20,8 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/publictls/publictlspb"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -154,7 +154,7 @@ func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
 	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
 	content, err := encodeKeyPair(certificate)
 	if err == nil {
-		err = pki.WriteFile(s.options.File, content, 0o600)
+		err = durable.WritePrivateFile(s.options.File, content)
 	}
 	if err != nil {
 		slog.Warn("cannot store the ACME certificate", "error", err)

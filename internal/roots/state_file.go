@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/google/renameio/v2"
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 const stateVersion = 1
@@ -51,7 +51,7 @@ func (m *Manager) saveState() error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(m.options.StatePath, content, 0o600); err != nil {
+	if err := durable.WritePrivateFile(m.options.StatePath, content); err != nil {
 		return err
 	}
 	m.savedDigest = digest

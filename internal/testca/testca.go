@@ -19,8 +19,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 // KeyType is the key algorithm of an issuer.
@@ -77,7 +78,7 @@ func Create(directory string) error {
 		return fmt.Errorf("create test CA in %s: %w", directory, err)
 	}
 	// The roots are written last, so their presence implies a complete CA.
-	return renameio.WriteFile(rootsPath, slices.Concat(roots...), 0o644)
+	return durable.WriteFile(rootsPath, slices.Concat(roots...))
 }
 
 // Open reads a directory that Create wrote.
@@ -134,7 +135,7 @@ func createHierarchy(directory string, keyType KeyType) ([]byte, error) {
 				return err
 			}
 			content := slices.Concat(encodePEM("CERTIFICATE", issuerDER), rootPEM, encodePEM("PRIVATE KEY", keyDER))
-			return renameio.WriteFile(issuerPath(directory, keyType, rank), content, 0o600)
+			return durable.WritePrivateFile(issuerPath(directory, keyType, rank), content)
 		})
 	}
 	return rootPEM, group.Wait()

@@ -12,6 +12,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 const (
@@ -54,7 +56,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 		return nil, err
 	}
 	parent := fs.PathDir(directory)
-	if err := errors.Join(syncDirectory(fs, parent), syncDirectory(fs, fs.PathDir(parent))); err != nil {
+	if err := errors.Join(durable.SyncDirectory(fs, parent), durable.SyncDirectory(fs, fs.PathDir(parent))); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(directory)
@@ -134,7 +136,7 @@ func (l *Log) StartFile(snapshot Record) (Position, error) {
 	if err := l.fs.Rename(temporaryPath, l.formatPath(l.end.File)); err != nil {
 		return Position{}, err
 	}
-	return position, errors.Join(syncDirectory(l.fs, l.directory), l.openReader(l.end.File))
+	return position, errors.Join(durable.SyncDirectory(l.fs, l.directory), l.openReader(l.end.File))
 }
 
 // Append durably adds record, and returns the position of its payload.
@@ -200,12 +202,4 @@ func (l *Log) closeWriter() (err error) {
 		err, l.writer = l.writer.Close(), nil
 	}
 	return err
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

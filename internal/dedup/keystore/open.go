@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 )
 
 const temporarySuffix = ".tmp"
@@ -91,13 +92,7 @@ func (s *Store) loadRuns() error {
 
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
 
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (s *Store) syncDirectory(path string) error { return durable.SyncDirectory(s.options.FS, path) }
 
 // serveRequests calls work after each request, until the store's health ends.
 func (s *Store) serveRequests(requests <-chan struct{}, work func() error) {

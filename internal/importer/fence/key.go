@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/staticlog"
-	"navarretrust.example/tilelog/internal/storage/disk"
 )
 
 // KeySuffix is appended to the name of a fenced key file.
@@ -78,7 +80,7 @@ func (k Key) renameFile(log *ct.Log) error {
 			return err
 		}
 	}
-	return disk.SyncDirectory(filepath.Dir(k.File))
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(k.File))
 }
 
 func verifyKeyFile(path string, log *ct.Log) error {

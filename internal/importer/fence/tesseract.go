@@ -10,12 +10,11 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/staticlog"
-	"navarretrust.example/tilelog/internal/storage/disk"
 )
 
 // TesseraCT fences a TesseraCT log with POSIX storage. It commits by replacing
@@ -75,10 +74,7 @@ func markTreeState(ctx context.Context, stateDirectory string, published ct.Tree
 	if err := verifyCovers(committed, published); err != nil {
 		return committed, err
 	}
-	if err := renameio.WriteFile(path, append([]byte(Marker), content...), 0o644, renameio.WithTempDir(stateDirectory)); err != nil {
-		return committed, err
-	}
-	return committed, disk.SyncDirectory(stateDirectory)
+	return committed, durable.WriteFile(path, append([]byte(Marker), content...))
 }
 
 // lockFile polls, because a blocking call could not be canceled.

@@ -17,8 +17,10 @@ import (
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 )
@@ -84,7 +86,7 @@ func Open(options Options) (*Disk, error) {
 		}
 		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
 	}
-	return d, errors.Join(SyncDirectory(options.Directory), SyncDirectory(filepath.Dir(options.Directory)))
+	return d, errors.Join(durable.SyncDirectory(vfs.Default, options.Directory), durable.SyncDirectory(vfs.Default, filepath.Dir(options.Directory)))
 }
 
 func listSegments(path string) (*roaring.Bitmap, error) {
@@ -103,7 +105,7 @@ func listSegments(path string) (*roaring.Bitmap, error) {
 		}
 	}
 	// The previous process may have stopped between a rename and its fsync.
-	return held, SyncDirectory(path)
+	return held, durable.SyncDirectory(vfs.Default, path)
 }
 
 // Changed receives a value after an inventory changes. It is for one receiver.
@@ -214,13 +216,4 @@ func (d *Disk) getLogPath(logID ct.LogID) string {
 
 func (d *Disk) getPath(id segment.ID, suffix string) string {
 	return fmt.Sprintf("%s/%08d%s", d.getLogPath(id.Log), id.Index, suffix)
-}
-
-// SyncDirectory makes the creations and renames in a directory durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -9,7 +9,10 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 )
@@ -58,7 +61,7 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	if err := os.Rename(file.Name(), d.getPath(id, intactSuffix)); err != nil {
 		return d.checkFault(err)
 	}
-	if err := SyncDirectory(d.getLogPath(id.Log)); err != nil {
+	if err := durable.SyncDirectory(vfs.Default, d.getLogPath(id.Log)); err != nil {
 		return d.checkFault(err)
 	}
 	// A lost segment stays lost until DismissLoss, because one copy is not f+1.
