@@ -89,9 +89,15 @@ func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, entityTag,
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
-	if hasErrorCode(err, minio.NoSuchKey) {
-		return nil, "", nil
-	} else if err != nil {
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.NoSuchKey {
+		if response.XMLName.Local != "" {
+			return nil, "", nil
+		}
+		// minio-go gives this code to any 404 without XML, such as a reverse proxy's.
+		// Taken for absence, it would hide a rollback at a cold start.
+		err = errors.New("status 404 without an S3 error document")
+	}
+	if err != nil {
 		return nil, "", b.wrapError("GET", key, err)
 	}
 	defer body.Close()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
 )
 
 func TestCredentialsFileIsCheckedAndReadAgain(t *testing.T) {
@@ -36,4 +37,16 @@ func TestCredentialsFileIsCheckedAndReadAgain(t *testing.T) {
 	writeFile("[default]\naws_secret_access_key = s3cr3t\naws_access_key_id = new")
 	_, err = bucket.writeObject(t.Context(), "key", nil, mutableHeaders)
 	require.NoError(t, err)
+}
+
+// A reverse proxy without a backend answers 404, and says nothing about the bucket.
+func TestProxyErrorIsNotAnAbsentCheckpoint(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	file := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, []byte("[default]\naws_secret_access_key = secret\naws_access_key_id = id"), 0o600))
+	bucket, err := OpenBucket(config.Mirror{Endpoint: server.URL, Region: "test", Bucket: "bucket", CredentialsFile: file})
+	require.NoError(t, err)
+	_, err = bucket.OpenShard(&ct.Log{Name: "2027h1"}, nil).ReadHead(t.Context())
+	require.ErrorContains(t, err, "status 404 without an S3 error document")
 }
