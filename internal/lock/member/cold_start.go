@@ -27,7 +27,7 @@ func (m *Member) checkColdStart(views []peerView, majority int) error {
 			absent, isAbsenceRecent = append(absent, view.name), isAbsenceRecent || !view.hasFailedFor(absenceTimeout)
 		case !view.status.IsIdle:
 			return fmt.Errorf("%s has had a leader recently, which this node does not reach", view.name)
-		case view.name < m.options.Name:
+		case view.name < m.options.Name || m.hasYielded:
 			preceding = append(preceding, view.name)
 		}
 	}

@@ -1,10 +1,12 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -49,7 +51,11 @@ func (m *Member) getPeerURL() *url.URL {
 // initialize succeeds. The older directories stay until then.
 func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster string, initialize func(*instance) error) error {
 	directory := filepath.Join(m.options.Directory, rand.Text())
-	etcd, err := embed.StartEtcd(m.newConfig(directory, clusterState, initialCluster))
+	listenAddress, err := resolveListenAddress(m.options.ListenAddress)
+	if err := errors.Join(err, checkTLSFiles(m.options.TLS)); err != nil {
+		return err
+	}
+	etcd, err := embed.StartEtcd(m.newConfig(directory, listenAddress, clusterState, initialCluster))
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
@@ -80,11 +86,34 @@ func (m *Member) listOldDirectories(activeDirectory string) (directories []strin
 	return directories
 }
 
-func (m *Member) newConfig(directory, clusterState, initialCluster string) *embed.Config {
+// resolveListenAddress accepts what net.Listen does. etcd binds only to an IP address.
+func resolveListenAddress(address string) (string, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	if resolved.IP == nil {
+		resolved.IP = net.IPv4zero
+	}
+	return resolved.String(), nil
+}
+
+// checkTLSFiles refuses a byte order mark, after which etcd silently skips a PEM block.
+func checkTLSFiles(files pki.Files) error {
+	for _, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
+		// etcd reports a read error itself.
+		if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte("\ufeff-----")) {
+			return fmt.Errorf("%s starts with a byte order mark, which etcd cannot read; remove it", path)
+		}
+	}
+	return nil
+}
+
+func (m *Member) newConfig(directory, listenAddress, clusterState, initialCluster string) *embed.Config {
 	config := embed.NewConfig()
 	config.Name, config.Dir = string(m.options.Name), directory
 	config.ClusterState, config.InitialCluster, config.InitialClusterToken = clusterState, initialCluster, rand.Text()
-	config.ListenPeerUrls = []url.URL{{Scheme: "https", Host: m.options.ListenAddress}}
+	config.ListenPeerUrls = []url.URL{{Scheme: "https", Host: listenAddress}}
 	config.AdvertisePeerUrls = []url.URL{*m.getPeerURL()}
 	// Clients come through kvServer, which checks their roles.
 	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil

@@ -23,6 +23,9 @@ import (
 const (
 	// proposalTimeout bounds a membership change, which Raft may drop silently.
 	proposalTimeout = time.Second
+	// maxJoinDelay exceeds the time for which a learner excludes the others, so that a
+	// node whose etcd cannot start does not block them.
+	maxJoinDelay = 3 * proposalTimeout
 	// rewriteInterval is far shorter than the time for which etcd retains its WAL.
 	rewriteInterval = 5 * time.Second
 )
@@ -44,6 +47,10 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 			m.readRecords(records, learner.Config().Dir)
 			return learner.installRecords(ctx, records)
 		})
+		if err != nil {
+			m.joinDelay = min(max(2*m.joinDelay, 4*stepInterval), maxJoinDelay)
+			m.nextJoinTime = startTime.Add(m.joinDelay)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("joining through %s: %w", leader, err)

@@ -38,6 +38,8 @@ const (
 	absenceTimeout = 3 * time.Second
 	// foundingTimeout is how long each node has to found the cluster before the next one tries.
 	foundingTimeout = 5 * time.Second
+	// openingTimeout is how long a founder waits for a majority to join. Its Raft port may be unreachable.
+	openingTimeout = stepTimeout + foundingTimeout
 	// outageTimeout is how long a member may be unreachable before it is removed.
 	outageTimeout = 10 * time.Second
 )
@@ -66,6 +68,11 @@ type Member struct {
 	lifecycleMutex sync.Mutex
 	// coldStartTime is when this node began to wait for another founder, or zero.
 	coldStartTime time.Time
+	// hasYielded is set from the time that no majority joined this node's cluster until it serves again.
+	hasYielded bool
+	// joinDelay doubles with each admission after which etcd did not start, and gives nextJoinTime.
+	joinDelay    time.Duration
+	nextJoinTime time.Time
 	// membershipMutex serializes membership changes, of which Raft allows one at a time.
 	membershipMutex sync.Mutex
 	admissionTime   time.Time
@@ -117,6 +124,8 @@ func (m *Member) runStep(ctx context.Context) error {
 	case current != nil && slices.ContainsFunc(views, current.isSupersededBy):
 		m.stopInstance()
 		return errors.New("leaving a superseded membership")
+	case leader != nil && current == nil && time.Now().Before(m.nextJoinTime):
+		return *m.problem.Load()
 	case leader != nil && current == nil:
 		return m.logFailure(m.joinCluster(ctx, leader.name))
 	case leader == nil && m.isIdle():
@@ -126,11 +135,16 @@ func (m *Member) runStep(ctx context.Context) error {
 		return m.logFailure(m.foundCluster(ctx, views, majority))
 	case !current.hasLeader():
 		return errors.New("electing a leader")
+	case !current.isOpen.Load() && current.isLeader() && time.Since(current.voterTime) > openingTimeout:
+		m.stopInstance()
+		m.hasYielded = true
+		return m.logFailure(fmt.Errorf("no majority joined within %s; check that the lock nodes reach %s", openingTimeout, m.options.AdvertisedAddress))
 	case !current.isOpen.Load():
 		return fmt.Errorf("admitting members until %d vote", majority)
 	case current.isLeader():
 		m.maintainCluster(ctx, current, views, majority)
 	}
+	m.hasYielded, m.joinDelay = false, 0
 	return nil
 }
 

@@ -8,9 +8,11 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -74,13 +76,21 @@ func startCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// startNode starts a member at a new Raft address.
-func (c *testCluster) startNode(node *testNode) {
+func (c *testCluster) reserveAddress() string {
 	port, err := c.ports.Reserve(1)
 	c.checkError(err)
-	address := ports.FormatAddress(port)
+	return ports.FormatAddress(port)
+}
+
+// startNode starts a member at a new Raft address.
+func (c *testCluster) startNode(node *testNode) {
+	address := c.reserveAddress()
+	c.startNodeAt(node, address, address)
+}
+
+func (c *testCluster) startNodeAt(node *testNode, listenAddress, advertisedAddress string) {
 	node.member = New(Options{
-		Name: node.Name, Directory: node.directory, ListenAddress: address, AdvertisedAddress: address, TLS: node.Credentials.Files,
+		Name: node.Name, Directory: node.directory, ListenAddress: listenAddress, AdvertisedAddress: advertisedAddress, TLS: node.Credentials.Files,
 		Pool: node.Pool, Server: node.Server, Nodes: c.peers.Nodes, Fail: func(err error) { c.Error(err) },
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", node.Name),
 	})
@@ -104,6 +114,15 @@ func (c *testCluster) waitForVoters() {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
 				c.Fatalf("%s is waiting for %v", node.Name, node.member.Waiting())
 			}
+		}
+	}
+}
+
+func (c *testCluster) waitForProblem(node *testNode, text string) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(strings.Join(node.member.Waiting(), ""), text); {
+		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			c.Fatalf("%s is waiting for %v, expected %q", node.Name, node.member.Waiting(), text)
 		}
 	}
 }
@@ -191,4 +210,49 @@ func TestOnlySequencersWriteRecordsAndOnlyLockNodesJoin(t *testing.T) {
 			t.Errorf("call %d: error %v, expected PermissionDenied", i, err)
 		}
 	}
+}
+
+func TestNodeWhoseRaftPortIsInUseDoesNotBlockOtherJoins(t *testing.T) {
+	c := startCluster(t)
+	occupant, err := net.Listen("tcp", c.reserveAddress())
+	c.checkError(err)
+	defer occupant.Close()
+	founder, faulty, healthy := c.nodes[0], c.nodes[1], c.nodes[2]
+	faulty.stop()
+	healthy.stop()
+	c.startNodeAt(faulty, occupant.Addr().String(), c.reserveAddress())
+	c.waitForProblem(founder, "admitting members")
+	c.waitForProblem(faulty, "address already in use")
+	c.startNode(healthy)
+	c.commit()
+}
+
+func TestFounderWithUnreachableRaftPortYields(t *testing.T) {
+	c := startCluster(t)
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	c.startNodeAt(c.nodes[0], c.reserveAddress(), c.reserveAddress())
+	c.startNode(c.nodes[1])
+	c.startNode(c.nodes[2])
+	c.commit()
+}
+
+func TestListenAddressNeedsNoIPAddress(t *testing.T) {
+	address, err := resolveListenAddress(":8403")
+	member := &Member{options: Options{Name: "n1", AdvertisedAddress: "127.0.0.1:8403"}}
+	config := member.newConfig(t.TempDir(), address, "new", "n1=https://127.0.0.1:8403")
+	if err := errors.Join(err, config.Validate()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestByteOrderMarkInTLSFileIsReported(t *testing.T) {
+	c := startCluster(t)
+	node := c.nodes[2]
+	node.stop()
+	content, err := os.ReadFile(node.Credentials.CAFile)
+	c.checkError(errors.Join(err, os.WriteFile(node.Credentials.CAFile, append([]byte("\ufeff"), content...), 0o600)))
+	c.startNode(node)
+	c.waitForProblem(node, "byte order mark")
 }
