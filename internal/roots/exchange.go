@@ -3,7 +3,9 @@ package roots
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -22,28 +24,55 @@ const (
 	recordsPerTransaction = 16
 	digestTimeout         = 2 * time.Second
 	exchangeTimeout       = 15 * time.Second
+	maxDeferralCount      = 5
 )
+
+// pollLock is exchangeRecords, except that a node that defers writes publishes with a
+// probability that starts at 4^-maxDeferralCount and quadruples with each poll.
+func (m *Manager) pollLock(ctx context.Context) error {
+	puts, err := m.mergePublished(ctx)
+	if len(puts) > 0 && m.options.DefersWrites && rand.IntN(1<<(2*(maxDeferralCount-m.deferralCount))) > 0 {
+		m.deferralCount++
+		return nil
+	}
+	m.deferralCount = 0
+	return errors.Join(err, m.commitPuts(ctx, puts))
+}
 
 // exchangeRecords merges the lock's records and publishes those that it lacks.
 func (m *Manager) exchangeRecords(ctx context.Context) error {
+	puts, err := m.mergePublished(ctx)
+	return errors.Join(err, m.commitPuts(ctx, puts))
+}
+
+// mergePublished merges the lock's records, and returns the writes that complete them.
+func (m *Manager) mergePublished(ctx context.Context) (puts []clientv3.Op, err error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	if isCurrent, err := m.matchesLockDigest(ctx); isCurrent || err != nil {
-		return err
+		return nil, err
 	}
 	published, err := m.readPublished(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	m.mergeRecords(published)
+	if isCurrent, err := m.matchesLockDigest(ctx); isCurrent || err != nil {
+		return nil, err
+	}
 	current, digest := m.getRecords()
-	var puts []clientv3.Op
 	for _, key := range slices.Sorted(maps.Keys(current)) {
 		if !bytes.Equal(current[key], published[key]) {
 			puts = append(puts, clientv3.OpPut(lockRecordPrefix+key, string(m.authenticator.seal(key, current[key]))))
 		}
 	}
-	for batch := range slices.Chunk(append(puts, clientv3.OpPut(lockDigestKey, digest)), recordsPerTransaction) {
+	return append(puts, clientv3.OpPut(lockDigestKey, digest)), nil
+}
+
+func (m *Manager) commitPuts(ctx context.Context, puts []clientv3.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	for batch := range slices.Chunk(puts, recordsPerTransaction) {
 		if _, err := m.options.Lock.Txn(ctx).Then(batch...).Commit(); err != nil {
 			return err
 		}

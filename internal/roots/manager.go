@@ -34,6 +34,9 @@ type Options struct {
 	Signers []*ct.Signer
 	// PollInterval is the period of checking Files and Lock; the default is 1 s.
 	PollInterval time.Duration
+	// DefersWrites delays publication by up to five polls, so that thousands of nodes do
+	// not all fill an empty lock at once. It is set on every node but the seeds.
+	DefersWrites bool
 
 	// CCADBURL, normally CCADBReportURL, adds every root that browsers come to
 	// trust. It is empty by default because it lets an outside server extend the
@@ -73,9 +76,12 @@ type Manager struct {
 	// These fields belong to Run's goroutine.
 	polledFiles, loadedFiles [sha256.Size]byte
 	savedDigest              string
+	// deferralCount is the number of consecutive polls that left records unpublished.
+	deferralCount int
 
 	mutex sync.Mutex
-	// records is replaced, never modified. This node's record holds localItems.
+	// records is replaced, never modified. This node's record holds localItems, or is
+	// absent while it would be redundant.
 	records    records
 	digest     string
 	localItems []byte
@@ -150,7 +156,7 @@ func runPeriodically(ctx context.Context, interval time.Duration, operation func
 
 func (m *Manager) pollSources(ctx context.Context) {
 	m.reportResult(stepReadFiles, m.pollFiles())
-	err := m.exchangeRecords(ctx)
+	err := m.pollLock(ctx)
 	m.hasExchanged.CompareAndSwap(false, err == nil)
 	// Until the first exchange, Waiting reports the lock's absence.
 	if m.hasExchanged.Load() {
@@ -183,7 +189,9 @@ func (m *Manager) loadFiles() error {
 	}
 	return m.proposeChange(func(next records) {
 		next.addCertificates(certificatePrefix, certificates)
-		next.setNodeItems(m.options.Node, encodeItems(certificates, blockedKeys))
+		if items := encodeItems(certificates, blockedKeys); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
+			next.setNodeItems(m.options.Node, items)
+		}
 	})
 }
 
@@ -220,7 +228,9 @@ func (m *Manager) proposeChange(change func(next records)) error {
 		return err
 	}
 	m.records, m.digest = next, next.computeDigest()
-	m.localItems = next[nodePrefix+string(m.options.Node)][revisionLength:]
+	if own, found := next[nodePrefix+string(m.options.Node)]; found {
+		m.localItems = own[revisionLength:]
+	}
 	return nil
 }
 
@@ -231,7 +241,11 @@ func (m *Manager) mergeRecords(other records) {
 	defer m.mutex.Unlock()
 	next := maps.Clone(m.records)
 	next.merge(other)
-	next.setNodeItems(m.options.Node, m.localItems)
+	if key := nodePrefix + string(m.options.Node); other[key] == nil && next.isRedundant(m.options.Node, m.localItems) {
+		delete(next, key)
+	} else {
+		next.setNodeItems(m.options.Node, m.localItems)
+	}
 	m.mergeErr = m.replaceSet(next)
 	m.records, m.digest = next, next.computeDigest()
 }

@@ -7,11 +7,14 @@ import (
 	"crypto/rand"
 	"crypto/x509/pkix"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -105,6 +108,49 @@ func TestFileChangesReachAllNodes(t *testing.T) {
 	}
 	checkConvergence(t, []*Manager{first}, rootA)
 	checkConvergence(t, both, rootB)
+}
+
+func TestRecordsDoNotGrowWithTheCluster(t *testing.T) {
+	const nodeCount = 200
+	lock := startLock(t)
+	var managers []*Manager
+	for index := range nodeCount {
+		options := newOptions(t, lock, topology.NodeName(fmt.Sprint("n", index)), rootA)
+		options.Files.BlockedKeys, options.DefersWrites = nil, true
+		managers = append(managers, chaintest.Must(NewManager(options)))
+	}
+	pollLock := func(polling []*Manager) {
+		for range maxDeferralCount + 1 {
+			for concurrent := range slices.Chunk(polling, 20) {
+				var group sync.WaitGroup
+				for _, m := range concurrent {
+					group.Go(func() { m.reportResult(stepExchange, errors.Join(m.pollFiles(), m.pollLock(t.Context()))) })
+				}
+				group.Wait()
+			}
+		}
+	}
+	pollLock(managers)
+	if count := chaintest.Must(lock.Get(t.Context(), lockRecordPrefix+nodePrefix, clientv3.WithPrefix())).Count; count > maxEqualRecords+20 {
+		t.Fatalf("%d nodes with the same files published %d records", nodeCount, count)
+	}
+
+	// A node without a record still keeps its roots accepted once the others drop them.
+	pollLock(managers)
+	var recorded, unrecorded []*Manager
+	for _, m := range managers {
+		if current, _ := m.getRecords(); current[nodePrefix+string(m.options.Node)] == nil {
+			unrecorded = append(unrecorded, m)
+		} else {
+			recorded = append(recorded, m)
+			writeFile(t, m.options.Files.Roots[0], chaintest.EncodePEM(rootB))
+		}
+	}
+	running := append(recorded, unrecorded[0])
+	for range 3 {
+		pollLock(running)
+	}
+	checkConvergence(t, running, rootA, rootB)
 }
 
 func TestBadFileUpdateChangesNothing(t *testing.T) {

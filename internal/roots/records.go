@@ -30,9 +30,13 @@ const (
 	// maxRecordBytes allows about 1,980 roots and blocked keys in a node's files.
 	maxRecordBytes = 64 << 10
 	maxTotalBytes  = 16 << 20
+
+	// maxEqualRecords keeps the records from growing with the cluster: a node publishes
+	// none while this many others have published the same items.
+	maxEqualRecords = 9
 )
 
-// records is the state that nodes share. Keys are never deleted and the greater
+// records is the state that nodes share. Published keys are never deleted and the greater
 // of two values wins, so merging in any order converges and a replay has no effect.
 type records map[string][]byte
 
@@ -72,6 +76,17 @@ func (r records) setNodeItems(node topology.NodeName, items []byte) {
 		revision = binary.BigEndian.Uint64(previous)
 	}
 	r[key] = append(binary.BigEndian.AppendUint64(nil, revision+1), items...)
+}
+
+// isRedundant reports whether maxEqualRecords nodes other than node hold items.
+func (r records) isRedundant(node topology.NodeName, items []byte) bool {
+	equalCount := 0
+	for key, value := range r {
+		if name, isNode := strings.CutPrefix(key, nodePrefix); isNode && name != string(node) && bytes.Equal(value[revisionLength:], items) {
+			equalCount++
+		}
+	}
+	return equalCount >= maxEqualRecords
 }
 
 func (r records) computeDigest() string {
