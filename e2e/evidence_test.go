@@ -13,7 +13,9 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/harness"
 	"navarretrust.example/tilelog/internal/harness/disk"
+	"navarretrust.example/tilelog/internal/harness/scenario"
 )
 
 // waitForCurrentTree waits until url serves a checkpoint of the cluster's current tree.
@@ -56,7 +58,7 @@ func (cluster fixture) requireNoSignatures(reason string) {
 func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
 	for name, addSource := range map[string]func(fixture) (checkpointURL string){
 		"witness": func(cluster fixture) string {
-			witness, _ := cluster.startWitness("witness.test", generateEd25519Key)
+			witness, _ := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
 			cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{witness}})
 			return cluster.Nodes[0].GetShardURL("checkpoint.witnessed")
 		},
@@ -137,7 +139,7 @@ func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {
 	cluster := startEvidenceCluster(t)
 	cluster.appendEntries(10)
 	mirror, shardURL, mirrorServer := cluster.startMirror()
-	witness, witnessServer := cluster.startWitness("witness.test", generateEd25519Key)
+	witness, witnessServer := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
 	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{witness}, Mirror: mirror})
 
 	// The empty mirror answers, but says nothing about what the witness has seen.
@@ -161,7 +163,7 @@ func TestSourcesFollowAFailover(t *testing.T) {
 	cluster := startEvidenceCluster(t)
 	cluster.appendEntries(tileWidth + 10)
 	mirror, shardURL, _ := cluster.startMirror()
-	first, _ := cluster.startWitness("first.test", generateEd25519Key)
+	first, _ := cluster.startWitness("first.test", harness.GenerateEd25519Key)
 	second, _ := cluster.startWitness("second.test", cosignature.GenerateMLDSAKey)
 	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{first, second}, Mirror: mirror})
 	cluster.restartNodes(cluster.Nodes...)
@@ -220,4 +222,13 @@ func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusForbidden, response.StatusCode, "%v", response)
 	cluster.verifyHistory()
+}
+
+func TestSourcesFollowRollingRestartsUnderLoad(t *testing.T) {
+	installServers(t)
+	cluster := startIdleCluster(t, harness.Options{ShardCount: 2})
+	require.NoError(t, scenario.RunWithEvidence(t.Context(), cluster.Cluster, t.Output(), func(*harness.Cluster) error {
+		cluster.runRounds(scenario.PlanRollingRestarts(3, 1), backgroundRate, scenario.MaxFailoverGap)
+		return nil
+	}))
 }

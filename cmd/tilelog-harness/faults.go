@@ -47,7 +47,10 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 		}
 		options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: harness.RecoveryTimeout, Progress: command.OutOrStdout()}
 		options.Load.Seed = *seed
-		_, err = runScenario(command, cluster, options)
+		err = space.runAction(command, cluster, func(*harness.Cluster) error {
+			_, err := runScenario(command, cluster, options)
+			return err
+		})
 		cluster.Close()
 		if err != nil || space.keep {
 			return err

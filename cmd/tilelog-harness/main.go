@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/harness/scenario"
 )
 
 func main() {
@@ -29,6 +30,7 @@ type workspace struct {
 	rate               float64
 	parentDirectory    string
 	keep               bool
+	hasEvidence        bool
 	binary, nodeBinary string
 	directory          string
 	binaries           harness.Binaries
@@ -49,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&space.rate, "rate", 3000, "submissions per second")
 	flags.StringVar(&space.parentDirectory, "directory", os.TempDir(), "parent of the run's directory, on the disk to test")
 	flags.BoolVar(&space.keep, "keep", false, "keep data, logs and records after a successful run too")
+	flags.BoolVar(&space.hasEvidence, "outside-evidence", false, "run a witness and an S3 mirror, scrape every node each second, and print both lags")
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
 	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
@@ -100,6 +103,14 @@ func (space *workspace) runOnDev(command *cobra.Command, serverCPUs string, acti
 		if err := harness.WaitUntilReady(command.Context(), dev.Nodes...); err != nil {
 			return err
 		}
-		return action(dev.Cluster)
+		return space.runAction(command, dev.Cluster, action)
 	})
+}
+
+// runAction applies --outside-evidence to a ready cluster and calls action.
+func (space *workspace) runAction(command *cobra.Command, cluster *harness.Cluster, action func(*harness.Cluster) error) error {
+	if space.hasEvidence {
+		return scenario.RunWithEvidence(command.Context(), cluster, command.OutOrStdout(), action)
+	}
+	return action(cluster)
 }

@@ -83,7 +83,7 @@ func (space *workspace) newProxiedRunner(options harness.Options, programs ...ha
 				return err
 			}
 			defer cluster.Close()
-			return action(cluster)
+			return space.runAction(command, cluster, action)
 		})
 	}
 }

@@ -41,17 +41,24 @@ func (node *Node) ChangeAddress() error {
 	if err := errors.Join(node.assignPeerAddresses(moved), moved.Save(node.GetConfigFile())); err != nil {
 		return err
 	}
-	for _, other := range node.cluster.Nodes {
-		configuration, err := config.Load(other.GetConfigFile())
-		if err != nil {
-			return err
-		}
+	return node.cluster.EditConfigurations(func(configuration *config.Node) {
 		for index, seed := range configuration.Seeds {
 			if seed.Name == moved.Name {
 				configuration.Seeds[index] = moved.AsSeed()
 			}
 		}
-		if err := configuration.Save(other.GetConfigFile()); err != nil {
+	})
+}
+
+// EditConfigurations rewrites each node's configuration, which takes effect at its next start.
+func (cluster *Cluster) EditConfigurations(edit func(*config.Node)) error {
+	for _, node := range cluster.Nodes {
+		configuration, err := config.Load(node.GetConfigFile())
+		if err != nil {
+			return err
+		}
+		edit(configuration)
+		if err := configuration.Save(node.GetConfigFile()); err != nil {
 			return err
 		}
 	}

@@ -41,11 +41,13 @@ type Cluster struct {
 	Nodes []*Node
 	// EtcdMembers is the external lock, if any.
 	EtcdMembers []*Node
+	// Servers are the other programs, such as a witness and the mirror.
+	Servers []*Node
 	// Target describes the shards and their endpoints.
 	Target load.Target
 
 	binaries  Binaries
-	hosts     []*Node // Nodes, EtcdMembers and clones
+	hosts     []*Node // Nodes, EtcdMembers, Servers and clones
 	group     *process.Group
 	ports     ports.Allocator
 	network   *network.Network

@@ -78,7 +78,7 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 			return err
 		}
 	}
-	if err := pinClient(ctx, options.ClientCPUs); err != nil {
+	if err := pinClient(ctx, cluster, options.ClientCPUs); err != nil {
 		return err
 	}
 	idle, err := MeasureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
@@ -151,14 +151,20 @@ func readUsage(cluster *harness.Cluster) (process.Usage, error) {
 	return total, nil
 }
 
-// pinClient restricts the calling process to a taskset(1) list of cores, unless that is empty.
-func pinClient(ctx context.Context, cpus string) error {
+// pinClient restricts the calling process and cluster.Servers to a taskset(1) list of cores, unless that is empty.
+func pinClient(ctx context.Context, cluster *harness.Cluster, cpus string) error {
 	if cpus == "" {
 		return nil
 	}
-	command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus, strconv.Itoa(os.Getpid()))
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%v: %w: %s", command, err, output)
+	pids := []int{os.Getpid()}
+	for _, server := range cluster.Servers {
+		pids = append(pids, server.Process().PID())
+	}
+	for _, pid := range pids {
+		command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus, strconv.Itoa(pid))
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w: %s", command, err, output)
+		}
 	}
 	runtime.SetDefaultGOMAXPROCS()
 	return nil

@@ -40,7 +40,7 @@ func RunSaturation(ctx context.Context, cluster *harness.Cluster, options Satura
 	if options.Duration <= 0 || options.ReportInterval <= 0 || options.Connections <= 0 {
 		return fmt.Errorf("got duration %v, interval %v and %d connections, expected positive values", options.Duration, options.ReportInterval, options.Connections)
 	}
-	if err := pinClient(ctx, options.ClientCPUs); err != nil {
+	if err := pinClient(ctx, cluster, options.ClientCPUs); err != nil {
 		return err
 	}
 	workload := harness.NewLoadOptions(recordedRate)

@@ -108,15 +108,9 @@ func (b *Bench) enableTLS(ctx context.Context) (err error) {
 	if b.clientTLS, err = harness.WriteLoopbackCertificate(path); err != nil {
 		return err
 	}
-	for _, node := range b.Cluster.Nodes {
-		configuration, err := config.Load(node.GetConfigFile())
-		if err != nil {
-			return err
-		}
-		configuration.PublicTLS = config.PublicTLS{CertificateFile: path, KeyFile: path}
-		if err := configuration.Save(node.GetConfigFile()); err != nil {
-			return err
-		}
+	err = b.Cluster.EditConfigurations(func(node *config.Node) { node.PublicTLS = config.PublicTLS{CertificateFile: path, KeyFile: path} })
+	if err != nil {
+		return err
 	}
 	b.clientTLS.SessionTicketsDisabled = true
 	endpoints := b.Cluster.Target.Logs[0].Endpoints
