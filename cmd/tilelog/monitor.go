@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/client"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // catalogInterval is how soon the monitor notices a new shard.
@@ -144,10 +145,7 @@ func (s *monitorSet) runContinuously(ctx context.Context, interval time.Duration
 		for _, endpoint := range endpoints {
 			go endpoint.Run(ctx, interval)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, delay)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -75,9 +76,7 @@ func retryUntilDone(ctx context.Context, operation func() (isPermanent bool, err
 		if refused, isRefused := errors.AsType[*statusError](err); isRefused {
 			delay = max(delay, refused.retryAfter)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return fmt.Errorf("%w: %w", ctx.Err(), lastError)
 		}
 	}

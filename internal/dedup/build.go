@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // A partition is built in chunks: one key range, read from every segment and sorted in memory.
@@ -63,7 +64,7 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 				r.updateState(func(next *replicaState) { next.rewriteCount++ })
 			}
 		default:
-			waitForChange(ctx, changed.Done(), nil)
+			wait.Receive(ctx, changed.Done())
 		}
 	}
 	return nil
@@ -84,7 +85,7 @@ func (r *replica) buildPartition(ctx context.Context, store *keystore.Store, par
 				first += prefixCount
 				continue
 			}
-			if !waitForChange(ctx, nil, time.After(retryInterval)) {
+			if !wait.Sleep(ctx, retryInterval) {
 				return ctx.Err()
 			}
 			warnings.Do(func() {

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/wait"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -68,11 +68,11 @@ func (r *replica) isLogged(ctx context.Context, record segment.IndexedKey) (bool
 func (r *replica) checkHistory(ctx context.Context, store *keystore.Store) {
 	for ctx.Err() == nil {
 		if state, changed := r.getState(); !state.isCreated {
-			waitForChange(ctx, changed.Done(), nil)
+			wait.Receive(ctx, changed.Done())
 		} else if r.checkFirstEntry(ctx, store) == nil {
 			return
 		} else {
-			waitForChange(ctx, nil, time.After(retryInterval))
+			wait.Sleep(ctx, retryInterval)
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -96,7 +97,7 @@ func (l *fakeLog) ReadFilteredKeys(ctx context.Context, _ ct.ShardName, start ct
 			return nil, writeset.ErrSealed
 		case int(start) < len(entries):
 			return protocol.ParseKeyRecords(protocol.EncodeKeyRecords(entries[start:min(len(entries), int(start)+limit)], filter), filter)
-		case !waitForChange(ctx, changed, nil):
+		case !wait.Receive(ctx, changed):
 			return nil, ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ func (r *replica) followAssignment(ctx context.Context) {
 		case <-stateChanged.Done():
 		case <-retry:
 		}
-		if !waitForChange(ctx, nil, time.After(time.Duration(len(registry.Nodes()))*assignmentIntervalPerNode)) {
+		if !wait.Sleep(ctx, time.Duration(len(registry.Nodes()))*assignmentIntervalPerNode) {
 			return
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -145,7 +146,7 @@ func (r *replica) runStores(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state, changed := r.getState()
 		if _, err := os.Stat(options.Directory); err != nil && state.assigned == 0 {
-			waitForChange(ctx, changed.Done(), nil)
+			wait.Receive(ctx, changed.Done())
 			continue
 		}
 		err := r.runStore(ctx, options)
@@ -188,15 +189,4 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	workers.Go(func() { r.followLog(ctx, store) })
 	workers.Go(func() { r.checkHistory(ctx, store) })
 	return r.maintainPartitions(ctx, store)
-}
-
-// waitForChange blocks until ctx ends, changed is closed or timeout fires, and
-// reports whether ctx is still live. Either channel may be nil.
-func waitForChange(ctx context.Context, changed <-chan struct{}, timeout <-chan time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-changed:
-	case <-timeout:
-	}
-	return ctx.Err() == nil
 }

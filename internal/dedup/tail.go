@@ -8,6 +8,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/wait"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // followLog indexes unsealed entries as they are published, until ctx ends.
 func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
-	for delay := time.Duration(0); waitForChange(ctx, r.lookupSeen, time.After(delay)); {
+	for delay := time.Duration(0); wait.SleepOrWake(ctx, delay, r.lookupSeen); {
 		if err := r.readBounds(ctx); err != nil {
 			maxDelay := retryInterval
 			if errors.Is(err, writeset.ErrNotCreated) && r.updateState(func(state *replicaState) { state.hasCheckpoint = true }).sealedSize == 0 {
@@ -66,7 +67,7 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 	watermarks := store.Watermarks()
 	partitions := state.held &^ state.released & watermarks.AtLeast(state.sealedSize)
 	if partitions == 0 {
-		waitForChange(ctx, changed.Done(), nil)
+		wait.Receive(ctx, changed.Done())
 		return nil
 	}
 	// A change of state may add a partition, so it interrupts a read that waits for entries.
@@ -87,7 +88,7 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 	}
 	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
 	if *lastReadTime = time.Now(); len(entries) < maxTailKeys {
-		waitForChange(ctx, changed.Done(), time.After(min(max(interval, minTailInterval), maxTailInterval)))
+		wait.SleepOrWake(ctx, min(max(interval, minTailInterval), maxTailInterval), changed.Done())
 	}
 	return nil
 }

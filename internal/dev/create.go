@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // CreateShards creates, as the operator, each shard in the named node's
@@ -47,10 +47,8 @@ func createShard(ctx context.Context, client *sequencer.Client, shard ct.ShardNa
 		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("create shard %s: %w", shard, err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -38,10 +40,8 @@ func (r *router) Invoke(ctx context.Context, method string, request, response an
 			return err
 		}
 		r.index.CompareAndSwap(index, index+1)
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, delay) {
 			return err
-		case <-time.After(delay):
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -67,10 +69,7 @@ func Run(ctx context.Context, directory string) error {
 		if err := Refresh(directory); err != nil || isLast {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(refreshInterval):
-		}
+		wait.Sleep(ctx, refreshInterval)
 	}
 }
 

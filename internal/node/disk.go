@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/dirlock"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -58,10 +59,8 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 		if attempt%240 == 0 {
 			slog.Warn("waiting for a working disk", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, diskProbeInterval) {
 			return nil, ctx.Err()
-		case <-time.After(diskProbeInterval):
 		}
 	}
 }

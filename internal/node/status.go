@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/admin"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -64,10 +65,8 @@ func (n *node) reportState(ctx context.Context, c *components) {
 			slog.Warn("node is recovering", "waiting", waiting)
 			warningDelay, isReadyLogged = elapsed+waitWarningInterval, false
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return
-		case <-time.After(interval):
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/publictls/publictlspb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -111,7 +112,7 @@ func (s *acmeSource) NewTLSConfig() *tls.Config {
 func (s *acmeSource) Run(ctx context.Context) error {
 	var nextOrderTime time.Time
 	joinTime, orderDelay := time.Now(), minOrderDelay
-	for waitForRefresh(ctx) {
+	for wait.Sleep(ctx, refreshInterval) {
 		if time.Now().Before(computeRenewalTime(s.current.Load().Leaf, 0)) {
 			nextOrderTime, orderDelay = time.Time{}, minOrderDelay
 			continue

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const refreshInterval = time.Second
@@ -71,7 +72,7 @@ func (s *fileSource) readFiles() error {
 // the replacement of one and that of the other.
 func (s *fileSource) Run(ctx context.Context) error {
 	loggedError := ""
-	for waitForRefresh(ctx) {
+	for wait.Sleep(ctx, refreshInterval) {
 		if err := s.readFiles(); err == nil {
 			loggedError = ""
 		} else if err.Error() != loggedError {
@@ -83,13 +84,3 @@ func (s *fileSource) Run(ctx context.Context) error {
 }
 
 func (s *fileSource) Waiting() []string { return nil }
-
-// waitForRefresh reports whether refreshInterval passed before ctx ended.
-func waitForRefresh(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(refreshInterval):
-		return true
-	}
-}

@@ -21,6 +21,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // Options configures a Manager.
@@ -147,10 +148,7 @@ func (m *Manager) Run(ctx context.Context) error {
 func runPeriodically(ctx context.Context, interval time.Duration, operation func()) {
 	for ticks := time.Tick(interval); ctx.Err() == nil; {
 		operation()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
+		wait.Receive(ctx, ticks)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -131,10 +132,8 @@ func (s *Service) Resign(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
 	s.postEvent(s.machine.Resign)
 	for slices.ContainsFunc(s.Status(), func(status machine.ShardStatus) bool { return status.Successor != "" }) {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return ctx.Err()
-		case <-time.After(pollInterval):
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/straggler/stragglerpb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -59,10 +60,8 @@ func New(options Options) *Detector {
 // Run compares the node with its peers until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	for slowRoundCount, interval := 0, healthyInterval; ; {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return nil
-		case <-time.After(interval):
 		}
 		latency, peerLatency, isSlow := d.compareWithPeers(ctx)
 		if slowRoundCount++; isSlow && slowRoundCount < requiredRounds {

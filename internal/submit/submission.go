@@ -12,6 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/refusal"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -75,11 +76,7 @@ func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 		if err == nil || !isRetryable(err) {
 			return logged, err
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
+		if !wait.Sleep(ctx, delay) {
 			return receipt{}, err
 		}
 		if s.clientContext.Err() != nil {

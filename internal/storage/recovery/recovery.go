@@ -169,11 +169,7 @@ func (r *Recovery) runPublisher(ctx context.Context) {
 		if r.options.Publisher.Publish(ctx) != nil {
 			interval /= 16
 		}
-		select {
-		case <-ctx.Done():
-		case <-r.options.Disk.Changed():
-		case <-time.After(interval + rand.N(interval/4)):
-		}
+		wait.SleepOrWake(ctx, interval+rand.N(interval/4), r.options.Disk.Changed())
 	}
 }
 
