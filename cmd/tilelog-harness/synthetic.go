@@ -14,7 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/staticlog/synthetic"
 	"navarretrust.example/tilelog/internal/testca"
 )
@@ -107,7 +107,7 @@ func newSyntheticResubmitCommand(options *synthetic.Options) *cobra.Command {
 		order := rand.Perm(int((uint64(options.Size)-1)/options.CertificateInterval + 1))
 		latencies := make([]time.Duration, min(*sampleCount, len(order)))
 		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: *connectionCount}}
-		err := staticlog.VisitInParallel(command.Context(), *connectionCount, 0, uint64(len(latencies)), func(ctx context.Context, i uint64) (err error) {
+		err := parallel.VisitRange(command.Context(), *connectionCount, 0, uint64(len(latencies)), func(ctx context.Context, i uint64) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 			defer cancel()
 			latencies[i], err = options.Resubmit(ctx, client, prefixes[int(i)%len(prefixes)], ct.LeafIndex(uint64(order[i])*options.CertificateInterval))

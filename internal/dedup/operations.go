@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -29,24 +30,17 @@ type partitionsByNode = map[topology.NodeName]keystore.PartitionSet
 // callNodes calls the nodes concurrently. It returns the successful results, and an error that names the other nodes.
 func callNodes[T any](x *Index, nodes partitionsByNode, call func(deduppb.IndexClient, keystore.PartitionSet) (T, error)) (map[topology.NodeName]T, error) {
 	var mutex sync.Mutex
-	var errs []error
 	results := map[topology.NodeName]T{}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCalls)
-	for name, partitions := range nodes {
-		group.Go(func() error {
-			result, err := call(x.connect(name, peer.Repair), partitions)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				errs = append(errs, fmt.Errorf("node %s: %w", name, err))
-			} else {
-				results[name] = result
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // Errors are collected in errs.
+	errs := parallel.Map(maxConcurrentCalls, slices.Sorted(maps.Keys(nodes)), func(_ int, name topology.NodeName) error {
+		result, err := call(x.connect(name, peer.Repair), nodes[name])
+		if err != nil {
+			return fmt.Errorf("node %s: %w", name, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[name] = result
+		return nil
+	})
 	return results, errors.Join(errs...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
 )
@@ -115,7 +116,7 @@ func (c *checker) absorbDamage(err error) error {
 // them reads every hash tile.
 func (c *checker) checkTiles(ctx context.Context, isSkipped map[ct.SegmentIndex]bool) error {
 	advance, tileCount := c.StartPhase("tiles", c.tree.Size), staticlog.CountTiles(c.tree.Size, 0)
-	return staticlog.VisitInParallel(ctx, c.WorkerCount, 0, (tileCount+tilesPerTask-1)/tilesPerTask, func(ctx context.Context, task uint64) error {
+	return parallel.VisitRange(ctx, c.WorkerCount, 0, (tileCount+tilesPerTask-1)/tilesPerTask, func(ctx context.Context, task uint64) error {
 		for index := task * tilesPerTask; index < min((task+1)*tilesPerTask, tileCount); index++ {
 			tile := staticlog.GetTile(c.tree.Size, 0, index)
 			if !isSkipped[tile.Start().Segment()] {

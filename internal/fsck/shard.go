@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
@@ -42,7 +43,7 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 	// Copies come first, because reading a bad one replaces it without a report.
 	segmentCount := ct.LeafIndex(c.tree.Size).Segment()
 	advance := c.StartPhase("copies", ct.TreeSize(segmentCount.Start()))
-	err = staticlog.VisitInParallel(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
+	err = parallel.VisitRange(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
 		defer advance(ct.SegmentSize)
 		return c.absorbDamage(c.checkCopies(ctx, index))
 	})

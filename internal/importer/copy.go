@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
 	"navarretrust.example/tilelog/internal/wait"
@@ -93,7 +94,7 @@ func (m *Importer) copyPublished(ctx context.Context, part Part) (*staticlog.Tre
 		return tree, nil
 	}
 	advance := m.StartPhase("copy", ct.TreeSize((end - start).Start()))
-	err = staticlog.VisitInParallel(ctx, m.WorkerCount, start, end, func(ctx context.Context, position ct.SegmentIndex) error {
+	err = parallel.VisitRange(ctx, m.WorkerCount, start, end, func(ctx context.Context, position ct.SegmentIndex) error {
 		index := position*part.Count + part.Index
 		if err := m.copySegment(ctx, tree, index); err != nil {
 			return fmt.Errorf("copy segment %d: %w", index, err)

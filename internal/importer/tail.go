@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/staticlog"
 )
@@ -46,7 +47,7 @@ func (t *tail) close() {
 func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree) error {
 	start := uint64(t.size / ct.TileWidth)
 	t.size = tree.Size
-	return staticlog.VisitInParallel(ctx, m.WorkerCount, start, staticlog.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
+	return parallel.VisitRange(ctx, m.WorkerCount, start, staticlog.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
 		content, leaves, err := tree.ReadEntries(ctx, index)
 		if err == nil {
 			err = m.state.copyIssuers(ctx, m.Source, leaves)

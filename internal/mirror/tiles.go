@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/segment"
 )
 
@@ -61,7 +60,7 @@ func listPartialTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
 func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
 	var mutex sync.Mutex
 	newIssuers := map[ct.Fingerprint]bool{}
-	err := uploadInParallel(ctx, slices.Values(list), func(ctx context.Context, tile ct.Tile) error {
+	err := parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
 		leaves, err := s.uploadTile(ctx, hashes, tile)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -77,16 +76,7 @@ func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []
 	if err != nil {
 		return err
 	}
-	return uploadInParallel(ctx, maps.Keys(newIssuers), s.uploadIssuer)
-}
-
-func uploadInParallel[Object any](ctx context.Context, objects iter.Seq[Object], upload func(context.Context, Object) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workerCount)
-	for object := range objects {
-		group.Go(func() error { return upload(ctx, object) })
-	}
-	return group.Wait()
+	return parallel.Visit(ctx, workerCount, slices.Collect(maps.Keys(newIssuers)), s.uploadIssuer)
 }
 
 // uploadTile uploads only content that hashes authenticates. It returns a data tile's leaves.

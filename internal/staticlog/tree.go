@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -271,20 +270,6 @@ func (s Source) recomputeHashes(ctx context.Context, tile ct.Tile) (hashes []ct.
 		hashes = append(hashes, tree.ComputeRoot(children))
 	}
 	return hashes, nil
-}
-
-// VisitInParallel calls visit for each index in [start, end), at most workerCount
-// at a time, and stops at the first error.
-func VisitInParallel[Index ~uint64](ctx context.Context, workerCount int, start, end Index, visit func(context.Context, Index) error) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(workerCount)
-	for index := start; index < end && groupCtx.Err() == nil; index++ {
-		group.Go(func() error { return visit(groupCtx, index) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 // StartPhase announces a step that covers total entries. The step passes each

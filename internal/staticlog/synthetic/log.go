@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/staticlog"
 	"navarretrust.example/tilelog/internal/testca"
@@ -106,7 +107,7 @@ type Log struct {
 // New hashes every entry once, on all cores, and signs the tree.
 func New(ctx context.Context, options Options) (*Log, error) {
 	l := &Log{Options: options, segmentRoots: make([]ct.Hash, options.Size/ct.SegmentSize), objects: map[string][]byte{}}
-	err := staticlog.VisitInParallel(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
+	err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
 		var frontier tree.Frontier
 		err := l.generateLeaves(ct.Tile{Level: 1, Index: index, Width: ct.TileWidth}, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) })
 		l.segmentRoots[index] = frontier.Root()
@@ -189,7 +190,7 @@ func (l *Log) WriteDirectory(ctx context.Context, directory string) error {
 		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 	}
 	for level := range ct.MaxTileLevel {
-		err := staticlog.VisitInParallel(ctx, runtime.GOMAXPROCS(0), 0, staticlog.CountTiles(l.Size, level), func(_ context.Context, index uint64) error {
+		err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, staticlog.CountTiles(l.Size, level), func(_ context.Context, index uint64) error {
 			tile := staticlog.GetTile(l.Size, level, index)
 			if err := writeObject(tile.Path(), false); err != nil || level > 0 {
 				return err
