@@ -80,7 +80,7 @@ func openForeignLog(ctx context.Context, location, publicKeyFile string) (static
 	if err != nil {
 		return nil, nil, err
 	}
-	signedNote, err := source.ReadUncompressed(ctx, staticlog.CheckpointPath)
+	signedNote, err := source.ReadUncompressed(ctx, ct.CheckpointPath)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -94,7 +94,7 @@ func (e *Endpoint) Run(ctx context.Context, interval time.Duration) {
 // RunChecks runs one round, and returns its failures.
 func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ error) {
 	err := e.runCheck(ctx, "checkpoint", func(ctx context.Context) error {
-		signedNote, err := sendRequest(ctx, http.MethodGet, e.log.MonitoringURL+staticlog.CheckpointPath, nil)
+		signedNote, err := sendRequest(ctx, http.MethodGet, e.log.MonitoringURL+ct.CheckpointPath, nil)
 		if err == nil {
 			checkpoint, err = e.log.VerifyCheckpoint(signedNote)
 		}

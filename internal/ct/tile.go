@@ -37,6 +37,22 @@ type Tile struct {
 	Width int
 }
 
+// GetTile returns the hash tile at its width in a tree of size entries, which may be 0.
+func GetTile(size TreeSize, level int, index uint64) Tile {
+	hashCount := uint64(size) >> (level * TileHeight)
+	return Tile{Level: level, Index: index, Width: int(min(hashCount-min(hashCount, index*TileWidth), TileWidth))}
+}
+
+// CountTiles returns the number of tiles of a level, a partial one included.
+func CountTiles(size TreeSize, level int) uint64 {
+	return (uint64(size)>>(level*TileHeight) + TileWidth - 1) / TileWidth
+}
+
+// GetPartialTile returns the hash tile that follows the full tiles of a level. Its width may be 0.
+func GetPartialTile(size TreeSize, level int) Tile {
+	return GetTile(size, level, uint64(size)>>((level+1)*TileHeight))
+}
+
 // ParseTilePath parses a canonical path such as "tile/data/x001/234.p/5".
 func ParseTilePath(path string) (Tile, error) {
 	suffix, hasPrefix := strings.CutPrefix(path, tilePathPrefix)

@@ -115,10 +115,10 @@ func (c *checker) absorbDamage(err error) error {
 // checkTiles reads every data tile outside the skipped segments. Authenticating
 // them reads every hash tile.
 func (c *checker) checkTiles(ctx context.Context, isSkipped map[ct.SegmentIndex]bool) error {
-	advance, tileCount := c.StartPhase("tiles", c.tree.Size), staticlog.CountTiles(c.tree.Size, 0)
+	advance, tileCount := c.StartPhase("tiles", c.tree.Size), ct.CountTiles(c.tree.Size, 0)
 	return parallel.VisitRange(ctx, c.WorkerCount, 0, (tileCount+tilesPerTask-1)/tilesPerTask, func(ctx context.Context, task uint64) error {
 		for index := task * tilesPerTask; index < min((task+1)*tilesPerTask, tileCount); index++ {
-			tile := staticlog.GetTile(c.tree.Size, 0, index)
+			tile := ct.GetTile(c.tree.Size, 0, index)
 			if !isSkipped[tile.Start().Segment()] {
 				if err := c.checkTile(ctx, tile); err != nil {
 					return err

@@ -65,7 +65,7 @@ func TestEachBadObjectIsNamed(t *testing.T) {
 		"missing":       func([]byte) ([]byte, error) { return nil, staticlog.ErrNotFound },
 	} {
 		for _, paths := range [][]string{
-			{"tile/data/005", "tile/data/258.p/3", "tile/0/200", "tile/2/000.p/1", staticlog.FormatIssuerPath(entry.Chain[0])},
+			{"tile/data/005", "tile/data/258.p/3", "tile/0/200", "tile/2/000.p/1", entry.Chain[0].Path()},
 			{"tile/1/000", "tile/1/001.p/2", "tile/0/258.p/3", "tile/data/257"},
 		} {
 			named, _, err := checkDamagedLog(t, log, damage, paths...)

@@ -14,7 +14,6 @@ import (
 	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/staticlog"
 	"navarretrust.example/tilelog/internal/staticlog/clustersource"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/topology"
@@ -65,7 +64,7 @@ func (c *shardChecker) checkCopies(ctx context.Context, index ct.SegmentIndex) e
 		return err
 	}
 	// Until the write set trims a segment, it needs no other copies.
-	_, err = c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, staticlog.GetTile(c.tree.Size, 1, uint64(index)))
+	_, err = c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, ct.GetTile(c.tree.Size, 1, uint64(index)))
 	isSealed := err != nil
 	reports := c.cluster.Segments.VerifyCopies(ctx, segment.ID{Log: c.Log.ID, Index: index}, root)
 	if ctx.Err() != nil {
@@ -113,15 +112,15 @@ func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName
 			return err
 		}
 		if ct.NewIssuer(der).Fingerprint != fingerprint {
-			c.addProblem(fmt.Errorf("write set member %s: %s is missing", member, staticlog.FormatIssuerPath(fingerprint)))
+			c.addProblem(fmt.Errorf("write set member %s: %s is missing", member, fingerprint.Path()))
 		}
 	}
 	source := func(ctx context.Context, path string) ([]byte, error) {
 		return c.readFromMember(ctx, member, &protocolpb.Request{Operation: &protocolpb.Request_ReadTilePath{ReadTilePath: path}})
 	}
 	for _, level := range []int{ct.SegmentLevel, 0} {
-		for count := staticlog.CountTiles(c.tree.Size, level); count > 0; count-- {
-			tile := staticlog.GetTile(c.tree.Size, level, count-1)
+		for count := ct.CountTiles(c.tree.Size, level); count > 0; count-- {
+			tile := ct.GetTile(c.tree.Size, level, count-1)
 			if level == 0 {
 				tile.Kind = ct.DataTile
 			}

@@ -60,9 +60,9 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 		for _, pair := range page.Kvs {
 			end = string(pair.Key)
 			switch name := strings.TrimPrefix(end, s.prefix); {
-			case name == staticlog.CheckpointPath:
+			case name == ct.CheckpointPath:
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
-			case strings.HasPrefix(name, staticlog.IssuerPrefix):
+			case strings.HasPrefix(name, ct.IssuerPathPrefix):
 				s.issuers[ct.NewIssuer(pair.Value).Fingerprint] = pair.Value
 				if pair.CreateRevision > lastIssuerRevision {
 					s.lastIssuerKey, lastIssuerRevision = end, pair.CreateRevision
@@ -111,7 +111,7 @@ func (s *state) putValue(ctx context.Context, name string, value []byte, update 
 }
 
 func (s *state) putCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) error {
-	return s.putValue(ctx, staticlog.CheckpointPath, checkpoint.Note, func() { s.checkpoint = checkpoint })
+	return s.putValue(ctx, ct.CheckpointPath, checkpoint.Note, func() { s.checkpoint = checkpoint })
 }
 
 func (s *state) putSegment(ctx context.Context, index ct.SegmentIndex) error {
@@ -158,7 +158,7 @@ func (s *state) copyIssuer(ctx context.Context, source staticlog.Source, fingerp
 	if err != nil || s.hasIssuer(fingerprint) {
 		return err
 	}
-	name := staticlog.FormatIssuerPath(fingerprint)
+	name := fingerprint.Path()
 	return s.putValue(ctx, name, der, func() { s.issuers[fingerprint], s.lastIssuerKey = der, s.prefix+name })
 }
 

@@ -47,7 +47,7 @@ func (t *tail) close() {
 func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree) error {
 	start := uint64(t.size / ct.TileWidth)
 	t.size = tree.Size
-	return parallel.VisitRange(ctx, m.WorkerCount, start, staticlog.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
+	return parallel.VisitRange(ctx, m.WorkerCount, start, ct.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
 		content, leaves, err := tree.ReadEntries(ctx, index)
 		if err == nil {
 			err = m.state.copyIssuers(ctx, m.Source, leaves)
@@ -93,7 +93,7 @@ func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, issuers []
 		}
 		chunk.Issuers = append(chunk.Issuers, der)
 	}
-	for index := uint64(t.base / ct.TileWidth); index < staticlog.CountTiles(t.size, 0); index++ {
+	for index := uint64(t.base / ct.TileWidth); index < ct.CountTiles(t.size, 0); index++ {
 		content := make([]byte, t.extents[index].length)
 		if _, err := t.file.ReadAt(content, t.extents[index].offset); err != nil {
 			return err

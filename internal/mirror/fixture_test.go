@@ -122,7 +122,7 @@ func (f *fixture) growLog(size int) ct.Checkpoint {
 
 // requireComplete checks the checkpoint and everything that it refers to.
 func (f *fixture) requireComplete(expected ct.Checkpoint) {
-	require.Equal(f.t, string(expected.Note), string(f.getObject(checkpointPath)))
+	require.Equal(f.t, string(expected.Note), string(f.getObject(ct.CheckpointPath)))
 	for _, listed := range tlog.NewTiles(ct.TileHeight, 0, int64(expected.Size)) {
 		tile := ct.Tile{Level: listed.L, Index: uint64(listed.N), Width: listed.W}
 		require.Equal(f.t, f.BuildTile(tile), f.getObject(tile.Path()), tile.Path())

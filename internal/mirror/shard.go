@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	checkpointPath = "checkpoint"
-	progressPath   = "mirror/progress.json"
-	probePath      = "mirror/probe"
+	progressPath = "mirror/progress.json"
+	probePath    = "mirror/probe"
 
 	progressVersion  = 1
 	maxCachedIssuers = 1 << 14
@@ -69,13 +68,13 @@ func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 }
 
 func (s *Shard) readCheckpoint(ctx context.Context) (ct.TreeHead, entityTag, error) {
-	content, tag, err := s.bucket.readObject(ctx, s.formatKey(checkpointPath))
+	content, tag, err := s.bucket.readObject(ctx, s.formatKey(ct.CheckpointPath))
 	if err != nil || content == nil {
 		return ct.TreeHead{}, "", err
 	}
 	checkpoint, err := s.log.VerifyCheckpoint(content)
 	if err != nil {
-		return ct.TreeHead{}, "", fmt.Errorf("%s is damaged or belongs to another log: %w", s.formatKey(checkpointPath), err)
+		return ct.TreeHead{}, "", fmt.Errorf("%s is damaged or belongs to another log: %w", s.formatKey(ct.CheckpointPath), err)
 	}
 	return checkpoint.TreeHead, tag, nil
 }
@@ -100,7 +99,7 @@ func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
 		if err := s.uploadInSteps(ctx, hashes, current, checkpoint.Size); err != nil {
 			return err
 		}
-		tag, err := s.bucket.swapObject(ctx, s.formatKey(checkpointPath), current.tag, checkpoint.Note)
+		tag, err := s.bucket.swapObject(ctx, s.formatKey(ct.CheckpointPath), current.tag, checkpoint.Note)
 		if err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func TestCheckpointWaitsForEveryObject(t *testing.T) {
 	f := newFixture(t)
 	uploader := f.newUploader()
 	var previous ct.Checkpoint
-	for _, deniedPrefix := range []string{"issuer/", "tile/data/", "tile/0/", "tile/1/", checkpointPath} {
+	for _, deniedPrefix := range []string{"issuer/", "tile/data/", "tile/0/", "tile/1/", ct.CheckpointPath} {
 		next := f.growLog(f.GetSize() + 300)
 		f.interceptWrites(func(path string) bool { return !strings.HasPrefix(path, deniedPrefix) })
 		require.ErrorContains(t, uploader.Publish(t.Context(), next), deniedPrefix)
@@ -44,7 +44,7 @@ func TestDelayedWriteDoesNotMoveCheckpointBack(t *testing.T) {
 	for range 2 {
 		arrived, released, result := make(chan struct{}), make(chan bool), make(chan error)
 		f.interceptWrites(func(path string) bool {
-			if path != checkpointPath {
+			if path != ct.CheckpointPath {
 				return true
 			}
 			close(arrived)
@@ -78,12 +78,12 @@ func TestLongUploadResumes(t *testing.T) {
 func TestUnsafeBucketIsNotWritten(t *testing.T) {
 	for expectedError, prepare := range map[string]func(*fixture){
 		"ignores If-Match": func(f *fixture) { f.ignoresConditions = true },
-		"another log":      func(f *fixture) { f.objects[checkpointPath] = []byte{} },
+		"another log":      func(f *fixture) { f.objects[ct.CheckpointPath] = []byte{} },
 		"format version 2": func(f *fixture) { f.objects[progressPath] = []byte(`{"version": 2, "size": "new"}`) },
 		"no prefix": func(f *fixture) {
 			fork, err := f.Signer.SignCheckpoint(ct.TreeHead{Size: 5, Root: ct.Hash{1}, Timestamp: 1})
 			require.NoError(f.t, err)
-			f.objects[checkpointPath] = fork.Note
+			f.objects[ct.CheckpointPath] = fork.Note
 		},
 		"does not match its leaf hashes": func(f *fixture) {
 			f.ModifyTile = func(tile ct.Tile, content []byte) {
@@ -96,9 +96,9 @@ func TestUnsafeBucketIsNotWritten(t *testing.T) {
 		t.Run(expectedError, func(t *testing.T) {
 			f := newFixture(t)
 			prepare(f)
-			before := f.getObject(checkpointPath)
+			before := f.getObject(ct.CheckpointPath)
 			require.ErrorContains(t, f.newUploader().Publish(t.Context(), f.growLog(256)), expectedError)
-			require.Equal(t, before, f.getObject(checkpointPath))
+			require.Equal(t, before, f.getObject(ct.CheckpointPath))
 			require.Nil(t, f.getObject("tile/data/000"))
 		})
 	}

@@ -120,7 +120,7 @@ func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) er
 	if err != nil {
 		return err
 	}
-	if _, err := s.bucket.writeObject(ctx, s.formatKey(fmt.Sprintf("issuer/%x", fingerprint)), der, issuerHeaders); err != nil {
+	if _, err := s.bucket.writeObject(ctx, s.formatKey(fingerprint.Path()), der, issuerHeaders); err != nil {
 		return err
 	}
 	s.uploadedIssuers.Add(fingerprint, struct{}{})

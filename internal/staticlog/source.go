@@ -7,33 +7,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"net/http"
-	"net/url"
-	"os"
-	"path/filepath"
-	"strings"
-	"time"
-
-	"github.com/cenkalti/backoff/v5"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
-)
-
-const (
-	// CheckpointPath is the path of a log's checkpoint.
-	CheckpointPath = "checkpoint"
-	// IssuerPrefix precedes the hexadecimal fingerprint in an issuer's path.
-	IssuerPrefix = "issuer/"
-
-	// UserAgent includes a URL because some logs throttle clients without one.
-	UserAgent = "tilelog (+https://navarretrust.example/tilelog)"
-	// maxObjectBytes bounds a checkpoint or an issuer.
-	maxObjectBytes = 1 << 20
-	requestTimeout = time.Minute
-	retryTimeout   = 30 * time.Second
+	"navarretrust.example/tilelog/internal/tree"
 )
 
 // ErrNotFound reports an object that the source does not have.
@@ -53,76 +30,6 @@ type ObjectError struct {
 func (e *ObjectError) Error() string { return e.Path + ": " + e.Err.Error() }
 func (e *ObjectError) Unwrap() error { return e.Err }
 
-// Open returns the source for an http or https monitoring prefix, or a directory.
-func Open(location string) (Source, error) {
-	if !strings.Contains(location, "://") {
-		if _, err := os.Stat(filepath.Join(location, CheckpointPath)); err != nil {
-			return nil, fmt.Errorf("%q is neither a URL nor a log directory: %w", location, err)
-		}
-		return func(_ context.Context, path string) ([]byte, error) { return readFile(location, path) }, nil
-	}
-	prefix, err := url.Parse(location)
-	if err != nil || prefix.Scheme != "http" && prefix.Scheme != "https" || prefix.Host == "" {
-		return nil, fmt.Errorf("%q is not an http or https URL", location)
-	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
-	client := &http.Client{Transport: transport, Timeout: requestTimeout}
-	return func(ctx context.Context, path string) ([]byte, error) {
-		fetch := func() ([]byte, error) { return fetchObject(ctx, client, prefix, path) }
-		return backoff.Retry(ctx, fetch, backoff.WithMaxElapsedTime(retryTimeout))
-	}, nil
-}
-
-func readFile(directory, path string) ([]byte, error) {
-	file, err := os.Open(filepath.Join(directory, path))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotFound
-	} else if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	return readLimited(file, path)
-}
-
-func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, prefix.JoinPath(path).String(), nil)
-	if err != nil {
-		return nil, backoff.Permanent(err)
-	}
-	request.Header.Set("User-Agent", UserAgent)
-	request.Header.Set("Accept-Encoding", "gzip")
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	switch response.StatusCode {
-	case http.StatusOK:
-		content, err := readLimited(response.Body, path)
-		if err == nil && response.Header.Get("Content-Encoding") == "gzip" {
-			return segment.DecompressTile(content)
-		}
-		return content, err
-	case http.StatusNotFound, http.StatusForbidden: // S3 answers 403 unless the caller may list the bucket.
-		return nil, backoff.Permanent(fmt.Errorf("%w (status %d)", ErrNotFound, response.StatusCode))
-	default:
-		return nil, fmt.Errorf("GET %s: status %d", request.URL.Redacted(), response.StatusCode)
-	}
-}
-
-func readLimited(input io.ReadCloser, path string) ([]byte, error) {
-	limit := int64(segment.MaxTileBytes)
-	if path == CheckpointPath || strings.HasPrefix(path, IssuerPrefix) {
-		limit = maxObjectBytes
-	}
-	content, err := io.ReadAll(io.LimitReader(input, limit+1))
-	if int64(len(content)) > limit {
-		return nil, backoff.Permanent(&ObjectError{path, fmt.Errorf("exceeds %d bytes", limit)})
-	}
-	return content, err
-}
-
 func (s Source) readObject(ctx context.Context, path string) ([]byte, error) {
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
@@ -138,31 +45,26 @@ func (s Source) readObject(ctx context.Context, path string) ([]byte, error) {
 
 // ReadCheckpoint returns the published checkpoint, if log has signed it.
 func (s Source) ReadCheckpoint(ctx context.Context, log *ct.Log) (ct.Checkpoint, error) {
-	signedNote, err := s.readObject(ctx, CheckpointPath)
+	signedNote, err := s.readObject(ctx, ct.CheckpointPath)
 	if err != nil {
 		return ct.Checkpoint{}, err
 	}
 	checkpoint, err := log.VerifyCheckpoint(signedNote)
 	if err != nil {
 		origin, _, _ := bytes.Cut(signedNote, []byte("\n"))
-		return checkpoint, &ObjectError{CheckpointPath, fmt.Errorf("first line is %.100q; the key or the origin differs, or it is damaged: %w", origin, err)}
+		return checkpoint, &ObjectError{ct.CheckpointPath, fmt.Errorf("first line is %.100q; the key or the origin differs, or it is damaged: %w", origin, err)}
 	}
 	return checkpoint, nil
 }
 
 // ReadIssuer returns the certificate that has the fingerprint.
 func (s Source) ReadIssuer(ctx context.Context, fingerprint ct.Fingerprint) ([]byte, error) {
-	path := FormatIssuerPath(fingerprint)
+	path := fingerprint.Path()
 	der, err := s.readObject(ctx, path)
 	if actual := ct.NewIssuer(der).Fingerprint; err == nil && actual != fingerprint {
 		return nil, &ObjectError{path, fmt.Errorf("content has fingerprint %x", actual)}
 	}
 	return der, err
-}
-
-// FormatIssuerPath returns the path of an issuer.
-func FormatIssuerPath(fingerprint ct.Fingerprint) string {
-	return fmt.Sprintf("%s%x", IssuerPrefix, fingerprint)
 }
 
 // ReadUncompressed returns an object that may be stored with gzip. A data tile
@@ -198,4 +100,57 @@ func (s Source) readTile(ctx context.Context, tile ct.Tile) ([]byte, error) {
 		return nil, &ObjectError{tile.Full().Path(), err}
 	}
 	return content, nil
+}
+
+// ReadLeaves returns a well-formed, unauthenticated data tile and its leaves.
+func (s Source) ReadLeaves(ctx context.Context, tile ct.Tile) ([]byte, []ct.Leaf, error) {
+	content, err := s.readTile(ctx, tile)
+	if err != nil {
+		return nil, nil, err
+	}
+	leaves, rest := make([]ct.Leaf, tile.Width), content
+	for i := range leaves {
+		index := tile.Start() + ct.LeafIndex(i)
+		if leaves[i], rest, err = ct.CutLeaf(rest); err == nil && leaves[i].Index() != index {
+			err = fmt.Errorf("leaf_index is %d", leaves[i].Index())
+		}
+		if err != nil {
+			return nil, nil, &ObjectError{tile.Path(), fmt.Errorf("entry %d: %w", index, err)}
+		}
+	}
+	if len(rest) > 0 {
+		return nil, nil, &ObjectError{tile.Path(), fmt.Errorf("%d bytes follow the last entry", len(rest))}
+	}
+	return content, leaves, nil
+}
+
+func (s Source) readHashes(ctx context.Context, tile ct.Tile) ([]ct.Hash, error) {
+	content, err := s.readTile(ctx, tile)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) != tile.Width*ct.HashSize {
+		return nil, &ObjectError{tile.Path(), fmt.Errorf("has %d bytes, expected %d", len(content), tile.Width*ct.HashSize)}
+	}
+	return ct.ParseHashes(content)
+}
+
+// recomputeHashes derives a hash tile from the unauthenticated tiles directly below it.
+func (s Source) recomputeHashes(ctx context.Context, tile ct.Tile) (hashes []ct.Hash, _ error) {
+	if tile.Level == 0 {
+		tile.Kind = ct.DataTile
+		_, leaves, err := s.ReadLeaves(ctx, tile)
+		for _, leaf := range leaves {
+			hashes = append(hashes, leaf.Hash())
+		}
+		return hashes, err
+	}
+	for i := range uint64(tile.Width) {
+		children, err := s.readHashes(ctx, ct.Tile{Level: tile.Level - 1, Index: tile.Index*ct.TileWidth + i, Width: ct.TileWidth})
+		if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, tree.ComputeRoot(children))
+	}
+	return hashes, nil
 }

@@ -32,21 +32,6 @@ func (e *edge) computeRoot() ct.Hash {
 	return frontier.Root()
 }
 
-// GetTile returns the hash tile at its width in a tree of size entries, which may be 0.
-func GetTile(size ct.TreeSize, level int, index uint64) ct.Tile {
-	hashCount := uint64(size) >> (level * ct.TileHeight)
-	return ct.Tile{Level: level, Index: index, Width: int(min(hashCount-min(hashCount, index*ct.TileWidth), ct.TileWidth))}
-}
-
-// CountTiles returns the number of tiles of a level, a partial one included.
-func CountTiles(size ct.TreeSize, level int) uint64 {
-	return (uint64(size)>>(level*ct.TileHeight) + ct.TileWidth - 1) / ct.TileWidth
-}
-
-func getEdgeTile(size ct.TreeSize, level int) ct.Tile {
-	return GetTile(size, level, uint64(size)>>((level+1)*ct.TileHeight))
-}
-
 // Tree returns only hashes and entries that its head commits to. It is safe for
 // concurrent use.
 type Tree struct {
@@ -69,7 +54,7 @@ func OpenTree(ctx context.Context, source Source, head ct.TreeHead, reportDamage
 	t := &Tree{TreeHead: head, source: source, reportDamage: reportDamage, fullTiles: fullTiles}
 	var tiles []ct.Tile
 	for level := range t.edge {
-		if tile := getEdgeTile(head.Size, level); tile.Width > 0 {
+		if tile := ct.GetPartialTile(head.Size, level); tile.Width > 0 {
 			tiles = append(tiles, tile)
 		}
 	}
@@ -123,12 +108,12 @@ func (t *Tree) authenticateTiles(ctx context.Context, tiles []ct.Tile, isAuthent
 	if i := slices.IndexFunc(stored, func(hashes []ct.Hash) bool { return hashes == nil }); i >= 0 {
 		return nil, damages[i]
 	}
-	return nil, &ObjectError{CheckpointPath, fmt.Errorf("the root at size %d is not that of the tiles %v", t.Size, paths)}
+	return nil, &ObjectError{ct.CheckpointPath, fmt.Errorf("the root at size %d is not that of the tiles %v", t.Size, paths)}
 }
 
 // ReadHashes returns a hash tile at its width in the tree.
 func (t *Tree) ReadHashes(ctx context.Context, level int, index uint64) ([]ct.Hash, error) {
-	tile := GetTile(t.Size, level, index)
+	tile := ct.GetTile(t.Size, level, index)
 	if tile.Width < ct.TileWidth {
 		return t.edge[level][:tile.Width], nil
 	}
@@ -171,7 +156,7 @@ func (t *Tree) VerifyPrefix(ctx context.Context, earlier ct.TreeHead) error {
 	}
 	var prefix edge
 	for level := range prefix {
-		tile := getEdgeTile(earlier.Size, level)
+		tile := ct.GetPartialTile(earlier.Size, level)
 		hashes, err := t.ReadHashes(ctx, level, tile.Index)
 		if err != nil {
 			return err
@@ -187,7 +172,7 @@ func (t *Tree) VerifyPrefix(ctx context.Context, earlier ct.TreeHead) error {
 // ReadEntries returns an uncompressed data tile at its width in the tree, and its
 // leaves. No hash covers a leaf's precertificate and chain.
 func (t *Tree) ReadEntries(ctx context.Context, index uint64) ([]byte, []ct.Leaf, error) {
-	tile := GetTile(t.Size, 0, index)
+	tile := ct.GetTile(t.Size, 0, index)
 	tile.Kind = ct.DataTile
 	expected, hashesErr := t.ReadHashes(ctx, 0, index)
 	content, leaves, err := t.source.ReadLeaves(ctx, tile)
@@ -217,59 +202,6 @@ func (t *Tree) VerifyCopy(ctx context.Context, other Source, tile ct.Tile) error
 		return &ObjectError{tile.Path(), errWrongHashes}
 	}
 	return err
-}
-
-// ReadLeaves returns a well-formed, unauthenticated data tile and its leaves.
-func (s Source) ReadLeaves(ctx context.Context, tile ct.Tile) ([]byte, []ct.Leaf, error) {
-	content, err := s.readTile(ctx, tile)
-	if err != nil {
-		return nil, nil, err
-	}
-	leaves, rest := make([]ct.Leaf, tile.Width), content
-	for i := range leaves {
-		index := tile.Start() + ct.LeafIndex(i)
-		if leaves[i], rest, err = ct.CutLeaf(rest); err == nil && leaves[i].Index() != index {
-			err = fmt.Errorf("leaf_index is %d", leaves[i].Index())
-		}
-		if err != nil {
-			return nil, nil, &ObjectError{tile.Path(), fmt.Errorf("entry %d: %w", index, err)}
-		}
-	}
-	if len(rest) > 0 {
-		return nil, nil, &ObjectError{tile.Path(), fmt.Errorf("%d bytes follow the last entry", len(rest))}
-	}
-	return content, leaves, nil
-}
-
-func (s Source) readHashes(ctx context.Context, tile ct.Tile) ([]ct.Hash, error) {
-	content, err := s.readTile(ctx, tile)
-	if err != nil {
-		return nil, err
-	}
-	if len(content) != tile.Width*ct.HashSize {
-		return nil, &ObjectError{tile.Path(), fmt.Errorf("has %d bytes, expected %d", len(content), tile.Width*ct.HashSize)}
-	}
-	return ct.ParseHashes(content)
-}
-
-// recomputeHashes derives a hash tile from the unauthenticated tiles directly below it.
-func (s Source) recomputeHashes(ctx context.Context, tile ct.Tile) (hashes []ct.Hash, _ error) {
-	if tile.Level == 0 {
-		tile.Kind = ct.DataTile
-		_, leaves, err := s.ReadLeaves(ctx, tile)
-		for _, leaf := range leaves {
-			hashes = append(hashes, leaf.Hash())
-		}
-		return hashes, err
-	}
-	for i := range uint64(tile.Width) {
-		children, err := s.readHashes(ctx, ct.Tile{Level: tile.Level - 1, Index: tile.Index*ct.TileWidth + i, Width: ct.TileWidth})
-		if err != nil {
-			return nil, err
-		}
-		hashes = append(hashes, tree.ComputeRoot(children))
-	}
-	return hashes, nil
 }
 
 // StartPhase announces a step that covers total entries. The step passes each

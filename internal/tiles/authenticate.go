@@ -27,12 +27,6 @@ type edge struct {
 
 func (e *edge) measureBytes() int { return len(e.partialTiles) * ct.TileWidth * ct.HashSize }
 
-// getPartialTile returns the tile after the level's full tiles. Its width may be 0.
-func (e *edge) getPartialTile(level int) ct.Tile {
-	hashCount := uint64(e.size) >> (ct.TileHeight * level)
-	return ct.Tile{Level: level, Index: hashCount / ct.TileWidth, Width: int(hashCount % ct.TileWidth)}
-}
-
 // VerifyInclusion returns nil only if a signed checkpoint, published to a majority,
 // has leafHash at index. ErrNotIncluded and ErrNotFound disprove the claim.
 func (r *Reader) VerifyInclusion(ctx context.Context, shard ct.ShardName, index ct.LeafIndex, leafHash ct.Hash) error {
@@ -104,9 +98,9 @@ func (r *Reader) fetchEdge(ctx context.Context, shard ct.ShardName, previous *ed
 		return next, nil
 	}
 	for level := range next.partialTiles {
-		switch tile := next.getPartialTile(level); {
+		switch tile := ct.GetPartialTile(next.size, level); {
 		case tile.Width == 0:
-		case previous != nil && previous.getPartialTile(level) == tile:
+		case previous != nil && ct.GetPartialTile(previous.size, level) == tile:
 			next.partialTiles[level] = previous.partialTiles[level]
 		default:
 			if next.partialTiles[level], err = r.ReadUncompressed(ctx, shard, tile); err != nil {
@@ -140,7 +134,7 @@ func (r *Reader) readAuthenticatedHash(ctx context.Context, shard ct.ShardName, 
 // readAuthenticatedTile returns a hash tile at its width in treeEdge. A full tile
 // is cached only after its root has matched the authenticated hash above it.
 func (r *Reader) readAuthenticatedTile(ctx context.Context, shard ct.ShardName, treeEdge *edge, level int, index uint64) ([]byte, error) {
-	if index == treeEdge.getPartialTile(level).Index {
+	if index == ct.GetPartialTile(treeEdge.size, level).Index {
 		return treeEdge.partialTiles[level], nil
 	}
 	tile := ct.Tile{Level: level, Index: index, Width: ct.TileWidth}

@@ -46,11 +46,11 @@ func Open(connection *operator.Connection, shard ct.ShardName) staticlog.Source 
 }
 
 func (s *source) readObject(ctx context.Context, path string) ([]byte, error) {
-	if path == staticlog.CheckpointPath {
+	if path == ct.CheckpointPath {
 		checkpoint, err := s.WriteSets.ReadCheckpoint(ctx, s.shard)
 		return checkpoint.Note, err
 	}
-	if encoded, isIssuer := strings.CutPrefix(path, staticlog.IssuerPrefix); isIssuer {
+	if encoded, isIssuer := strings.CutPrefix(path, ct.IssuerPathPrefix); isIssuer {
 		fingerprint, err := hex.DecodeString(encoded)
 		if err != nil || len(fingerprint) != len(ct.Fingerprint{}) {
 			return nil, writeset.ErrNotFound

@@ -119,16 +119,16 @@ func New(ctx context.Context, options Options) (*Log, error) {
 	var frontier tree.Frontier
 	frontier.Append(ct.SegmentLevel*ct.TileHeight, l.segmentRoots...)
 	for frontier.Size() < l.Size {
-		tile := staticlog.GetTile(l.Size, 0, uint64(frontier.Size()/ct.TileWidth))
+		tile := ct.GetTile(l.Size, 0, uint64(frontier.Size()/ct.TileWidth))
 		if err := l.generateLeaves(tile, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) }); err != nil {
 			return nil, err
 		}
 	}
 	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: GetTimestamp(ct.LeafIndex(l.Size))})
-	l.objects[staticlog.CheckpointPath] = l.Checkpoint.Note
+	l.objects[ct.CheckpointPath] = l.Checkpoint.Note
 	for _, issuer := range l.CA.Issuers {
 		for _, der := range issuer.Chain {
-			l.objects[staticlog.FormatIssuerPath(ct.NewIssuer(der).Fingerprint)] = der
+			l.objects[ct.NewIssuer(der).Fingerprint.Path()] = der
 		}
 	}
 	return l, err
@@ -190,8 +190,8 @@ func (l *Log) WriteDirectory(ctx context.Context, directory string) error {
 		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 	}
 	for level := range ct.MaxTileLevel {
-		err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, staticlog.CountTiles(l.Size, level), func(_ context.Context, index uint64) error {
-			tile := staticlog.GetTile(l.Size, level, index)
+		err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, ct.CountTiles(l.Size, level), func(_ context.Context, index uint64) error {
+			tile := ct.GetTile(l.Size, level, index)
 			if err := writeObject(tile.Path(), false); err != nil || level > 0 {
 				return err
 			}
