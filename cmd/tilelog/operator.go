@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -58,7 +57,5 @@ func printTextOrJSON(command *cobra.Command, value fmt.Stringer, isJSON bool) er
 		_, err := fmt.Fprintln(command.OutOrStdout(), value)
 		return err
 	}
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+	return writeIndentedJSON(command.OutOrStdout(), value)
 }

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
-	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/staticlog"
 )
@@ -51,7 +49,8 @@ func (l Log) ReadEntry(ctx context.Context, index ct.LeafIndex) (Entry, error) {
 	content := leaf.Entry()
 	chain := [][]byte{content.Certificate}
 	if content.IsPrecertificate {
-		if chain[0] = content.Precertificate; !matchesPrecertificate(content) {
+		chain[0] = content.Precertificate
+		if !staticlog.MatchesPrecertificate(content) {
 			return Entry{}, fmt.Errorf("entry %d: the precertificate differs from the logged TBSCertificate", index)
 		}
 	}
@@ -63,13 +62,4 @@ func (l Log) ReadEntry(ctx context.Context, index ct.LeafIndex) (Entry, error) {
 		chain = append(chain, issuer)
 	}
 	return Entry{Leaf: leaf, Checkpoint: checkpoint, Chain: chain}, nil
-}
-
-func matchesPrecertificate(entry ct.Entry) bool {
-	parsed, err := certificate.Parse(entry.Precertificate)
-	if err != nil {
-		return false
-	}
-	hasPoison, err := parsed.CheckPoison()
-	return err == nil && hasPoison && bytes.Equal(parsed.RemovePoison(), entry.Certificate)
 }

@@ -4,7 +4,6 @@
 package fsck
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -168,11 +167,11 @@ func (c *checker) checkUnhashedFields(ctx context.Context, tile ct.Tile, leaf ct
 		// The log has then replaced the issuer name and key identifier in the TBSCertificate.
 		isRewritten = isRewritten || signsPrecertificates
 	}
-	if !entry.IsPrecertificate {
+	if !entry.IsPrecertificate || staticlog.MatchesPrecertificate(entry) {
 		return nil
 	}
 	if parsed, err := certificate.Parse(entry.Precertificate); err == nil {
-		if hasPoison, _ := parsed.CheckPoison(); hasPoison && (isRewritten || bytes.Equal(parsed.RemovePoison(), entry.Certificate)) {
+		if hasPoison, _ := parsed.CheckPoison(); hasPoison && isRewritten {
 			return nil
 		}
 	}

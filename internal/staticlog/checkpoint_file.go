@@ -2,19 +2,18 @@ package staticlog
 
 import (
 	"fmt"
-	"strings"
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 )
 
-// ReadCheckpointFile verifies a checkpoint that an operator has saved, whatever its line endings.
+// ReadCheckpointFile verifies a checkpoint that an operator has saved, whatever its line endings and trailing spaces.
 func ReadCheckpointFile(path string, log *ct.Log) (ct.Checkpoint, error) {
-	content, err := config.ReadTextFile(path)
+	content, err := config.ReadCheckpointFile(path)
 	if err != nil {
 		return ct.Checkpoint{}, err
 	}
-	checkpoint, err := log.VerifyCheckpoint([]byte(strings.TrimSpace(strings.ReplaceAll(string(content), "\r\n", "\n")) + "\n"))
+	checkpoint, err := log.VerifyCheckpoint(content)
 	if err != nil {
 		return checkpoint, fmt.Errorf("%s: %w", path, err)
 	}
