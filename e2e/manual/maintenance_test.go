@@ -2,12 +2,15 @@ package manual
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/pki"
 )
 
@@ -93,6 +96,10 @@ func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 		s.replaceLine("name: n3", "${0}"+s.readBlocks("Add a node", "yaml")[0])
 		s.runSection("Add a node")
 		s.runSection("Drain a node")
+		s.controlNodes("stop", "n4")
+		s.runScript("cp -a ../hosts/n4/data ../hosts/n4/old-data")
+		s.controlNodes("start", "n4")
+		s.runScript("tilelog node wait n4")
 		s.replaceLine("name: n1", "")
 		s.runSection("Remove a node")
 		require.NotContains(t, s.runScript("tilelog status --wait 1m 2>/dev/null"), "n1")
@@ -101,5 +108,20 @@ func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 		s.controlNodes("kill", "n2 n3 n4")
 		s.controlNodes("start", "n2 n3 n4")
 		require.NotContains(t, s.runScript("tilelog node wait n4; tilelog status --wait 30s 2>/dev/null"), "n1")
+
+		// A disk from before the removal lists n1, but the other disks have its tombstone.
+		s.controlNodes("kill", "n2 n3 n4")
+		s.runScript("rm -r ../hosts/n4/data; mv ../hosts/n4/old-data ../hosts/n4/data")
+		s.controlNodes("start", "n2 n3 n4")
+		require.NotContains(t, s.runScript("tilelog node wait n4; tilelog status --wait 30s 2>/dev/null"), "n1")
+		restored, err := config.Load(s.join("hosts", "n4", "etc", "config.yaml"))
+		require.NoError(t, err)
+		s.waitUntil(func() error {
+			status, err := admin.FetchStatus(t.Context(), "http://"+restored.Listen.Admin)
+			if err == nil && len(status.Nodes) != 3 {
+				err = fmt.Errorf("n4 lists %v, expected 3 nodes", status.Nodes)
+			}
+			return err
+		})
 	})
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,7 +62,11 @@ func toCloneError(err error) error {
 func (r *Registry) keepAnnounced(ctx context.Context) error {
 	// Rounds overlap, so that a frozen recipient delays no other.
 	group, ctx := errgroup.WithContext(ctx)
-	for delay := retryInterval; wait.Sleep(ctx, delay); delay = min(2*delay, 2*r.getProbeInterval()) {
+	delay, maxDelay := retryInterval, 2*r.getProbeInterval()
+	if !r.isSeedOrLockNode(r.options.Self) { // There may be thousands, and no lock waits for them.
+		delay, maxDelay = 2*r.getProbeInterval(), 6*r.getProbeInterval()
+	}
+	for ; wait.Sleep(ctx, delay-rand.N(delay/2)); delay = min(2*delay, maxDelay) {
 		if r.Synced() && r.isFollowing.Load() {
 			continue
 		}
@@ -78,12 +83,15 @@ func (r *Registry) keepAnnounced(ctx context.Context) error {
 	return group.Wait()
 }
 
+func (r *Registry) isSeedOrLockNode(node topology.Node) bool {
+	return node.HasRole(topology.RoleLock) || slices.ContainsFunc(r.options.Seeds, func(seed topology.Node) bool { return seed.Name == node.Name })
+}
+
 func (r *Registry) listRecipients() []topology.NodeName {
 	nodes := r.Nodes()
 	var names []topology.NodeName
 	for _, node := range nodes {
-		isSeed := slices.ContainsFunc(r.options.Seeds, func(seed topology.Node) bool { return seed.Name == node.Name })
-		if node.Name != r.options.Self.Name && (len(nodes) <= maxBroadcastSize || isSeed || node.HasRole(topology.RoleLock)) {
+		if node.Name != r.options.Self.Name && (len(nodes) <= maxBroadcastSize || r.isSeedOrLockNode(node)) {
 			names = append(names, node.Name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,17 +24,21 @@ type cache struct {
 	Seeds    []topology.Node `json:"seeds"`
 	Nodes    []topology.Node `json:"nodes"`
 	Checksum uint32          `json:"checksum"`
+	// Removals has a checksum of its own, because it is optional.
+	Removals         removalHistory `json:"removals,omitempty"`
+	RemovalsChecksum uint32         `json:"removals_checksum"`
 }
 
 // loadKnownNodes returns the seeds and the cached nodes; later elements override
 // earlier ones. The cache overrides a seed unless the seed was edited since.
+// It also loads r.removals.
 func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 	var cached cache
 	content, err := os.ReadFile(r.options.CacheFile)
 	if err == nil {
 		cached, err = decodeVersioned[cache](r.options.CacheFile, content)
 	}
-	if err == nil && cached.Checksum != computeChecksum(cached.Nodes) {
+	if err == nil && (cached.Checksum != computeChecksum(cached.Nodes) || len(cached.Removals) > 0 && cached.RemovalsChecksum != computeChecksum(cached.Removals)) {
 		err = errors.New("checksum mismatch")
 	}
 	switch {
@@ -45,6 +50,7 @@ func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 		r.options.Logger.Warn("ignoring the cached membership table", "file", r.options.CacheFile, "error", err)
 		return r.options.Seeds, nil
 	}
+	maps.Copy(r.removals, cached.Removals)
 	known := slices.Concat(r.options.Seeds, cached.Nodes)
 	for _, seed := range r.options.Seeds {
 		if !slices.ContainsFunc(cached.Seeds, func(old topology.Node) bool { return equalNodes(old, seed) }) {
@@ -64,7 +70,7 @@ func (r *Registry) keepCache(ctx context.Context) error {
 			if err := r.writeCache(nodes); err != nil {
 				r.options.Logger.Warn("cannot cache the membership table", "error", err)
 			}
-			r.waitForRemoval(ctx, nodes, r.getProbeInterval()+100*r.getPublishDelay())
+			r.waitForRemoval(ctx, nodes, r.getProbeInterval()+20*r.getSpread())
 		}
 		select {
 		case <-ctx.Done():
@@ -88,7 +94,11 @@ func (r *Registry) waitForRemoval(ctx context.Context, cached []topology.Node, t
 }
 
 func (r *Registry) writeCache(nodes []topology.Node) error {
-	content, err := json.Marshal(cache{Version: formatVersion, Seeds: r.options.Seeds, Nodes: nodes, Checksum: computeChecksum(nodes)})
+	removals := r.copyRemovals()
+	content, err := json.Marshal(cache{
+		Version: formatVersion, Seeds: r.options.Seeds, Nodes: nodes, Checksum: computeChecksum(nodes),
+		Removals: removals, RemovalsChecksum: computeChecksum(removals),
+	})
 	if err != nil {
 		return err
 	}
@@ -96,8 +106,8 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }
 
-// computeChecksum keeps a bit flip from adding a node that does not exist.
-func computeChecksum(nodes []topology.Node) uint32 {
-	content, _ := json.Marshal(nodes) // Strings and integers always encode.
+// computeChecksum keeps a bit flip from adding or removing a node.
+func computeChecksum[T []topology.Node | removalHistory](value T) uint32 {
+	content, _ := json.Marshal(value) // Strings and integers always encode.
 	return crc32.ChecksumIEEE(content)
 }

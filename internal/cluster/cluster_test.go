@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,12 +43,22 @@ type testNode struct {
 	result chan error
 }
 
+// newCluster returns a stopped cluster whose first lockCount nodes have the lock role.
+func newCluster(t testing.TB, lockCount, nodeCount int, downAfter time.Duration) *testCluster {
+	t.Helper()
+	c := &testCluster{t: t, peers: peertest.New(t, lockCount), downAfter: downAfter}
+	c.seeds = c.peers.Nodes()
+	for i := lockCount; i < nodeCount; i++ {
+		c.peers.Add(topology.NodeName(fmt.Sprint("n", i+1)), topology.RoleStorage).Pool.Close() // Each registry has its own pool.
+	}
+	c.etcd.Store(locktest.Start(t).Etcd())
+	return c
+}
+
 func startCluster(t *testing.T, nodeCount int) *testCluster {
 	t.Helper()
 	t.Parallel()
-	c := &testCluster{t: t, peers: peertest.New(t, nodeCount), downAfter: testDownAfter}
-	c.seeds = c.peers.Nodes()[:3]
-	c.etcd.Store(locktest.Start(t).Etcd())
+	c := newCluster(t, 3, nodeCount, testDownAfter)
 	c.startNodes()
 	for _, member := range c.peers.Peers {
 		c.waitForState(c.nodes, member.Name, topology.StateReady)
@@ -76,6 +88,10 @@ func (c *testCluster) newRegistry(member *peertest.Peer, cacheFile string) (*Reg
 	return New(Options{
 		Self: member.Node, Seeds: c.seeds, CacheFile: cacheFile, Pool: pool, Server: member.Server, DownAfter: c.downAfter,
 		GetEtcd: func() *clientv3.Client { return cmp.Or(c.etcd.Load(), unreachable) },
+		SelectRelay: func(failed topology.NodeName) topology.NodeName {
+			others := slices.DeleteFunc(slices.Clone(c.seeds), func(seed topology.Node) bool { return seed.Name == failed })
+			return others[rand.N(len(others))].Name
+		},
 	})
 }
 
@@ -146,7 +162,7 @@ func (c *testCluster) readHistory() (records []record) {
 	}
 	for response := range c.etcd.Load().Watch(c.t.Context(), tablePrefix, clientv3.WithRange(sequenceKey), clientv3.WithRev(1)) {
 		for _, event := range response.Events {
-			decoded, _ := decodeRecord(event.Kv)
+			decoded, _ := decodeRecord(convertPair(event.Kv))
 			if records = append(records, decoded); decoded.revision == last.Kvs[0].ModRevision {
 				return records
 			}
@@ -213,6 +229,63 @@ func TestDrainRestartAndRemove(t *testing.T) {
 	c.waitForNode(c.nodes[:2], "n3", "absent", func(node topology.Node) bool { return node.Name == "" })
 }
 
+// wipeLock leaves the existing watches open and silent, as they are on a restored etcd.
+func (c *testCluster) wipeLock() *clientv3.Client {
+	wiped := clientv3.NewCtxClient(c.t.Context())
+	wiped.KV, wiped.Watcher = namespace.NewKV(c.etcd.Load(), "wiped"), namespace.NewWatcher(c.etcd.Load(), "wiped")
+	c.etcd.Store(wiped)
+	return wiped
+}
+
+// copyCache waits until the node's cache file contains text, and returns the path of a copy.
+func (c *testCluster) copyCache(node *testNode, text string) string {
+	c.t.Helper()
+	path := filepath.Join(c.t.TempDir(), "nodes.json")
+	c.waitUntil("the cache contains "+text, func() bool {
+		content, _ := os.ReadFile(node.options.CacheFile)
+		return strings.Contains(string(content), text) && os.WriteFile(path, content, 0o600) == nil
+	})
+	return path
+}
+
+func TestRemovalsOutlastColdStartWithStaleCache(t *testing.T) {
+	c := startCluster(t, 4)
+	restartLockNodes := func(staleCache, currentCache string) {
+		for _, node := range c.nodes {
+			node.stop()
+		}
+		c.wipeLock()
+		for i, cacheFile := range []string{staleCache, currentCache, ""} {
+			c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
+		}
+	}
+	beforeRemoval := c.copyCache(c.nodes[0], `"n4"`)
+	c.nodes[3].stop()
+	c.waitForState(c.nodes[:3], "n4", topology.StateDown)
+	if err := c.nodes[0].Remove(t.Context(), "n4"); err != nil {
+		t.Fatal(err)
+	}
+	afterRemoval := c.copyCache(c.nodes[0], `"n4":true`)
+	restartLockNodes(beforeRemoval, c.copyCache(c.nodes[1], `"n4":true`))
+	c.waitForNode(c.nodes[:3], "n4", "absent", func(node topology.Node) bool { return node.Name == "" })
+
+	// A stale tombstone must not hide a node that joined again and then failed.
+	c.nodes[3] = c.startNode(c.peers.Peers[3], "")
+	restartLockNodes(afterRemoval, c.copyCache(c.nodes[1], `"n4":false`))
+	c.waitForState(c.nodes[:3], "n4", topology.StateDown)
+}
+
+func TestTableOutlastsRelays(t *testing.T) {
+	c := startCluster(t, 6)
+	for _, relay := range c.nodes[:2] {
+		relay.stop()
+		c.waitForState(c.nodes[2:], relay.peer.Name, topology.StateDown)
+	}
+	c.nodes[2].stop()
+	c.nodes[2].peer.Start() // It answers Unimplemented, as a release without PollTable does.
+	c.waitForState(c.nodes[3:], "n3", topology.StateDown)
+}
+
 func TestUnreachableNodeRefutesSuspicion(t *testing.T) {
 	c := startCluster(t, 3)
 	before := len(c.readHistory())
@@ -246,11 +319,8 @@ func TestWipedLockIsRepopulated(t *testing.T) {
 	}
 	isDraining := func(node topology.Node) bool { return node.Draining && node.State == topology.StateReady }
 	c.waitForNode(c.nodes, "n2", "ready and draining", isDraining)
-	// Existing watches stay open and silent, as they do on a restored etcd.
-	wiped := clientv3.NewCtxClient(t.Context())
-	wiped.KV, wiped.Watcher = namespace.NewKV(c.etcd.Load(), "wiped"), namespace.NewWatcher(c.etcd.Load(), "wiped")
 	c.nodes[2].stop()
-	c.etcd.Store(wiped)
+	wiped := c.wipeLock()
 	c.waitUntil("two records are written again", func() bool {
 		response, err := wiped.Get(t.Context(), tablePrefix, clientv3.WithRange(sequenceKey))
 		return err == nil && response.Count >= 2

@@ -30,8 +30,19 @@ const (
 
 // observation counts the probes that a peer has missed since its record last changed.
 type observation struct {
-	revision  int64
+	revision int64
+	// missCount is negative during the grace period for a first answer.
 	missCount int
+}
+
+// newObservation starts the count for a new peer, for which previous is nil, or for a
+// changed record. A first answer may take 15 s longer at 3,000 nodes: connections are slow
+// while all nodes open them, and a broken link would repeat a refuted suspicion too often.
+func (r *Registry) newObservation(target record, previous *observation) *observation {
+	if previous != nil && target.Suspected {
+		return &observation{revision: target.revision, missCount: min(previous.missCount, 0)}
+	}
+	return &observation{revision: target.revision, missCount: -int(10 * r.getSpread() / r.getProbeInterval())}
 }
 
 // detectFailures probes this node's successors on a hash ring. A silent peer is
@@ -59,7 +70,7 @@ func (r *Registry) detectFailures(ctx context.Context) error {
 		for _, target := range r.selectTargets(ring) {
 			observed := observations[target.Name]
 			if observed == nil || observed.revision != target.revision {
-				observed = &observation{revision: target.revision}
+				observed = r.newObservation(target, observed)
 			}
 			next[target.Name] = observed
 			group.Go(func() { r.observePeer(ctx, target, observed) })
@@ -122,7 +133,8 @@ func (r *Registry) isLockResponsive(ctx context.Context) bool {
 func (r *Registry) observePeer(ctx context.Context, target record, observed *observation) {
 	missLimit := missesToSuspect
 	if target.Suspected {
-		missLimit = missesToDown
+		// The suspicion takes up to one spread to reach the peer.
+		missLimit = missesToDown + int(r.getSpread()/r.getProbeInterval())
 	}
 	// A slow peer is not a silent one, so a probe may take half of the limit.
 	intervalCount := (missLimit + 1) / 2
@@ -134,7 +146,7 @@ func (r *Registry) observePeer(ctx context.Context, target record, observed *obs
 		observed.missCount = 0
 	case !r.isLockResponsive(ctx):
 		// The fault may be this node's own, and the peer may be unable to refute.
-		observed.missCount = 0
+		observed.missCount = min(observed.missCount, 0)
 	case status.Code(err) == codes.DeadlineExceeded:
 		observed.missCount += intervalCount
 	default:

@@ -8,13 +8,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/wait"
 )
-
-// delayPerNode scales the delay of publication and of reloads with the table,
-// so that a burst of changes costs a bounded share of CPU: 0.3 s at 3,000 nodes.
-const delayPerNode = 100 * time.Microsecond
 
 var errWatchIncomplete = errors.New("the watch missed a change of the membership table")
 
@@ -28,27 +28,82 @@ func decodeSequence(pair *mvccpb.KeyValue) sequence {
 	return sequence{changeCount: pair.Version, value: string(pair.Value)}
 }
 
-// followTable mirrors the lock's records, reading all of them again whenever
-// the watch cannot be trusted.
+// followTable mirrors the lock's records, starting again whenever its source fails.
 func (r *Registry) followTable(ctx context.Context) error {
+	var source topology.NodeName
 	for {
-		seen, revision, err := r.loadTable(ctx)
-		if err == nil {
-			err = r.watchTable(ctx, seen, revision)
+		if !r.options.Self.HasRole(topology.RoleLock) {
+			source = r.options.SelectRelay(source)
+		}
+		var err error
+		if source != "" {
+			err = r.followRelay(ctx, source)
+		}
+		if source == "" || status.Code(err) == codes.Unimplemented { // as during a rolling upgrade
+			err = r.followEtcd(ctx)
 		}
 		if errors.Is(err, errNewerFormat) {
 			return err
 		}
 		r.isFollowing.Store(false)
-		r.options.Logger.Debug("reading the membership table again", "error", err)
-		if !wait.Sleep(ctx, retryInterval/2+rand.N(10*r.getPublishDelay())) {
+		r.options.Logger.Debug("reading the membership table again", "relay", source, "error", err)
+		if !wait.Sleep(ctx, r.drawRetryDelay()) {
 			return nil
 		}
 	}
 }
 
-func (r *Registry) getPublishDelay() time.Duration {
-	return time.Duration(len(r.Nodes())) * delayPerNode
+// drawRetryDelay returns a delay before the table is read again. It is short on a lock
+// node, for which the others wait.
+func (r *Registry) drawRetryDelay() time.Duration {
+	if r.options.Self.HasRole(topology.RoleLock) {
+		return retryInterval / 2
+	}
+	return retryInterval/2 + rand.N(retryInterval/2+r.getSpread())
+}
+
+// followEtcd reads the table, and applies its changes until the watch cannot be trusted.
+func (r *Registry) followEtcd(ctx context.Context) error {
+	seen, revision, err := r.loadTable(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go r.restoreRemovals(ctx)
+	return r.watchTable(ctx, seen, revision)
+}
+
+// applyRecords adds records of the lock to the table. isWholeTable means that it has no others.
+func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable bool) (err error) {
+	records := make([]record, len(stored))
+	for i := range stored {
+		if records[i], err = decodeRecord(stored[i]); err != nil {
+			return err
+		}
+	}
+	hasOwnRecord := false
+	r.mutex.Lock()
+	if isWholeTable {
+		// All nodes register at once after a cold start: 40 s are allowed for 3,000.
+		timeout := r.options.DownAfter + 20*r.getSpread()
+		r.table.invalidateRecords(time.Now().Add(timeout))
+		time.AfterFunc(timeout, r.schedulePublish)
+	}
+	for _, next := range records {
+		r.table.applyRecord(next)
+		r.removals.applyRecord(next)
+		hasOwnRecord = hasOwnRecord || next.Name == r.options.Self.Name
+	}
+	r.mutex.Unlock()
+	if isWholeTable || hasOwnRecord {
+		r.publishSnapshot()
+		r.isFollowing.Store(true)
+		r.signalOwnChange()
+	} else if len(records) > 0 {
+		r.schedulePublish()
+	}
+	return nil
 }
 
 func (r *Registry) loadTable(ctx context.Context) (seen sequence, revision int64, err error) {
@@ -58,25 +113,18 @@ func (r *Registry) loadTable(ctx context.Context) (seen sequence, revision int64
 	if err != nil {
 		return seen, 0, err
 	}
-	var records []record
+	var records []*clusterpb.StoredRecord
 	for _, pair := range response.Kvs {
 		if string(pair.Key) == sequenceKey {
 			seen = decodeSequence(pair)
-			continue
+		} else {
+			records = append(records, convertPair(pair))
 		}
-		decoded, err := decodeRecord(pair)
-		if err != nil {
-			return seen, 0, err
-		}
-		records = append(records, decoded)
 	}
-	r.mutex.Lock()
-	r.table.replaceRecords(records, time.Now().Add(r.options.DownAfter))
-	r.mutex.Unlock()
-	r.publishSnapshot()
-	time.AfterFunc(r.options.DownAfter, r.publishSnapshot)
-	r.isFollowing.Store(true)
-	r.signalOwnChange()
+	if err := r.applyRecords(records, true); err != nil {
+		return seen, 0, err
+	}
+	r.relay.storeRecords(records, true)
 	return seen, response.Header.Revision, nil
 }
 
@@ -92,10 +140,10 @@ func (r *Registry) watchTable(ctx context.Context, seen sequence, revision int64
 	creationTimer.Stop()
 
 	var (
-		expected         sequence
-		publish, overdue <-chan time.Time
+		expected sequence
+		overdue  <-chan time.Time
 	)
-	check := time.Tick(r.options.DownAfter / 3)
+	check := time.After(r.getCheckInterval())
 	for {
 		select {
 		case response, isOpen := <-responses:
@@ -110,17 +158,16 @@ func (r *Registry) watchTable(ctx context.Context, seen sequence, revision int64
 					overdue = nil
 				}
 			}
-			if publish == nil {
-				publish = time.After(r.getPublishDelay())
-			}
-		case <-publish:
-			publish = nil
-			r.publishSnapshot()
 		case <-check:
 			current, err := r.readSequence(ctx)
 			r.isFollowing.Store(err == nil)
-			if err == nil && current != seen && overdue == nil {
-				expected, overdue = current, time.After(r.getProbeInterval()/2+20*r.getPublishDelay())
+			if err != nil {
+				check = time.After(r.drawRetryDelay())
+				continue
+			}
+			check = time.After(r.getCheckInterval())
+			if current != seen && overdue == nil {
+				expected, overdue = current, time.After(r.getProbeInterval()/2+r.getSpread())
 			}
 		case <-overdue:
 			return errWatchIncomplete
@@ -151,15 +198,10 @@ func (r *Registry) applyEvent(event *clientv3.Event, seen *sequence) error {
 		*seen = decodeSequence(event.Kv)
 		return nil
 	}
-	next, err := decodeRecord(event.Kv)
-	if err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	r.table.applyRecord(next)
-	r.mutex.Unlock()
-	if next.Name == r.options.Self.Name {
-		r.signalOwnChange()
-	}
-	return nil
+	records := []*clusterpb.StoredRecord{convertPair(event.Kv)}
+	r.relay.storeRecords(records, false)
+	return r.applyRecords(records, false)
 }
+
+// getCheckInterval returns how often a node confirms that an unchanged table is current.
+func (r *Registry) getCheckInterval() time.Duration { return r.options.DownAfter / 3 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
 	"navarretrust.example/tilelog/internal/peer"
@@ -14,6 +15,10 @@ import (
 // without answering before the node counts as moved. An address that refuses or
 // drops connections fails the probe within a second.
 const cloneProbeTimeout = defaultDownAfter
+
+// downProbeTimeout replaces cloneProbeTimeout for a node that the lock records as
+// down, which has been silent for that long already.
+const downProbeTimeout = 2 * time.Second
 
 // ErrClone means that another live process has this node's name.
 var ErrClone = errors.New("refused as a clone")
@@ -54,7 +59,11 @@ func (r *Registry) readBootID(ctx context.Context, name topology.NodeName, addre
 		return ""
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, cloneProbeTimeout)
+	timeout := cloneProbeTimeout
+	if known := r.getRow(name); known.State == topology.StateDown && known.Address == address && known.revision != 0 && r.isFollowing.Load() {
+		timeout = downProbeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, _ := clusterpb.NewMembershipClient(connection).Probe(ctx, &clusterpb.ProbeRequest{})
 	return BootID(response.GetBootId())

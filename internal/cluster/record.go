@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -54,9 +55,13 @@ func decodeVersioned[T any](source string, content []byte) (decoded T, err error
 	return decoded, nil
 }
 
-func decodeRecord(pair *mvccpb.KeyValue) (record, error) {
-	decoded, err := decodeVersioned[record](string(pair.Key), pair.Value)
-	decoded.revision = pair.ModRevision
+func convertPair(pair *mvccpb.KeyValue) *clusterpb.StoredRecord {
+	return &clusterpb.StoredRecord{Key: pair.Key, Value: pair.Value, Revision: pair.ModRevision}
+}
+
+func decodeRecord(stored *clusterpb.StoredRecord) (record, error) {
+	decoded, err := decodeVersioned[record](string(stored.Key), stored.Value)
+	decoded.revision = stored.Revision
 	return decoded, err
 }
 
@@ -88,7 +93,7 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 		node, exists := r.FindNode(name)
 		current := record{Node: node}
 		if len(response.Kvs) > 0 {
-			if current, err = decodeRecord(response.Kvs[0]); err != nil {
+			if current, err = decodeRecord(convertPair(response.Kvs[0])); err != nil {
 				return err
 			}
 			exists = !current.Removed
@@ -109,17 +114,6 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 func (r *Registry) SetDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {
 	return r.updateRecord(ctx, name, func(current *record) error {
 		current.Draining = isDraining
-		return nil
-	})
-}
-
-// Remove drops a down node from the table. If it starts again, it joins as a new node.
-func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
-	return r.updateRecord(ctx, name, func(current *record) error {
-		if current.State != topology.StateDown {
-			return fmt.Errorf("node %s is %s; stop it and wait until it is down before removing it", name, current.State)
-		}
-		*current = record{Node: topology.Node{Name: name}, Removed: true, revision: current.revision}
 		return nil
 	})
 }

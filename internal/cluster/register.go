@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"navarretrust.example/tilelog/internal/topology"
@@ -51,11 +52,11 @@ func (r *Registry) keepRegistered(ctx context.Context) error {
 				return err
 			}
 		}
-		// After a success or a conflict, the watch delivers the new record.
-		delay := r.getProbeInterval()
+		// After a success or a conflict, followTable delivers the new record.
+		delay := r.getProbeInterval() + r.getSpread()
 		if _, err := r.swapRecord(ctx, actual); err != nil {
 			r.options.Logger.Debug("cannot write the membership record", "error", err)
-			delay = retryInterval + 10*r.getPublishDelay()
+			delay = retryInterval + rand.N(4*r.getSpread())
 		}
 		retry = time.After(delay)
 	}

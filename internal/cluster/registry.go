@@ -2,7 +2,8 @@
 // listen and whether they are up. The table affects liveness only.
 //
 // Each node keeps its own record in the lock current (register.go) and follows
-// the whole table (follow.go). Nothing is written while nothing changes: nodes
+// the whole table: lock nodes in etcd (follow.go), the others through a lock node
+// (relay.go). Nothing is written while nothing changes: nodes
 // probe a fixed number of peers directly and write only to report one that is
 // silent (detect.go). Announcements (announce.go) and a cache file (cache.go)
 // keep addresses usable while the lock is down.
@@ -31,6 +32,8 @@ const (
 	defaultDownAfter = 10 * time.Second
 	lockTimeout      = 3 * time.Second
 	retryInterval    = 100 * time.Millisecond
+	// spreadPerNode gives a spread of 1.5 s at 3,000 nodes.
+	spreadPerNode = 500 * time.Microsecond
 )
 
 // BootID identifies one run of a node's process.
@@ -49,6 +52,9 @@ type Options struct {
 	// GetEtcd returns the lock's client. Neither New nor Admit calls it, so the
 	// client may itself depend on the registry.
 	GetEtcd func() *clientv3.Client
+	// SelectRelay returns the lock node from which to read the table, another than
+	// failed if possible. If it returns "", the table is read from etcd.
+	SelectRelay func(failed topology.NodeName) topology.NodeName
 	// DownAfter is the silence after which a node is down. The default is 10 s.
 	DownAfter time.Duration
 	Logger    *slog.Logger
@@ -62,12 +68,16 @@ type Registry struct {
 	// ownChange wakes the registration loop.
 	ownChange chan struct{}
 
-	isRegistered atomic.Bool // the lock has held this boot's record
-	isFollowing  atomic.Bool // the last attempt to read the lock succeeded
+	isRegistered       atomic.Bool // the lock has held this boot's record
+	isFollowing        atomic.Bool // the last attempt to read the lock succeeded
+	isPublishScheduled atomic.Bool
 
-	mutex sync.Mutex
-	self  topology.Node
-	table table
+	relay relay
+
+	mutex    sync.Mutex
+	self     topology.Node
+	table    table
+	removals removalHistory
 }
 
 type snapshot struct {
@@ -86,6 +96,8 @@ func New(options Options) (*Registry, error) {
 		ownChange: make(chan struct{}, 1),
 		self:      options.Self,
 		table:     table{},
+		removals:  removalHistory{},
+		relay:     relay{changed: make(chan struct{})},
 	}
 	r.self.State = topology.StateRecovering
 	known, err := r.loadKnownNodes()
@@ -201,6 +213,16 @@ func (r *Registry) getRow(name topology.NodeName) row {
 	return r.table[name]
 }
 
+// schedulePublish calls publishSnapshot soon, and once for a burst of changes.
+func (r *Registry) schedulePublish() {
+	if !r.isPublishScheduled.Swap(true) {
+		time.AfterFunc(r.getSpread()/5, func() {
+			r.isPublishScheduled.Store(false)
+			r.publishSnapshot()
+		})
+	}
+}
+
 // publishSnapshot makes the table visible. It takes O(n log n) time for n nodes.
 func (r *Registry) publishSnapshot() {
 	r.mutex.Lock()
@@ -224,3 +246,7 @@ func (r *Registry) publishSnapshot() {
 
 // getProbeInterval returns the period from which the other intervals derive.
 func (r *Registry) getProbeInterval() time.Duration { return r.options.DownAfter / 10 }
+
+// getSpread returns the period over which the nodes' reactions to one event are
+// distributed. It is proportional to the node count, so their total rate is constant.
+func (r *Registry) getSpread() time.Duration { return time.Duration(len(r.Nodes())) * spreadPerNode }

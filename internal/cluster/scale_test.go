@@ -2,13 +2,10 @@ package cluster
 
 import (
 	"fmt"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"navarretrust.example/tilelog/internal/lock/locktest"
-	"navarretrust.example/tilelog/internal/peer/peertest"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -21,29 +18,40 @@ func readCPUSeconds(b *testing.B) float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-// BenchmarkScale reports the CPU time of all registries and of etcd, in one
-// process, while they join and while they are idle. Run it with -benchtime 1x.
+// BenchmarkScale runs all registries and etcd in one process, through the start,
+// an idle period and the failure of a lock node. Run it with -benchtime 1x.
+// 3,000 nodes need about 20 GB of memory and 100,000 file descriptors.
 func BenchmarkScale(b *testing.B) {
-	const idleDuration = 7 * time.Second
-	for _, nodeCount := range []int{10, 100} {
+	const idleDuration = 10 * time.Second
+	for _, nodeCount := range []int{10, 100, 300, 1000, 3000} {
 		b.Run(fmt.Sprint(nodeCount), func(b *testing.B) {
-			c := &testCluster{t: b, peers: peertest.New(b, 3), downAfter: defaultDownAfter}
-			c.seeds = c.peers.Nodes()
-			for i := 4; i <= nodeCount; i++ {
-				c.peers.Add(topology.NodeName(fmt.Sprint("n", i)), topology.RoleStorage)
+			c := newCluster(b, 5, nodeCount, defaultDownAfter)
+			measurePhase := func(phase string, action func()) {
+				startTime, startCPU := time.Now(), readCPUSeconds(b)
+				action()
+				for _, node := range c.nodes {
+					c.waitUntil("exactly the running nodes are ready", func() bool { return countReadyNodes(node.Nodes()) == len(c.nodes) })
+				}
+				b.ReportMetric(time.Since(startTime).Seconds(), phase+"-s")
+				b.ReportMetric(1000*(readCPUSeconds(b)-startCPU)/float64(nodeCount), phase+"-cpu-ms/node")
 			}
-			c.etcd.Store(locktest.Start(b).Etcd())
-			start := readCPUSeconds(b)
-			c.startNodes()
-			c.waitUntil("every node knows every other", func() bool {
-				return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return len(node.Nodes()) < nodeCount })
-			})
-			b.ReportMetric(readCPUSeconds(b)-start, "join-cpu-s")
-			time.Sleep(2 * time.Second)
-			start = readCPUSeconds(b)
+			measurePhase("join", c.startNodes)
 			time.Sleep(idleDuration)
-			b.ReportMetric(100*(readCPUSeconds(b)-start)/idleDuration.Seconds()/float64(nodeCount), "idle-%core/node")
+			measurePhase("idle", func() { time.Sleep(idleDuration) })
+			measurePhase("failure", func() {
+				c.nodes[0].stop()
+				c.nodes = c.nodes[1:]
+			})
 			b.ReportMetric(float64(len(c.readHistory())), "writes")
 		})
 	}
+}
+
+func countReadyNodes(nodes []topology.Node) (count int) {
+	for i := range nodes {
+		if nodes[i].State == topology.StateReady {
+			count++
+		}
+	}
+	return count
 }

@@ -60,9 +60,9 @@ func (r *Registry) acceptAnnouncement(name topology.NodeName, bootID BootID, add
 	}
 	r.mutex.Unlock()
 	if bootID != previousBootID {
-		r.publishSnapshot()
+		r.schedulePublish()
 	}
 	if bootID != known.BootID {
-		time.AfterFunc(r.options.DownAfter, r.publishSnapshot)
+		time.AfterFunc(r.options.DownAfter, r.schedulePublish)
 	}
 }

@@ -55,17 +55,14 @@ func (t table) applyRecord(next record) {
 	t[next.Name] = updated
 }
 
-// replaceRecords installs a complete read of the lock. Nodes that it lacks stay
+// invalidateRecords precedes a complete read of the lock. Nodes that it lacks stay
 // known, and have until registerBy to register.
-func (t table) replaceRecords(records []record, registerBy time.Time) {
+func (t table) invalidateRecords(registerBy time.Time) {
 	for name, known := range t {
 		if known.registerBy.IsZero() {
 			known.revision, known.registerBy = 0, registerBy
 			t[name] = known
 		}
-	}
-	for _, next := range records {
-		t.applyRecord(next)
 	}
 }
 

@@ -3,10 +3,12 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,6 +32,9 @@ type Client struct {
 	kv   etcdserverpb.KVClient
 	// local is nil unless this node runs an embedded member.
 	local LocalMember
+	// router and getMember are nil for an external lock.
+	router    *router
+	getMember func(index int) topology.NodeName
 }
 
 // LocalMember is the embedded member in this process.
@@ -59,18 +64,35 @@ func NewExternalClient(endpoints []string, tlsConfig *tls.Config) (*Client, erro
 // NewEmbeddedClient reaches the embedded members through the peer port of the nodes
 // with the lock role. local may be nil.
 func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local LocalMember) *Client {
-	offset := rand.IntN(1 << 16)
-	connection := &router{getConnection: func(index int) grpc.ClientConnInterface {
+	// Each client has its own order, so those of a failed member spread over all others.
+	seed := maphash.MakeSeed()
+	getMember := func(index int) topology.NodeName {
 		names := ListNodes(getNodes())
 		if len(names) == 0 {
-			return pool.Conn("", peer.Commit) // Every call fails.
+			return "" // Every call fails.
 		}
-		return pool.Conn(names[(offset+index)%len(names)], peer.Commit)
-	}}
-	c := &Client{etcd: clientv3.NewCtxClient(context.Background()), kv: etcdserverpb.NewKVClient(connection), local: local}
+		slices.SortFunc(names, func(a, b topology.NodeName) int {
+			return cmp.Compare(maphash.Comparable(seed, a), maphash.Comparable(seed, b))
+		})
+		return names[index%len(names)]
+	}
+	connection := &router{getConnection: func(index int) grpc.ClientConnInterface { return pool.Conn(getMember(index), peer.Commit) }}
+	c := &Client{etcd: clientv3.NewCtxClient(context.Background()), kv: etcdserverpb.NewKVClient(connection), local: local, router: connection, getMember: getMember}
 	c.etcd.KV = clientv3.NewKVFromKVClient(c.kv, c.etcd)
 	c.etcd.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), c.etcd)
 	return c
+}
+
+// SelectMember returns the embedded member that gets this client's calls, after moving
+// them to the next one if it is failed. It returns "" for an external lock.
+func (c *Client) SelectMember(failed topology.NodeName) topology.NodeName {
+	if c.router == nil {
+		return ""
+	}
+	if index := c.router.index.Load(); c.getMember(int(index)) == failed {
+		c.router.index.CompareAndSwap(index, index+1)
+	}
+	return c.getMember(int(c.router.index.Load()))
 }
 
 // ListNodes returns the names of the nodes with the lock role.

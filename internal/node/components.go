@@ -106,12 +106,13 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 
 func (n *node) openMembership(ctx context.Context, c *components) (err error) {
 	c.registry, err = cluster.New(cluster.Options{
-		Self:      n.config.AsSeed().AsNode(),
-		Seeds:     n.config.SeedNodes(),
-		CacheFile: n.joinDataPath(membershipFile),
-		Pool:      c.pool,
-		Server:    c.peerServer,
-		GetEtcd:   func() *clientv3.Client { return c.lock.Etcd() },
+		Self:        n.config.AsSeed().AsNode(),
+		Seeds:       n.config.SeedNodes(),
+		CacheFile:   n.joinDataPath(membershipFile),
+		Pool:        c.pool,
+		Server:      c.peerServer,
+		GetEtcd:     func() *clientv3.Client { return c.lock.Etcd() },
+		SelectRelay: func(failed topology.NodeName) topology.NodeName { return c.lock.SelectMember(failed) },
 	})
 	if err != nil {
 		return err

@@ -207,6 +207,265 @@ func (x *AnnounceResponse) GetLockAddresses() map[string]string {
 	return nil
 }
 
+// Cursor identifies a state of one relay's copy of the table.
+type Cursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new whenever the relay reads the whole table from the lock.
+	Generation string `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest revision of a record.
+	Revision      int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Cursor) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
+}
+
+func (x *Cursor) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type PollTableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cursor of the previous response, if any.
+	Cursor        *Cursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollTableRequest) Reset() {
+	*x = PollTableRequest{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollTableRequest) ProtoMessage() {}
+
+func (x *PollTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollTableRequest.ProtoReflect.Descriptor instead.
+func (*PollTableRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PollTableRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type PollTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If its generation differs from the request's, the response has the whole table.
+	Cursor *Cursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// A StoredRecords message, compressed with Zstandard.
+	CompressedRecords []byte `protobuf:"bytes,2,opt,name=compressed_records,json=compressedRecords,proto3" json:"compressed_records,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PollTableResponse) Reset() {
+	*x = PollTableResponse{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollTableResponse) ProtoMessage() {}
+
+func (x *PollTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollTableResponse.ProtoReflect.Descriptor instead.
+func (*PollTableResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PollTableResponse) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *PollTableResponse) GetCompressedRecords() []byte {
+	if x != nil {
+		return x.CompressedRecords
+	}
+	return nil
+}
+
+type StoredRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRecords) Reset() {
+	*x = StoredRecords{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRecords) ProtoMessage() {}
+
+func (x *StoredRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRecords.ProtoReflect.Descriptor instead.
+func (*StoredRecords) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredRecords) GetRecords() []*StoredRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// StoredRecord is a key of the lock, with its value and modification revision.
+type StoredRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRecord) Reset() {
+	*x = StoredRecord{}
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRecord) ProtoMessage() {}
+
+func (x *StoredRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRecord.ProtoReflect.Descriptor instead.
+func (*StoredRecord) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoredRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StoredRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *StoredRecord) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
@@ -223,11 +482,28 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0elock_addresses\x18\x01 \x03(\v27.tilelog.cluster.v1.AnnounceResponse.LockAddressesEntryR\rlockAddresses\x1a@\n" +
 	"\x12LockAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\x06Cursor\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\tR\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"F\n" +
+	"\x10PollTableRequest\x122\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x1a.tilelog.cluster.v1.CursorR\x06cursor\"v\n" +
+	"\x11PollTableResponse\x122\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x1a.tilelog.cluster.v1.CursorR\x06cursor\x12-\n" +
+	"\x12compressed_records\x18\x02 \x01(\fR\x11compressedRecords\"K\n" +
+	"\rStoredRecords\x12:\n" +
+	"\arecords\x18\x01 \x03(\v2 .tilelog.cluster.v1.StoredRecordR\arecords\"R\n" +
+	"\fStoredRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision2\x8b\x02\n" +
 	"\n" +
 	"Membership\x12L\n" +
 	"\x05Probe\x12 .tilelog.cluster.v1.ProbeRequest\x1a!.tilelog.cluster.v1.ProbeResponse\x12U\n" +
-	"\bAnnounce\x12#.tilelog.cluster.v1.AnnounceRequest\x1a$.tilelog.cluster.v1.AnnounceResponseB9Z7navarretrust.example/tilelog/internal/cluster/clusterpbb\x06proto3"
+	"\bAnnounce\x12#.tilelog.cluster.v1.AnnounceRequest\x1a$.tilelog.cluster.v1.AnnounceResponse\x12X\n" +
+	"\tPollTable\x12$.tilelog.cluster.v1.PollTableRequest\x1a%.tilelog.cluster.v1.PollTableResponseB9Z7navarretrust.example/tilelog/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -241,25 +517,35 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
-	(*ProbeRequest)(nil),     // 0: tilelog.cluster.v1.ProbeRequest
-	(*ProbeResponse)(nil),    // 1: tilelog.cluster.v1.ProbeResponse
-	(*AnnounceRequest)(nil),  // 2: tilelog.cluster.v1.AnnounceRequest
-	(*AnnounceResponse)(nil), // 3: tilelog.cluster.v1.AnnounceResponse
-	nil,                      // 4: tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
+	(*ProbeRequest)(nil),      // 0: tilelog.cluster.v1.ProbeRequest
+	(*ProbeResponse)(nil),     // 1: tilelog.cluster.v1.ProbeResponse
+	(*AnnounceRequest)(nil),   // 2: tilelog.cluster.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),  // 3: tilelog.cluster.v1.AnnounceResponse
+	(*Cursor)(nil),            // 4: tilelog.cluster.v1.Cursor
+	(*PollTableRequest)(nil),  // 5: tilelog.cluster.v1.PollTableRequest
+	(*PollTableResponse)(nil), // 6: tilelog.cluster.v1.PollTableResponse
+	(*StoredRecords)(nil),     // 7: tilelog.cluster.v1.StoredRecords
+	(*StoredRecord)(nil),      // 8: tilelog.cluster.v1.StoredRecord
+	nil,                       // 9: tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	4, // 0: tilelog.cluster.v1.AnnounceResponse.lock_addresses:type_name -> tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
-	0, // 1: tilelog.cluster.v1.Membership.Probe:input_type -> tilelog.cluster.v1.ProbeRequest
-	2, // 2: tilelog.cluster.v1.Membership.Announce:input_type -> tilelog.cluster.v1.AnnounceRequest
-	1, // 3: tilelog.cluster.v1.Membership.Probe:output_type -> tilelog.cluster.v1.ProbeResponse
-	3, // 4: tilelog.cluster.v1.Membership.Announce:output_type -> tilelog.cluster.v1.AnnounceResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9, // 0: tilelog.cluster.v1.AnnounceResponse.lock_addresses:type_name -> tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
+	4, // 1: tilelog.cluster.v1.PollTableRequest.cursor:type_name -> tilelog.cluster.v1.Cursor
+	4, // 2: tilelog.cluster.v1.PollTableResponse.cursor:type_name -> tilelog.cluster.v1.Cursor
+	8, // 3: tilelog.cluster.v1.StoredRecords.records:type_name -> tilelog.cluster.v1.StoredRecord
+	0, // 4: tilelog.cluster.v1.Membership.Probe:input_type -> tilelog.cluster.v1.ProbeRequest
+	2, // 5: tilelog.cluster.v1.Membership.Announce:input_type -> tilelog.cluster.v1.AnnounceRequest
+	5, // 6: tilelog.cluster.v1.Membership.PollTable:input_type -> tilelog.cluster.v1.PollTableRequest
+	1, // 7: tilelog.cluster.v1.Membership.Probe:output_type -> tilelog.cluster.v1.ProbeResponse
+	3, // 8: tilelog.cluster.v1.Membership.Announce:output_type -> tilelog.cluster.v1.AnnounceResponse
+	6, // 9: tilelog.cluster.v1.Membership.PollTable:output_type -> tilelog.cluster.v1.PollTableResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -273,7 +559,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

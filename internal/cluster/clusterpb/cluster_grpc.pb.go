@@ -19,21 +19,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Membership_Probe_FullMethodName    = "/tilelog.cluster.v1.Membership/Probe"
-	Membership_Announce_FullMethodName = "/tilelog.cluster.v1.Membership/Announce"
+	Membership_Probe_FullMethodName     = "/tilelog.cluster.v1.Membership/Probe"
+	Membership_Announce_FullMethodName  = "/tilelog.cluster.v1.Membership/Announce"
+	Membership_PollTable_FullMethodName = "/tilelog.cluster.v1.Membership/PollTable"
 )
 
 // MembershipClient is the client API for Membership service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Membership is the part of the membership protocol that works without the lock.
+// Membership is the part of the membership protocol that makes no request to the lock.
 type MembershipClient interface {
 	// Probe identifies the process that answers at an address.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// Announce tells the callee where the calling node runs. It fails with
 	// ALREADY_EXISTS if another process still answers under the caller's name.
 	Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error)
+	// PollTable returns the lock's records that changed after a cursor, or none after
+	// some seconds. It fails with UNAVAILABLE if the callee cannot read the lock.
+	PollTable(ctx context.Context, in *PollTableRequest, opts ...grpc.CallOption) (*PollTableResponse, error)
 }
 
 type membershipClient struct {
@@ -64,17 +68,30 @@ func (c *membershipClient) Announce(ctx context.Context, in *AnnounceRequest, op
 	return out, nil
 }
 
+func (c *membershipClient) PollTable(ctx context.Context, in *PollTableRequest, opts ...grpc.CallOption) (*PollTableResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PollTableResponse)
+	err := c.cc.Invoke(ctx, Membership_PollTable_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
 //
-// Membership is the part of the membership protocol that works without the lock.
+// Membership is the part of the membership protocol that makes no request to the lock.
 type MembershipServer interface {
 	// Probe identifies the process that answers at an address.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
 	// Announce tells the callee where the calling node runs. It fails with
 	// ALREADY_EXISTS if another process still answers under the caller's name.
 	Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error)
+	// PollTable returns the lock's records that changed after a cursor, or none after
+	// some seconds. It fails with UNAVAILABLE if the callee cannot read the lock.
+	PollTable(context.Context, *PollTableRequest) (*PollTableResponse, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -90,6 +107,9 @@ func (UnimplementedMembershipServer) Probe(context.Context, *ProbeRequest) (*Pro
 }
 func (UnimplementedMembershipServer) Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
+}
+func (UnimplementedMembershipServer) PollTable(context.Context, *PollTableRequest) (*PollTableResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PollTable not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -148,6 +168,24 @@ func _Membership_Announce_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_PollTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PollTableRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).PollTable(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_PollTable_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).PollTable(ctx, req.(*PollTableRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +200,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Announce",
 			Handler:    _Membership_Announce_Handler,
+		},
+		{
+			MethodName: "PollTable",
+			Handler:    _Membership_PollTable_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

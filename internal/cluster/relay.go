@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
+)
+
+// The constructors fail only for invalid options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(128<<10))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(peer.MaxMessageBytes))
+)
+
+// relay is a lock node's copy of the records in etcd, from which it answers the other nodes.
+type relay struct {
+	// encodingMutex limits the responses to one core and one uncompressed table in memory.
+	encodingMutex sync.Mutex
+
+	mutex      sync.Mutex
+	generation string // "" until etcd has been read
+	revision   int64
+	records    map[string]*clusterpb.StoredRecord
+	changed    chan struct{} // closed and replaced with each change
+}
+
+// storeRecords takes changes in the order of their revisions, or the whole table.
+func (r *relay) storeRecords(records []*clusterpb.StoredRecord, isWholeTable bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isWholeTable {
+		r.generation, r.revision, r.records = cryptorand.Text(), 0, map[string]*clusterpb.StoredRecord{}
+	}
+	for _, stored := range records {
+		r.records[string(stored.Key)] = stored
+		r.revision = max(r.revision, stored.Revision)
+	}
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// waitForChange returns when the records differ from those at cursor, or after timeout.
+func (r *relay) waitForChange(ctx context.Context, cursor *clusterpb.Cursor, timeout time.Duration) {
+	r.mutex.Lock()
+	isCurrent, changed := cursor.GetGeneration() == r.generation && cursor.GetRevision() == r.revision, r.changed
+	r.mutex.Unlock()
+	if isCurrent {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(timeout):
+		}
+	}
+}
+
+// encodeChanges returns the latest value of each record that changed after cursor.
+func (r *relay) encodeChanges(cursor *clusterpb.Cursor) (*clusterpb.PollTableResponse, error) {
+	r.encodingMutex.Lock()
+	defer r.encodingMutex.Unlock()
+	var changes clusterpb.StoredRecords
+	r.mutex.Lock()
+	next := &clusterpb.Cursor{Generation: r.generation, Revision: r.revision}
+	if isWholeTable := cursor.GetGeneration() != r.generation; isWholeTable || cursor.GetRevision() != r.revision {
+		for _, stored := range r.records {
+			if isWholeTable || stored.Revision > cursor.GetRevision() {
+				changes.Records = append(changes.Records, stored)
+			}
+		}
+	}
+	r.mutex.Unlock()
+	content, err := proto.Marshal(&changes)
+	return &clusterpb.PollTableResponse{Cursor: next, CompressedRecords: compressor.EncodeAll(content, nil)}, err
+}
+
+func (s *service) PollTable(ctx context.Context, request *clusterpb.PollTableRequest) (*clusterpb.PollTableResponse, error) {
+	r := s.registry
+	r.relay.waitForChange(ctx, request.GetCursor(), r.getCheckInterval())
+	// The delay coalesces changes, and keeps a burst of responses from delaying a commit.
+	wait.Sleep(ctx, rand.N(r.getSpread()))
+	if !r.isFollowing.Load() { // A short interruption must not send every caller to another relay.
+		wait.Sleep(ctx, r.getProbeInterval())
+	}
+	if ctx.Err() != nil || !r.isFollowing.Load() {
+		return nil, status.Errorf(codes.Unavailable, "node %s cannot read the lock", r.options.Self.Name)
+	}
+	return r.relay.encodeChanges(request.GetCursor())
+}
+
+// followRelay applies the records that the node named source relays, until a call fails.
+func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) error {
+	client := clusterpb.NewMembershipClient(r.options.Pool.Conn(source, peer.Commit))
+	var cursor *clusterpb.Cursor
+	for {
+		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+2*r.getSpread())
+		response, err := client.PollTable(callContext, &clusterpb.PollTableRequest{Cursor: cursor})
+		cancel()
+		if err != nil {
+			return err
+		}
+		var changes clusterpb.StoredRecords
+		content, err := decompressor.DecodeAll(response.GetCompressedRecords(), nil)
+		if err == nil {
+			err = proto.Unmarshal(content, &changes)
+		}
+		if err == nil {
+			err = r.applyRecords(changes.Records, response.GetCursor().GetGeneration() != cursor.GetGeneration())
+		}
+		if err != nil {
+			return fmt.Errorf("membership table from node %s: %w", source, err)
+		}
+		cursor = response.GetCursor()
+	}
+}
