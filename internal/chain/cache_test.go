@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func TestCachedChainLeavesOneSignature(t *testing.T) {
@@ -13,7 +14,7 @@ func TestCachedChainLeavesOneSignature(t *testing.T) {
 		v := newTestValidator(root)
 		for _, expectedCount := range []int{2, 1} {
 			chain := chaintest.ListDER(append(list{issue(intermediate, "leaf", withPoison)}, issuers...)...)
-			submission := chaintest.Must(v.Parse(chain, true, defaultPolicy))
+			submission := testutil.Must(v.Parse(chain, true, defaultPolicy))
 			if len(submission.unverified) != expectedCount {
 				t.Fatalf("%d signatures to verify, expected %d", len(submission.unverified), expectedCount)
 			}
@@ -27,7 +28,7 @@ func TestCachedChainLeavesOneSignature(t *testing.T) {
 
 func TestRepeatedVerifyStillFails(t *testing.T) {
 	chain := chaintest.ListDER(corruptSignature(validLeaf), intermediate)
-	submission := chaintest.Must(newTestValidator(root).Parse(chain, false, defaultPolicy))
+	submission := testutil.Must(newTestValidator(root).Parse(chain, false, defaultPolicy))
 	for range 2 {
 		_, _, err := submission.Verify()
 		checkReason(t, err, ReasonInvalidSignature)
@@ -36,7 +37,7 @@ func TestRepeatedVerifyStillFails(t *testing.T) {
 
 func TestRootUpdateInvalidatesCache(t *testing.T) {
 	v, chain := newTestValidator(root), chaintest.ListDER(validLeaf, intermediate)
-	pending := chaintest.Must(v.Parse(chain, false, defaultPolicy))
+	pending := testutil.Must(v.Parse(chain, false, defaultPolicy))
 	for _, step := range []struct {
 		accepted, blocked list
 		reason            Reason

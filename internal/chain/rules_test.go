@@ -27,6 +27,7 @@ import (
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 type (
@@ -41,7 +42,7 @@ var (
 
 	defaultPolicy = Policy{NotAfterStart: chaintest.NotAfter.AddDate(-2, 0, 0), NotAfterEnd: chaintest.NotAfter.AddDate(100, 0, 0)}
 
-	rsaKey       = chaintest.Must(rsa.GenerateKey(rand.Reader, 2048))
+	rsaKey       = testutil.Must(rsa.GenerateKey(rand.Reader, 2048))
 	root         = issueCA(nil, "root")
 	intermediate = issueCA(root, "intermediate")
 	rsaIssuer    = issueCA(root, "RSA intermediate", withKey(rsaKey))
@@ -61,7 +62,7 @@ func withAlgorithm(id oid, options crypto.SignerOpts, parameters string) chainte
 
 func withKeyInfo(id oid, key []byte) chaintest.Option {
 	return func(c *chaintest.Certificate) {
-		c.PublicKeyInfo.FullBytes = chaintest.Must(asn1.Marshal(struct {
+		c.PublicKeyInfo.FullBytes = testutil.Must(asn1.Marshal(struct {
 			Algorithm pkix.AlgorithmIdentifier
 			Key       asn1.BitString
 		}{pkix.AlgorithmIdentifier{Algorithm: id}, asn1.BitString{Bytes: key, BitLength: 8 * len(key)}}))
@@ -82,7 +83,7 @@ func withExtension(number int, value string) chaintest.Option {
 }
 
 func withUsages(usages ...oid) chaintest.Option {
-	return withExtension(37, string(chaintest.Must(asn1.Marshal(usages))))
+	return withExtension(37, string(testutil.Must(asn1.Marshal(usages))))
 }
 
 func newPKCS1OID(number int) oid { return oid{1, 2, 840, 113549, 1, 1, number} }
@@ -101,7 +102,7 @@ func newRootSet(accepted, blocked list) *roots.Set {
 	for _, c := range blocked {
 		hashes = append(hashes, sha256.Sum256(c.PublicKeyInfo.FullBytes))
 	}
-	return chaintest.Must(roots.NewSet(chaintest.ListDER(accepted...), hashes))
+	return testutil.Must(roots.NewSet(chaintest.ListDER(accepted...), hashes))
 }
 
 func newTestValidator(accepted ...*chaintest.Certificate) *Validator {
@@ -177,9 +178,9 @@ func checkEntry(t *testing.T, c ruleCase, entry ct.Entry, issuers []ct.Issuer) {
 	if c.precertificate {
 		expected.IsPrecertificate, expected.Precertificate = true, c.chain[0].DER
 		expected.IssuerKeyHash = sha256.Sum256(expectedIssuers[0].PublicKeyInfo.FullBytes)
-		expected.Certificate = chaintest.Must(ctx509.RemoveCTPoison(chaintest.Must(asn1.Marshal(c.chain[0].TBS))))
+		expected.Certificate = testutil.Must(ctx509.RemoveCTPoison(testutil.Must(asn1.Marshal(c.chain[0].TBS))))
 	}
-	if !bytes.Equal(chaintest.Must(entry.Encode()).Bytes(), chaintest.Must(expected.Encode()).Bytes()) {
+	if !bytes.Equal(testutil.Must(entry.Encode()).Bytes(), testutil.Must(expected.Encode()).Bytes()) {
 		t.Fatalf("entry is %+v, expected %+v", entry, expected)
 	}
 }
@@ -187,7 +188,7 @@ func checkEntry(t *testing.T, c ruleCase, entry ct.Entry, issuers []ct.Issuer) {
 func TestAcceptedCertificates(t *testing.T) {
 	const pssSHA384 = "\x30\x11\xa0\x0f\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x02\x05\x00"
 	issueOnCurve := func(curve elliptic.Curve) *chaintest.Certificate {
-		return issueCA(root, "CA", withKey(chaintest.Must(ecdsa.GenerateKey(curve, rand.Reader))))
+		return issueCA(root, "CA", withKey(testutil.Must(ecdsa.GenerateKey(curve, rand.Reader))))
 	}
 	pathLengthZero := issue(root, "CA", withExtension(19, "\x30\x06\x01\x01\xff\x02\x01\x00"))
 	cases := map[string]ruleCase{}

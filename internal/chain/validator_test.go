@@ -12,13 +12,14 @@ import (
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 var realChains = []string{"lets-encrypt-certificate", "lets-encrypt-precertificate", "google-trust-services-certificate"}
 
 func loadRealChain(t testing.TB, name string) (v *Validator, chain [][]byte, isPrecertificate bool) {
-	set := chaintest.Must(roots.Load(roots.Files{Roots: []string{chaintest.GetRealPath(t, "chains/roots.pem")}}))
-	chain = chaintest.DecodePEM(chaintest.ReadRealFile(t, "chains/"+name+".pem"))
+	set := testutil.Must(roots.Load(roots.Files{Roots: []string{testutil.GetRealPath(t, "chains/roots.pem")}}))
+	chain = chaintest.DecodePEM(testutil.ReadRealFile(t, "chains/"+name+".pem"))
 	return NewValidator(Options{Roots: roots.NewStore(set)}), chain, strings.HasSuffix(name, "precertificate")
 }
 
@@ -84,9 +85,9 @@ func FuzzValidate(f *testing.F) {
 			}
 			return
 		}
-		child := chaintest.Must(x509.ParseCertificate(leaf))
+		child := testutil.Must(x509.ParseCertificate(leaf))
 		for _, issuer := range issuers {
-			parent := chaintest.Must(x509.ParseCertificate(issuer.DER))
+			parent := testutil.Must(x509.ParseCertificate(issuer.DER))
 			if err := child.CheckSignatureFrom(parent); err != nil {
 				t.Fatalf("crypto/x509 rejects an accepted chain: %v", err)
 			}

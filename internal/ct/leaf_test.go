@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"navarretrust.example/tilelog/internal/chain/certificate"
-	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 var sampleEntries = []ct.Entry{
@@ -18,7 +18,7 @@ var sampleEntries = []ct.Entry{
 }
 
 func encodeLeaf(entry ct.Entry, index ct.LeafIndex, timestamp ct.Timestamp) ct.Leaf {
-	leaf := chaintest.Must(entry.Encode())
+	leaf := testutil.Must(entry.Encode())
 	leaf.Assign(index, timestamp)
 	return leaf
 }
@@ -33,8 +33,8 @@ func reencodeLeaves(leaves []ct.Leaf) (data []byte) {
 func TestRealTiles(t *testing.T) {
 	for tileIndex := range uint64(3) {
 		tile := ct.Tile{Kind: ct.DataTile, Index: tileIndex, Width: ct.TileWidth}
-		data := chaintest.ReadRealFile(t, "navigli2025h2/"+tile.Path())
-		leaves := chaintest.Must(ct.ParseLeaves(data))
+		data := testutil.ReadRealFile(t, "navigli2025h2/"+tile.Path())
+		leaves := testutil.Must(ct.ParseLeaves(data))
 		if len(leaves) != ct.TileWidth || !bytes.Equal(reencodeLeaves(leaves), data) {
 			t.Fatalf("%s: %d entries do not re-encode to the full tile", tile.Path(), len(leaves))
 		}
@@ -45,12 +45,12 @@ func TestRealTiles(t *testing.T) {
 				t.Fatalf("index is %d, expected %d", leaf.Index(), expected)
 			}
 			entry := leaf.Entry()
-			if !bytes.Equal(chaintest.Must(certificate.Parse(entry.Precertificate)).RemovePoison(), entry.Certificate) {
+			if !bytes.Equal(testutil.Must(certificate.Parse(entry.Precertificate)).RemovePoison(), entry.Certificate) {
 				t.Errorf("entry %d: the precertificate does not give the logged TBSCertificate", leaf.Index())
 			}
 		}
 		tile.Kind = ct.HashTile
-		if !bytes.Equal(ct.EncodeHashes(hashes), chaintest.ReadRealFile(t, "navigli2025h2/"+tile.Path())) {
+		if !bytes.Equal(ct.EncodeHashes(hashes), testutil.ReadRealFile(t, "navigli2025h2/"+tile.Path())) {
 			t.Errorf("%s differs from the computed leaf hashes", tile.Path())
 		}
 	}

@@ -16,8 +16,8 @@ import (
 	formatslog "github.com/transparency-dev/formats/log"
 	formatsnote "github.com/transparency-dev/formats/note"
 
-	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 const testOrigin = "log.example/2027h1"
@@ -25,21 +25,21 @@ const testOrigin = "log.example/2027h1"
 var sampleHead = ct.TreeHead{Size: 65_537, Root: ct.Hash{1, 2, 3}, Timestamp: 1_800_000_000_123}
 
 func newTestSigner(seed byte, origin string) *ct.Signer {
-	key := chaintest.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{seed}, 32)))
-	return chaintest.Must(ct.NewSigner("2027h1", origin, key))
+	key := testutil.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{seed}, 32)))
+	return testutil.Must(ct.NewSigner("2027h1", origin, key))
 }
 
 func TestReceiptVerifiesWithReferenceClient(t *testing.T) {
 	signer := newTestSigner(1, testOrigin)
-	if expected := sha256.Sum256(chaintest.Must(x509.MarshalPKIXPublicKey(signer.PublicKey))); signer.ID != expected {
+	if expected := sha256.Sum256(testutil.Must(x509.MarshalPKIXPublicKey(signer.PublicKey))); signer.ID != expected {
 		t.Fatalf("log ID is %x, expected %x", signer.ID, expected)
 	}
-	verifier := chaintest.Must(ctgo.NewSignatureVerifier(signer.PublicKey))
+	verifier := testutil.Must(ctgo.NewSignatureVerifier(signer.PublicKey))
 	for _, entry := range sampleEntries {
 		leaf := encodeLeaf(entry, 0x0102030405, 1234)
-		signature := chaintest.Must(signer.SignReceipt(leaf))
+		signature := testutil.Must(signer.SignReceipt(leaf))
 		sct := ctgo.SignedCertificateTimestamp{Timestamp: 1234, Extensions: []byte{0, 0, 5, 1, 2, 3, 4, 5}}
-		if rest := chaintest.Must(cttls.Unmarshal(signature, &sct.Signature)); len(rest) > 0 || !bytes.Equal(leaf.Extensions(), sct.Extensions) {
+		if rest := testutil.Must(cttls.Unmarshal(signature, &sct.Signature)); len(rest) > 0 || !bytes.Equal(leaf.Extensions(), sct.Extensions) {
 			t.Fatalf("%d bytes after the signature; extensions are %x, expected %x", len(rest), leaf.Extensions(), sct.Extensions)
 		}
 		timestamped := &ctgo.TimestampedEntry{X509Entry: &ctgo.ASN1Cert{Data: entry.Certificate}}
@@ -52,7 +52,7 @@ func TestReceiptVerifiesWithReferenceClient(t *testing.T) {
 		if err := verifier.VerifySCTSignature(sct, ctgo.LogEntry{Leaf: ctgo.MerkleTreeLeaf{TimestampedEntry: timestamped}}); err != nil {
 			t.Error(err)
 		}
-		if !bytes.Equal(signature, chaintest.Must(newTestSigner(1, testOrigin).SignReceipt(leaf))) {
+		if !bytes.Equal(signature, testutil.Must(newTestSigner(1, testOrigin).SignReceipt(leaf))) {
 			t.Error("two signers with the same key produced different receipts")
 		}
 	}
@@ -60,14 +60,14 @@ func TestReceiptVerifiesWithReferenceClient(t *testing.T) {
 
 func TestCheckpointVerifiesWithReferenceClient(t *testing.T) {
 	signer := newTestSigner(1, testOrigin)
-	verifier := chaintest.Must(formatsnote.NewRFC6962Verifier(chaintest.Must(formatsnote.RFC6962VerifierString(testOrigin, signer.PublicKey))))
+	verifier := testutil.Must(formatsnote.NewRFC6962Verifier(testutil.Must(formatsnote.RFC6962VerifierString(testOrigin, signer.PublicKey))))
 	for _, head := range []ct.TreeHead{{Root: sha256.Sum256(nil), Timestamp: 1}, sampleHead} {
-		parsed, _, signedNote, err := formatslog.ParseCheckpoint(chaintest.Must(signer.SignCheckpoint(head)).Note, testOrigin, verifier)
+		parsed, _, signedNote, err := formatslog.ParseCheckpoint(testutil.Must(signer.SignCheckpoint(head)).Note, testOrigin, verifier)
 		if err != nil {
 			t.Fatal(err)
 		}
 		// RFC6962STHTimestamp of formats v0.1.1 takes milliseconds for microseconds.
-		signature := chaintest.Must(base64.StdEncoding.DecodeString(signedNote.Sigs[0].Base64))
+		signature := testutil.Must(base64.StdEncoding.DecodeString(signedNote.Sigs[0].Base64))
 		timestamp := ct.Timestamp(binary.BigEndian.Uint64(signature[4:]))
 		if actual := (ct.TreeHead{Size: ct.TreeSize(parsed.Size), Root: ct.Hash(parsed.Hash), Timestamp: timestamp}); actual != head {
 			t.Errorf("tree head is %+v, expected %+v", actual, head)
@@ -77,7 +77,7 @@ func TestCheckpointVerifiesWithReferenceClient(t *testing.T) {
 
 func TestVerifyCheckpoint(t *testing.T) {
 	signer := newTestSigner(1, testOrigin)
-	signedNote := chaintest.Must(signer.SignCheckpoint(sampleHead)).Note
+	signedNote := testutil.Must(signer.SignCheckpoint(sampleHead)).Note
 	for _, suffix := range []string{"", "— witness.example AAAAAAAAAAAA\n"} {
 		if checkpoint, err := signer.VerifyCheckpoint([]byte(string(signedNote) + suffix)); err != nil || checkpoint.TreeHead != sampleHead {
 			t.Errorf("suffix %q: tree head is %+v, error %v", suffix, checkpoint.TreeHead, err)
@@ -121,14 +121,14 @@ func TestNewLogRejectsInvalidIdentity(t *testing.T) {
 			t.Errorf("origin %q was accepted", origin)
 		}
 	}
-	if _, err := ct.NewSigner("shard", testOrigin, chaintest.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader))); err == nil {
+	if _, err := ct.NewSigner("shard", testOrigin, testutil.Must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader))); err == nil {
 		t.Error("a P-384 key was accepted")
 	}
 }
 
 func FuzzVerifyCheckpoint(f *testing.F) {
 	signer := newTestSigner(1, testOrigin)
-	f.Add(chaintest.Must(signer.SignCheckpoint(sampleHead)).Note)
+	f.Add(testutil.Must(signer.SignCheckpoint(sampleHead)).Note)
 	f.Fuzz(func(t *testing.T, signedNote []byte) {
 		if checkpoint, err := signer.VerifyCheckpoint(signedNote); err == nil && checkpoint.TreeHead != sampleHead {
 			t.Fatalf("accepted the unsigned tree head %+v", checkpoint.TreeHead)
@@ -141,6 +141,6 @@ func BenchmarkSignReceipt(b *testing.B) {
 	b.ReportAllocs()
 	for index := ct.LeafIndex(0); b.Loop(); index++ {
 		leaf.Assign(index, 1)
-		chaintest.Must(signer.SignReceipt(leaf))
+		testutil.Must(signer.SignReceipt(leaf))
 	}
 }

@@ -13,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 var segmentCountFlag = flag.Int("segments", 16, "number of segments that BenchmarkBuild indexes")
@@ -48,34 +50,34 @@ func BenchmarkBuild(b *testing.B) {
 	c.startNodes(node)
 	started := time.Now()
 	_, err := c.client.Build(b.Context(), testShard, size)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for !isIndexed() && !b.Failed() {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b.ReportMetric(float64(size)/time.Since(started).Seconds(), "keys/s")
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(size)/time.Duration(usage.Utime.Nano()+usage.Stime.Nano()).Seconds(), "keys/cpu-s")
 
 	node.stop()
 	evictRuns(b, node.directory)
 	started = time.Now()
 	c.startNodes(node)
-	waitUntil(b, "the store is open", isIndexed)
+	testutil.WaitUntil(b, waitTimeout, "the store is open", isIndexed)
 	b.ReportMetric(float64(time.Since(started).Milliseconds()), "restart-ms")
 
 	measureLookups(b, "cold-miss", node.Index, 1000, size, false)
 	// Each page of filters covers 2,048 entries, so these lookups load nearly all of them.
 	measureLookups(b, "warming-miss", node.Index, 1000+int(size/256), size, false)
 	measureLookups(b, "local-miss", node.Index, 50_000, size, false)
-	waitUntil(b, "the client has reconnected", func() bool {
+	testutil.WaitUntil(b, waitTimeout, "the client has reconnected", func() bool {
 		_, err := c.client.Build(b.Context(), testShard, size)
 		return err == nil
 	})
 	measureLookups(b, "remote-miss", c.client, 5000, size, false)
 	b.ReportMetric(float64(evictRuns(b, node.directory))/float64(size), "bytes/key")
 	measureLookups(b, "cold-hit", node.Index, 1000, size, true)
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 }
 
@@ -101,12 +103,12 @@ func measureLookups(b *testing.B, name string, index *Index, lookupCount int, si
 // evictRuns removes the runs from the page cache and returns their total size.
 func evictRuns(b *testing.B, directory string) (byteCount int64) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.run"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		info, err := file.Stat()
-		requireNoError(b, errors.Join(err, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		require.NoError(b, errors.Join(err, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 		byteCount += info.Size()
 	}
 	return byteCount

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
@@ -21,6 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/wait"
 	"navarretrust.example/tilelog/internal/writeset"
@@ -149,7 +151,7 @@ func newCluster(t testing.TB, nodeCount int) *testCluster {
 	}
 	var err error
 	c.client, err = New(Options{Logs: []*ct.Log{testLog}, Registry: c, Pool: peers.Add("operator", pki.RoleOperator).Pool, WriteSet: c.log})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c
 }
 
@@ -161,14 +163,14 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			Directory: node.directory, Server: node.peer.Server, Segments: c.segments,
 			GetRequiredCopies: func() int { return 2 }, Fail: func(err error) { c.t.Error(err) },
 		})
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		finished := make(chan error)
 		go func() { finished <- index.Run(ctx) }()
 		node.Index, node.stop = index, sync.OnceFunc(func() {
 			node.peer.Stop()
 			cancel()
-			requireNoError(c.t, <-finished)
+			require.NoError(c.t, <-finished)
 		})
 		c.t.Cleanup(node.stop)
 		node.peer.Start()
@@ -207,7 +209,7 @@ func (c *testCluster) waitUntilIndexed(nodes ...*testNode) {
 	c.t.Helper()
 	for _, node := range nodes {
 		assigned := node.assignments.Get(testLog.ID).GroupByTarget(keystore.AllPartitions)[node.peer.Name]
-		waitUntil(c.t, "node "+string(node.peer.Name)+" has indexed the log", func() bool {
+		testutil.WaitUntil(c.t, waitTimeout, "node "+string(node.peer.Name)+" has indexed the log", func() bool {
 			return len(node.Waiting()) == 0 && int(node.getReplica().getWatermarks().Min(assigned)) >= c.log.getSize()
 		})
 	}
@@ -241,7 +243,7 @@ func (c *testCluster) lookupSample(index *Index) (isComplete bool) {
 
 func (c *testCluster) waitUntilFound(index *Index) {
 	c.t.Helper()
-	waitUntil(c.t, "lookups cover the log", func() bool { return c.lookupSample(index) })
+	testutil.WaitUntil(c.t, waitTimeout, "lookups cover the log", func() bool { return c.lookupSample(index) })
 }
 
 func (c *testCluster) verifyReplicas(size int) error {
@@ -252,18 +254,4 @@ func (c *testCluster) verifyReplicas(size int) error {
 	return c.client.VerifyReplicas(c.t.Context(), testShard, ct.TreeSize(size), &expected)
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+const waitTimeout = time.Minute

@@ -5,16 +5,18 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func lookupKey(t *testing.T, index *Index, key ct.DedupKey) Result {
 	t.Helper()
 	results, err := index.Lookup(t.Context(), testShard, []ct.DedupKey{key})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return results[0]
 }
 
@@ -28,7 +30,7 @@ func TestWatermarkReachesEachSizeAroundASegmentBoundary(t *testing.T) {
 		c.waitUntilFound(c.nodes[0].Index)
 		c.waitUntilFound(c.client)
 	}
-	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 	if c.verifyReplicas(c.log.getSize()-1) == nil {
 		t.Fatal("VerifyReplicas accepted the digests of another tree size")
 	}
@@ -77,9 +79,9 @@ func (c *testCluster) writeFalseRecord(node *testNode, falseKey segment.IndexedK
 	}
 	sortKeys(keys)
 	store, err := keystore.Open(keystore.Options{LogID: testLog.ID, Directory: getStorePath(node.directory, testLog.ID), FS: vfs.Default})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	produceChunks := func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(keys) }
-	requireNoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))
+	require.NoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))
 }
 
 func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
@@ -98,10 +100,10 @@ func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 			damaged := c.nodes[0].getReplica()
 			store := damaged.store.Load()
 
-			requireNoError(t, errors.Join(damaged.checkKey(t.Context(), makeEntry(7).Key), store.Health().Err()))
+			require.NoError(t, errors.Join(damaged.checkKey(t.Context(), makeEntry(7).Key), store.Health().Err()))
 
 			var hit Result
-			waitUntil(t, "the damaged replica answers", func() bool {
+			testutil.WaitUntil(t, waitTimeout, "the damaged replica answers", func() bool {
 				hit = lookupKey(t, c.client, key)
 				if !hit.Found {
 					c.client.ReportStaleMiss(testShard, hit)
@@ -109,12 +111,12 @@ func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 				return hit.Found
 			})
 			c.client.ReportFalseHit(testShard, key, hit)
-			waitUntil(t, "the store is replaced", func() bool { return damaged.store.Load() != store })
+			testutil.WaitUntil(t, waitTimeout, "the store is replaced", func() bool { return damaged.store.Load() != store })
 			if result := lookupKey(t, c.client, key); result.Found {
 				t.Fatalf("absent key has result %+v", result)
 			}
 			c.waitUntilIndexed(c.nodes...)
-			requireNoError(t, c.verifyReplicas(test.size))
+			require.NoError(t, c.verifyReplicas(test.size))
 		})
 	}
 }
@@ -147,7 +149,7 @@ func TestHitAheadOfTheCheckpointDiscardsNothing(t *testing.T) {
 	c.waitUntilIndexed(c.nodes...)
 	r, entry := c.nodes[0].getReplica(), makeEntry(100)
 	store := r.store.Load()
-	requireNoError(t, store.Append(keystore.AllPartitions, 100, []ct.KeyRecord{entry}))
+	require.NoError(t, store.Append(keystore.AllPartitions, 100, []ct.KeyRecord{entry}))
 	if err := r.checkKey(t.Context(), entry.Key); err == nil || store.Health().Err() != nil {
 		t.Fatalf("checkKey returned %v and left health %v, expected an error and a healthy store", err, store.Health().Err())
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -13,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/peer"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -24,13 +26,13 @@ func TestWipedNodeWaitsForRequiredCopies(t *testing.T) {
 	c.log.update(func() { c.log.areSegmentsUnusable = true })
 	wipeNode := func(node *testNode) {
 		node.stop()
-		requireNoError(t, os.RemoveAll(node.directory))
+		require.NoError(t, os.RemoveAll(node.directory))
 		c.startNodes(node)
 		c.waitUntilFound(node.Index)
 	}
 
 	wipeNode(c.nodes[0])
-	waitUntil(t, "two other copies suffice", func() bool { return len(c.nodes[0].Waiting()) == 0 })
+	testutil.WaitUntil(t, waitTimeout, "two other copies suffice", func() bool { return len(c.nodes[0].Waiting()) == 0 })
 	wipeNode(c.nodes[1])
 	c.nodes[1].getReplica().applyAssignment(t.Context(), c.client.assignments.Get(testLog.ID))
 	if len(c.nodes[1].Waiting()) == 0 {
@@ -38,7 +40,7 @@ func TestWipedNodeWaitsForRequiredCopies(t *testing.T) {
 	}
 	c.log.update(func() { c.log.areSegmentsUnusable = false })
 	c.waitUntilIndexed(c.nodes...)
-	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 }
 
 func TestRestartKeepsAnIntactStoreAndRebuildsACorruptOne(t *testing.T) {
@@ -57,15 +59,15 @@ func TestRestartKeepsAnIntactStoreAndRebuildsACorruptOne(t *testing.T) {
 	}
 	for _, path := range runs {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		clear(content[len(content)/4 : len(content)/2])
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	c.log.update(func() { c.log.areSegmentsUnusable = false })
 	c.startNodes(node)
 	c.waitUntilFound(node.Index)
 	c.waitUntilIndexed(node)
-	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 }
 
 func TestFormerHoldersServeUntilEveryNewTargetIsCurrent(t *testing.T) {
@@ -90,14 +92,14 @@ func TestFormerHoldersServeUntilEveryNewTargetIsCurrent(t *testing.T) {
 	}
 
 	c.log.update(func() { c.log.areSegmentsUnusable = false })
-	waitUntil(t, "n1 has dropped its surplus", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "n1 has dropped its surplus", func() bool {
 		c.log.appendEntries(1)
 		c.lookupSample(c.client)
 		state, _ := oldNodes[0].getReplica().getState()
 		return state.held == state.assigned && state.held != keystore.AllPartitions
 	})
 	c.waitUntilIndexed(c.nodes...)
-	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 }
 
 func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
@@ -111,7 +113,7 @@ func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
 			node.State = topology.StateDown
 		}
 	})
-	waitUntil(t, "n1 is drained", func() bool { return c.client.InspectNode(t.Context(), "n1") == Redundancy{} })
+	testutil.WaitUntil(t, waitTimeout, "n1 is drained", func() bool { return c.client.InspectNode(t.Context(), "n1") == Redundancy{} })
 	if entries, err := os.ReadDir(c.nodes[0].directory); err != nil || len(entries) != 0 {
 		t.Errorf("drained directory has %v, error %v", entries, err)
 	}
@@ -119,7 +121,7 @@ func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
 	if actual, err := c.client.ReadRedundancy(t.Context(), testShard); err != nil || actual != (Redundancy{3: keystore.PartitionCount}) {
 		t.Errorf("redundancy is %v, error %v", actual, err)
 	}
-	requireNoError(t, c.verifyReplicas(1000))
+	require.NoError(t, c.verifyReplicas(1000))
 }
 
 func TestBuildIndexesAShardBeforeItsCreation(t *testing.T) {
@@ -127,24 +129,24 @@ func TestBuildIndexesAShardBeforeItsCreation(t *testing.T) {
 	c.log.isAbsent = true
 	c.log.appendEntries(ct.SegmentSize + 10)
 	c.startNodes(c.nodes...)
-	waitUntil(t, "the node is ready without the shard", func() bool { return len(c.nodes[0].Waiting()) == 0 })
-	waitUntil(t, "the segment is indexed", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the node is ready without the shard", func() bool { return len(c.nodes[0].Waiting()) == 0 })
+	testutil.WaitUntil(t, waitTimeout, "the segment is indexed", func() bool {
 		indexed, err := c.client.Build(t.Context(), testShard, ct.SegmentSize)
 		return err == nil && indexed == ct.SegmentSize
 	})
 	// A target whose segment is never stored must not block the created shard.
 	_, err := c.client.Build(t.Context(), testShard, 2*ct.SegmentSize)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.log.update(func() { c.log.isAbsent = false })
 	c.waitUntilIndexed(c.nodes...)
-	requireNoError(t, c.verifyReplicas(c.log.getSize()))
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 }
 
 func TestDeleteLogRemovesOnlyUnconfiguredStores(t *testing.T) {
 	c := newCluster(t, 1)
 	retiredID := ct.LogID{1}
 	path := getStorePath(c.nodes[0].directory, retiredID)
-	requireNoError(t, os.Mkdir(path, 0o700))
+	require.NoError(t, os.Mkdir(path, 0o700))
 	c.startNodes(c.nodes...)
 	if err := c.client.DeleteLog(t.Context(), testLog.ID); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("deleting a configured log returned %v", err)
@@ -152,7 +154,7 @@ func TestDeleteLogRemovesOnlyUnconfiguredStores(t *testing.T) {
 	if err := c.nodes[0].DeleteLog(t.Context(), retiredID); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("deleting with a node's certificate returned %v", err)
 	}
-	requireNoError(t, c.client.DeleteLog(t.Context(), retiredID))
+	require.NoError(t, c.client.DeleteLog(t.Context(), retiredID))
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Errorf("Stat of the deleted store returned %v", err)
 	}
@@ -178,25 +180,25 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 
 func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "v2-00")
-	requireNoError(t, os.Mkdir(path, 0o700))
+	require.NoError(t, os.Mkdir(path, 0o700))
 	if _, err := New(Options{Directory: filepath.Dir(path)}); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("New returned %v", err)
 	}
 	_, err := os.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestStoreOfAnAbandonedImportIsDiscarded(t *testing.T) {
 	c := newCluster(t, 1)
 	c.log.isAbsent, c.segments = true, syntheticSegments{}
 	c.startNodes(c.nodes...)
-	waitUntil(t, "the other tree is indexed", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the other tree is indexed", func() bool {
 		indexed, err := c.client.Build(t.Context(), testShard, ct.SegmentSize)
 		return err == nil && indexed == ct.SegmentSize
 	})
 	store := c.nodes[0].getReplica().store.Load()
 	c.log.update(func() { c.log.isAbsent = false })
 	c.log.appendEntries(200)
-	waitUntil(t, "the store is replaced", func() bool { return c.nodes[0].getReplica().store.Load() != store })
+	testutil.WaitUntil(t, waitTimeout, "the store is replaced", func() bool { return c.nodes[0].getReplica().store.Load() != store })
 	c.waitUntilFound(c.client)
 }

@@ -18,9 +18,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/admin"
 	"navarretrust.example/tilelog/internal/node"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -48,25 +50,11 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) || t.Failed() {
-			t.Fatalf("gave up waiting until %s", description)
-		}
-	}
-}
+const waitTimeout = time.Minute
 
 func waitForStatus(t *testing.T, member ManifestNode, description string, condition func(admin.Status) bool) (status admin.Status) {
 	t.Helper()
-	waitUntil(t, description, func() bool {
+	testutil.WaitUntil(t, waitTimeout, description, func() bool {
 		var err error
 		status, err = admin.FetchStatus(t.Context(), member.AdminURL)
 		return err == nil && condition(status)
@@ -94,7 +82,7 @@ func reservePorts(t *testing.T, portCount int) int {
 func newOptions(t *testing.T, nodeCount int) Options {
 	t.Helper()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	settings := Settings{NodeCount: nodeCount, ShardCount: 2, BasePort: reservePorts(t, nodeCount*portsPerNode)}
 	return Options{Settings: settings, Directory: t.TempDir(), Executable: executable, Output: t.Output()}
 }
@@ -125,7 +113,7 @@ func startCluster(t *testing.T, options Options) (stop func()) {
 // waitForManifest skips a cluster.json whose first node has previousPID.
 func waitForManifest(t *testing.T, options Options, previousPID int) (manifest Manifest) {
 	t.Helper()
-	waitUntil(t, "cluster.json is written", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "cluster.json is written", func() bool {
 		content, _ := os.ReadFile(filepath.Join(options.Directory, "cluster.json"))
 		return json.Unmarshal(content, &manifest) == nil && manifest.Nodes[0].PID != previousPID
 	})
@@ -140,26 +128,26 @@ func TestNodeRecoversFromFullDiskAndFromEmptyDirectory(t *testing.T) {
 	before := waitForStatus(t, target, "the cluster is healthy", isHealthy)
 
 	faultFile := target.Command[3] + diskFullSuffix
-	requireNoError(t, os.WriteFile(faultFile, nil, 0o600))
+	require.NoError(t, os.WriteFile(faultFile, nil, 0o600))
 	waitForStatus(t, target, "n3 waits for its disk", func(status admin.Status) bool {
 		return strings.Contains(fmt.Sprint(status.Waiting), "a working disk: no space left")
 	})
 	if status, err := admin.FetchStatus(t.Context(), observer.AdminURL); err != nil || status.Nodes[2].State == topology.StateReady {
 		t.Fatalf("n1 shows n3 as ready from its previous boot, or fails: %v", err)
 	}
-	requireNoError(t, os.Remove(faultFile))
+	require.NoError(t, os.Remove(faultFile))
 	if after := waitForStatus(t, target, "n3 recovers", isHealthy); after.PID != before.PID || after.BootID == before.BootID {
 		t.Fatalf("PID %d and boot ID %s became %d and %s, expected only a new boot ID", before.PID, before.BootID, after.PID, after.BootID)
 	}
 
-	requireNoError(t, syscall.Kill(target.PID, syscall.SIGKILL))
-	waitUntil(t, "n3 has exited", func() bool { return syscall.Kill(target.PID, 0) != nil })
-	requireNoError(t, os.RemoveAll(target.DataDirectory))
+	require.NoError(t, syscall.Kill(target.PID, syscall.SIGKILL))
+	testutil.WaitUntil(t, waitTimeout, "n3 has exited", func() bool { return syscall.Kill(target.PID, 0) != nil })
+	require.NoError(t, os.RemoveAll(target.DataDirectory))
 	command := exec.CommandContext(t.Context(), target.Command[0], target.Command[1:]...)
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	waitForStatus(t, observer, "n3 rejoins", isHealthy)
-	requireNoError(t, command.Process.Signal(syscall.SIGTERM))
-	requireNoError(t, command.Wait())
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, command.Wait())
 }
 
 func TestResumeNeverCreatesShards(t *testing.T) {
@@ -185,7 +173,7 @@ func TestResumeNeverCreatesShards(t *testing.T) {
 		t.Errorf("another node count gave error %v", err)
 	}
 
-	requireNoError(t, os.RemoveAll(manifest.Nodes[0].DataDirectory))
+	require.NoError(t, os.RemoveAll(manifest.Nodes[0].DataDirectory))
 	startCluster(t, options)
 	isNotCreated := func(status admin.Status) bool {
 		return strings.Contains(status.Shards[0].Error, writeset.ErrNotCreated.Error())
@@ -200,7 +188,7 @@ func TestResumeNeverCreatesShards(t *testing.T) {
 func TestStartupErrorsNameTheCause(t *testing.T) {
 	options := newOptions(t, 1)
 	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", options.BasePort))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	for expected, settings := range map[string]Settings{
 		`"2027h3" is not a half-year`: {FirstShard: "2027h3"},
@@ -217,7 +205,7 @@ func TestStartupErrorsNameTheCause(t *testing.T) {
 
 func TestHalfYearShards(t *testing.T) {
 	shards, err := HalfYearShards("2027h2", 2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	boundary := time.Date(2028, 1, 1, 0, 0, 0, 0, time.UTC)
 	if shards[0].Name != "2027h2" || shards[1].Name != "2028h1" || !shards[0].NotAfterLimit.Equal(boundary) || !shards[1].NotAfterStart.Equal(boundary) {
 		t.Errorf("unexpected shards %+v", shards)

@@ -10,26 +10,27 @@ import (
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func TestRealTiles(t *testing.T) {
 	for _, index := range []string{"000", "001", "002"} {
-		data := chaintest.ReadRealFile(t, "navigli2025h2/tile/data/"+index)
-		if !bytes.Equal(chaintest.Must(BuildTile(data)), chaintest.ReadRealFile(t, "navigli2025h2/tile/names/"+index)) {
+		data := testutil.ReadRealFile(t, "navigli2025h2/tile/data/"+index)
+		if !bytes.Equal(testutil.Must(BuildTile(data)), testutil.ReadRealFile(t, "navigli2025h2/tile/names/"+index)) {
 			t.Errorf("names tile %s differs from the real one", index)
 		}
 	}
 }
 
 func encodeTile(der []byte) []byte {
-	leaf := chaintest.Must((&ct.Entry{Certificate: der}).Encode())
+	leaf := testutil.Must((&ct.Entry{Certificate: der}).Encode())
 	leaf.Assign(0, 7)
 	return leaf.Bytes()
 }
 
 func issueWithNames(name pkix.Name, alternativeNames string) []byte {
 	return chaintest.Issue(nil, "", func(c *chaintest.Certificate) {
-		c.Subject.FullBytes = chaintest.Must(asn1.Marshal(name.ToRDNSequence()))
+		c.Subject.FullBytes = testutil.Must(asn1.Marshal(name.ToRDNSequence()))
 		c.Extensions = []pkix.Extension{{Id: []int{2, 5, 29, 17}, Value: append([]byte{0x30, byte(len(alternativeNames))}, alternativeNames...)}}
 	}).DER
 }
@@ -48,7 +49,7 @@ func TestLines(t *testing.T) {
 		`,"DNS":["\"\n\u003c"]`:     issueWithNames(pkix.Name{}, "\x82\x03\"\n<"),
 		`,"DNS":["valid"]`:          issueWithNames(teletex, "\x82\x01\xff\x87\x01\x00\x81\x01a\x82\x05valid"),
 	} {
-		if actual := chaintest.Must(BuildTile(encodeTile(der))); string(actual) != `{"Timestamp":7`+expected+"}\n" {
+		if actual := testutil.Must(BuildTile(encodeTile(der))); string(actual) != `{"Timestamp":7`+expected+"}\n" {
 			t.Errorf("line is %s, expected the fields %s", actual, expected)
 		}
 	}
@@ -67,8 +68,8 @@ func FuzzBuildTile(f *testing.F) {
 }
 
 func BenchmarkBuildTile(b *testing.B) {
-	data := chaintest.ReadRealFile(b, "navigli2025h2/tile/data/000")
+	data := testutil.ReadRealFile(b, "navigli2025h2/tile/data/000")
 	for b.Loop() {
-		chaintest.Must(BuildTile(data))
+		testutil.Must(BuildTile(data))
 	}
 }

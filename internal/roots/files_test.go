@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 var rootA, rootB, rootC = chaintest.IssueCA(nil, "A"), chaintest.IssueCA(nil, "B"), chaintest.IssueCA(nil, "C")
@@ -48,7 +49,7 @@ func TestLoadFileVariants(t *testing.T) {
 		"CRLF":             {strings.ReplaceAll(a+b, "\n", "\r\n")},
 		"CR":               {strings.ReplaceAll(a+b, "\n", "\r")},
 		"BOM in each part": {"\ufeff" + a + "\ufeff" + b},
-		"UTF-16":           {chaintest.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(a + b))},
+		"UTF-16":           {testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(a + b))},
 		"text in between":  {"# Autorit\xe9\n-------\n" + a + "\nB\n===\n" + b + "end"},
 		"no final newline": {strings.TrimSpace(a) + strings.TrimSpace(b)},
 		"indented":         {strings.ReplaceAll(a+b, "\n", " \n\t")},
@@ -105,7 +106,7 @@ func TestBlockedRootsAreOmitted(t *testing.T) {
 
 func TestReissuedRootIsTriedOnce(t *testing.T) {
 	reissued := chaintest.IssueCA(nil, "A", chaintest.WithKey(rootA.Key))
-	set := chaintest.Must(NewSet(chaintest.ListDER(rootA, reissued), nil))
+	set := testutil.Must(NewSet(chaintest.ListDER(rootA, reissued), nil))
 	if count := len(set.FindBySubject(rootA.Subject.FullBytes)); count != 1 || !hasExactly(set, rootA, reissued) {
 		t.Fatalf("%d candidates among %d roots, expected 1 among 2", count, len(set.Certificates()))
 	}
@@ -117,7 +118,7 @@ func TestLoadDebianBundle(t *testing.T) {
 	if err != nil {
 		t.Skipf("the system CA bundle is absent: %v", err)
 	}
-	set := chaintest.Must(Load(Files{Roots: []string{path}}))
+	set := testutil.Must(Load(Files{Roots: []string{path}}))
 	for index, der := range chaintest.DecodePEM(content) {
 		if !set.Contains(der) {
 			t.Errorf("root %d is missing", index)

@@ -17,19 +17,20 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
+	promtest "github.com/prometheus/client_golang/prometheus/testutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 var commonSigner = newSigner()
 
 func newSigner() *ct.Signer {
-	return chaintest.Must(ct.NewSigner("shard", "log.example", chaintest.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	return testutil.Must(ct.NewSigner("shard", "log.example", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
 }
 
 func startLock(t *testing.T) clientv3.KV {
@@ -37,10 +38,10 @@ func startLock(t *testing.T) clientv3.KV {
 	config.Dir, config.LogLevel = t.TempDir(), "fatal"
 	config.ListenClientUrls, config.AdvertiseClientUrls, config.ListenPeerUrls, config.AdvertisePeerUrls = urls, urls, urls, urls
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
-	server := chaintest.Must(embed.StartEtcd(config))
+	server := testutil.Must(embed.StartEtcd(config))
 	t.Cleanup(server.Close)
 	<-server.Server.ReadyNotify()
-	client := chaintest.Must(clientv3.NewFromURL(server.Clients[0].Addr().String()))
+	client := testutil.Must(clientv3.NewFromURL(server.Clients[0].Addr().String()))
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -60,7 +61,7 @@ func newOptions(t *testing.T, lock clientv3.KV, node topology.NodeName, accepted
 }
 
 func newTestManager(t *testing.T, lock clientv3.KV, node topology.NodeName, accepted ...*chaintest.Certificate) *Manager {
-	return chaintest.Must(NewManager(newOptions(t, lock, node, accepted...)))
+	return testutil.Must(NewManager(newOptions(t, lock, node, accepted...)))
 }
 
 // checkConvergence allows two polls for reading a file and one for sharing it.
@@ -79,7 +80,7 @@ func checkConvergence(t *testing.T, managers []*Manager, expected ...*chaintest.
 }
 
 func isFailing(m *Manager, name step) bool {
-	return testutil.ToFloat64(m.failing.WithLabelValues(string(name))) == 1
+	return promtest.ToFloat64(m.failing.WithLabelValues(string(name))) == 1
 }
 
 func TestFileChangesReachAllNodes(t *testing.T) {
@@ -97,9 +98,9 @@ func TestFileChangesReachAllNodes(t *testing.T) {
 	writeFile(t, second.options.Files.BlockedKeys[0], chaintest.EncodePEM(rootA))
 	checkConvergence(t, both, rootB)
 
-	set, revision := first.Store().Current(), chaintest.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision
+	set, revision := first.Store().Current(), testutil.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision
 	checkConvergence(t, both, rootB)
-	if first.Store().Current() != set || chaintest.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision != revision {
+	if first.Store().Current() != set || testutil.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision != revision {
 		t.Error("an idle poll replaced the set or wrote to the lock")
 	}
 
@@ -117,7 +118,7 @@ func TestRecordsDoNotGrowWithTheCluster(t *testing.T) {
 	for index := range nodeCount {
 		options := newOptions(t, lock, topology.NodeName(fmt.Sprint("n", index)), rootA)
 		options.Files.BlockedKeys, options.DefersWrites = nil, true
-		managers = append(managers, chaintest.Must(NewManager(options)))
+		managers = append(managers, testutil.Must(NewManager(options)))
 	}
 	pollLock := func(polling []*Manager) {
 		for range maxDeferralCount + 1 {
@@ -131,7 +132,7 @@ func TestRecordsDoNotGrowWithTheCluster(t *testing.T) {
 		}
 	}
 	pollLock(managers)
-	if count := chaintest.Must(lock.Get(t.Context(), lockRecordPrefix+nodePrefix, clientv3.WithPrefix())).Count; count > maxEqualRecords+20 {
+	if count := testutil.Must(lock.Get(t.Context(), lockRecordPrefix+nodePrefix, clientv3.WithPrefix())).Count; count > maxEqualRecords+20 {
 		t.Fatalf("%d nodes with the same files published %d records", nodeCount, count)
 	}
 
@@ -164,7 +165,7 @@ func TestBadFileUpdateChangesNothing(t *testing.T) {
 		{files.BlockedKeys[0], ""},
 		{files.BlockedKeys[0], chaintest.EncodePEM(rootA, rootB)},
 	} {
-		for attempt, content := range []string{update.content, string(chaintest.Must(os.ReadFile(update.path)))} {
+		for attempt, content := range []string{update.content, string(testutil.Must(os.ReadFile(update.path)))} {
 			writeFile(t, update.path, content)
 			checkConvergence(t, both, rootA, rootB)
 			if expected := attempt == 0; isFailing(first, stepReadFiles) != expected {
@@ -180,7 +181,7 @@ func TestConflictingChangesCanBeCorrected(t *testing.T) {
 	for index, node := range []topology.NodeName{"first", "second"} {
 		options := newOptions(t, lock, node, rootA, rootB)
 		writeFile(t, options.Files.BlockedKeys[0], chaintest.EncodePEM([]*chaintest.Certificate{rootA, rootB}[index]))
-		both = append(both, chaintest.Must(NewManager(options)))
+		both = append(both, testutil.Must(NewManager(options)))
 		both[index].pollSources(t.Context())
 	}
 	if !isFailing(both[1], stepMerge) {
@@ -203,7 +204,7 @@ func TestRestartWhileLockIsDownAndThenEmpty(t *testing.T) {
 	first := newTestManager(t, lock, "first", rootA)
 	checkConvergence(t, []*Manager{first, newTestManager(t, lock, "second", rootB)}, rootA, rootB)
 
-	restarted := chaintest.Must(NewManager(first.options))
+	restarted := testutil.Must(NewManager(first.options))
 	restarted.options.Lock = unavailableLock{}
 	writeFile(t, first.options.Files.Roots[0], chaintest.EncodePEM(rootC))
 	if checkConvergence(t, []*Manager{restarted}, rootB, rootC); len(restarted.Waiting()) == 0 {
@@ -220,13 +221,13 @@ func TestRestartWithUnusableState(t *testing.T) {
 	lock := startLock(t)
 	first, second := newTestManager(t, lock, "first", rootA), newTestManager(t, lock, "second", rootB)
 	checkConvergence(t, []*Manager{first, second}, rootA, rootB)
-	stale := string(chaintest.Must(os.ReadFile(first.options.StatePath)))
+	stale := string(testutil.Must(os.ReadFile(first.options.StatePath)))
 	writeFile(t, second.options.Files.Roots[0], chaintest.EncodePEM(rootC))
 	for _, content := range []string{stale, stale, stale[:100], ""} {
 		replacement := issuePaddedRoot(0)
 		writeFile(t, first.options.StatePath, content)
 		writeFile(t, first.options.Files.Roots[0], chaintest.EncodePEM(replacement))
-		checkConvergence(t, []*Manager{chaintest.Must(NewManager(first.options)), second}, replacement, rootC)
+		checkConvergence(t, []*Manager{testutil.Must(NewManager(first.options)), second}, replacement, rootC)
 	}
 	writeFile(t, first.options.StatePath, `{"version":2,"records":[]}`)
 	if _, err := NewManager(first.options); err == nil || !strings.Contains(err.Error(), "version 2") {
@@ -238,19 +239,19 @@ func TestNodeWithoutLogKeysCannotChangeRoots(t *testing.T) {
 	lock := startLock(t)
 	first := newTestManager(t, lock, "first", rootA, rootB)
 	checkConvergence(t, []*Manager{first}, rootA, rootB)
-	oldPairs := chaintest.Must(lock.Get(t.Context(), "/roots/", clientv3.WithPrefix())).Kvs
+	oldPairs := testutil.Must(lock.Get(t.Context(), "/roots/", clientv3.WithPrefix())).Kvs
 	writeFile(t, first.options.Files.Roots[0], chaintest.EncodePEM(rootA))
 	checkConvergence(t, []*Manager{first}, rootA)
 
 	// Replay the old records, under their own keys and under others.
 	renamer := strings.NewReplacer(certificatePrefix, ccadbPrefix, "first", "renamed")
 	for _, pair := range oldPairs {
-		chaintest.Must(lock.Put(t.Context(), string(pair.Key), string(pair.Value)))
-		chaintest.Must(lock.Put(t.Context(), renamer.Replace(string(pair.Key)), string(pair.Value)))
+		testutil.Must(lock.Put(t.Context(), string(pair.Key), string(pair.Value)))
+		testutil.Must(lock.Put(t.Context(), renamer.Replace(string(pair.Key)), string(pair.Value)))
 	}
 	options := newOptions(t, lock, "keyless", rootC)
 	options.Signers = options.Signers[:1]
-	checkConvergence(t, []*Manager{chaintest.Must(NewManager(options))}, rootC)
+	checkConvergence(t, []*Manager{testutil.Must(NewManager(options))}, rootC)
 	checkConvergence(t, []*Manager{first, newTestManager(t, lock, "second", rootA)}, rootA)
 }
 

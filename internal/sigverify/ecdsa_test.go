@@ -13,7 +13,7 @@ import (
 	"filippo.io/nistec"
 	"pgregory.net/rapid"
 
-	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 var testCurves = []elliptic.Curve{elliptic.P256(), elliptic.P384()}
@@ -22,7 +22,7 @@ func addInt(x *big.Int, y int64) *big.Int { return new(big.Int).Add(x, big.NewIn
 
 func encodeScalar(order, x *big.Int) []byte { return x.FillBytes(make([]byte, order.BitLen()/8)) }
 
-func encodeSignature(values ...*big.Int) []byte { return chaintest.Must(asn1.Marshal(values)) }
+func encodeSignature(values ...*big.Int) []byte { return testutil.Must(asn1.Marshal(values)) }
 
 // listEdgeScalars has a run of ones ending at every bit, which reaches the
 // extreme digits and the longest carries of every window size.
@@ -43,7 +43,7 @@ func checkTable[T any, P interface {
 		tables = append(tables, newTable(newPoint, P(newPoint().SetGenerator()), order.BitLen(), windowBits))
 	}
 	for _, scalar := range listEdgeScalars(order) {
-		expected := chaintest.Must(newPoint().ScalarBaseMult(encodeScalar(order, scalar)))
+		expected := testutil.Must(newPoint().ScalarBaseMult(encodeScalar(order, scalar)))
 		for _, table := range tables {
 			sum := newPoint()
 			if table.addMultiple(sum, newPoint(), scalar); sum.Equal(expected) != 1 {
@@ -64,11 +64,11 @@ type testKey struct {
 }
 
 func newTestKey(key *ecdsa.PrivateKey) testKey {
-	return testKey{key, chaintest.Must(precomputeByCurve[key.Curve](chaintest.Must(key.PublicKey.Bytes())))}
+	return testKey{key, testutil.Must(precomputeByCurve[key.Curve](testutil.Must(key.PublicKey.Bytes())))}
 }
 
 func derivePrivateKey(curve elliptic.Curve, secret *big.Int) *ecdsa.PrivateKey {
-	return chaintest.Must(ecdsa.ParseRawPrivateKey(curve, encodeScalar(curve.Params().N, secret)))
+	return testutil.Must(ecdsa.ParseRawPrivateKey(curve, encodeScalar(curve.Params().N, secret)))
 }
 
 // compareVerifiers returns the result on which both implementations agree.
@@ -76,7 +76,7 @@ func (k testKey) compareVerifiers(t *testing.T, digest, signature []byte) bool {
 	t.Helper()
 	expected := ecdsa.VerifyASN1(&k.PublicKey, digest, signature)
 	if k.verify(digest, signature) != expected {
-		t.Fatalf("key %x, digest %x, signature %x: expected %t", chaintest.Must(k.PublicKey.Bytes()), digest, signature, expected)
+		t.Fatalf("key %x, digest %x, signature %x: expected %t", testutil.Must(k.PublicKey.Bytes()), digest, signature, expected)
 	}
 	return expected
 }
@@ -89,10 +89,10 @@ func flipBit(data []byte, bit int) []byte {
 
 func TestECDSAAgreesWithStandardLibrary(t *testing.T) {
 	for _, curve := range testCurves {
-		key := newTestKey(chaintest.Must(ecdsa.GenerateKey(curve, rand.Reader)))
+		key := newTestKey(testutil.Must(ecdsa.GenerateKey(curve, rand.Reader)))
 		for seed := range 120 {
 			digest := rapid.SliceOfN(rapid.Byte(), 64, 64).Example(seed)[:1+seed%64]
-			signature := chaintest.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, digest))
+			signature := testutil.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, digest))
 			if !key.compareVerifiers(t, digest, signature) {
 				t.Fatal("a valid signature was rejected")
 			}
@@ -106,9 +106,9 @@ func TestECDSASignatureEncodings(t *testing.T) {
 	for _, curve := range testCurves {
 		key, order := newTestKey(derivePrivateKey(curve, big.NewInt(12345))), curve.Params().N
 		for _, digest := range [][]byte{{0}, order.Bytes(), addInt(order, 1).Bytes(), bytes.Repeat([]byte{0xff}, 64)} {
-			signature := chaintest.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, digest))
+			signature := testutil.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, digest))
 			var values []*big.Int
-			chaintest.Must(asn1.Unmarshal(signature, &values))
+			testutil.Must(asn1.Unmarshal(signature, &values))
 			listVariants := func(x *big.Int) []*big.Int {
 				return []*big.Int{x, new(big.Int), order, new(big.Int).Neg(x), new(big.Int).Add(x, order), new(big.Int).Sub(x, order), new(big.Int).Sub(order, x)}
 			}
@@ -142,7 +142,7 @@ func TestECDSAExceptionalAdditions(t *testing.T) {
 				for _, v := range scalars[1:] {
 					r, nonce := big.NewInt(1), u+v*secret
 					if nonce != 0 {
-						r.SetBytes(chaintest.Must(derivePrivateKey(curve, reduce(big.NewInt(nonce))).PublicKey.Bytes())[1:][:order.BitLen()/8])
+						r.SetBytes(testutil.Must(derivePrivateKey(curve, reduce(big.NewInt(nonce))).PublicKey.Bytes())[1:][:order.BitLen()/8])
 					}
 					s := reduce(new(big.Int).Mul(r, new(big.Int).ModInverse(big.NewInt(v), order)))
 					digest := encodeScalar(order, reduce(new(big.Int).Mul(s, big.NewInt(u))))
@@ -164,7 +164,7 @@ func TestECDSAReducesXModuloOrder(t *testing.T) {
 			r = addInt(r, 1)
 			x, y = elliptic.UnmarshalCompressed(curve, append([]byte{2}, new(big.Int).Add(order, r).Bytes()...))
 		}
-		publicKey := chaintest.Must(ecdsa.ParseUncompressedPublicKey(curve, slices.Concat([]byte{4}, x.Bytes(), encodeScalar(order, y))))
+		publicKey := testutil.Must(ecdsa.ParseUncompressedPublicKey(curve, slices.Concat([]byte{4}, x.Bytes(), encodeScalar(order, y))))
 		key := newTestKey(&ecdsa.PrivateKey{PublicKey: *publicKey})
 		if !key.compareVerifiers(t, []byte{0}, encodeSignature(r, r)) || key.compareVerifiers(t, []byte{0}, encodeSignature(x, r)) {
 			t.Errorf("%s: expected only the reduced r to be accepted", curve.Params().Name)
@@ -176,7 +176,7 @@ func FuzzECDSA(f *testing.F) {
 	var keys []testKey
 	for _, curve := range testCurves {
 		key := newTestKey(derivePrivateKey(curve, big.NewInt(1)))
-		f.Add([]byte("digest"), chaintest.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, []byte("digest"))))
+		f.Add([]byte("digest"), testutil.Must(ecdsa.SignASN1(rand.Reader, key.PrivateKey, []byte("digest"))))
 		keys = append(keys, key)
 	}
 	f.Fuzz(func(t *testing.T, digest, signature []byte) {

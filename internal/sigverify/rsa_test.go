@@ -9,7 +9,7 @@ import (
 	"math/big"
 	"testing"
 
-	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func compareRSAVerifiers(t *testing.T, key *RSAKey, hash crypto.Hash, digest, signature []byte, expected bool) {
@@ -24,12 +24,12 @@ func TestRSAAgreesWithStandardLibrary(t *testing.T) {
 	// With 1025 or 2049 bits, most signatures start with a zero byte, and adding
 	// the modulus keeps the length.
 	for _, bitCount := range []int{1024, 1025, 2048, 2049, 3072} {
-		privateKey := chaintest.Must(rsa.GenerateKey(rand.Reader, bitCount))
-		key := chaintest.Must(NewRSAKey(&privateKey.PublicKey))
+		privateKey := testutil.Must(rsa.GenerateKey(rand.Reader, bitCount))
+		key := testutil.Must(NewRSAKey(&privateKey.PublicKey))
 		for index := range 20 {
 			hash := []crypto.Hash{crypto.SHA1, crypto.SHA224, crypto.SHA256, crypto.SHA384, crypto.SHA512}[index%5]
 			digest := binary.BigEndian.AppendUint16(make([]byte, hash.Size()-2), uint16(index))
-			signature := chaintest.Must(rsa.SignPKCS1v15(nil, privateKey, hash, digest))
+			signature := testutil.Must(rsa.SignPKCS1v15(nil, privateKey, hash, digest))
 			compareRSAVerifiers(t, key, hash, digest, signature, true)
 			for _, invalid := range [][]byte{flipBit(digest, 29*index), digest[1:], make([]byte, 1000)} {
 				compareRSAVerifiers(t, key, hash, invalid, signature, false)
@@ -45,9 +45,9 @@ func TestRSAAgreesWithStandardLibrary(t *testing.T) {
 }
 
 func TestRSAChecksEveryByteOfTheEncodedMessage(t *testing.T) {
-	privateKey, digest := chaintest.Must(rsa.GenerateKey(rand.Reader, 1025)), make([]byte, 32)
-	key := chaintest.Must(NewRSAKey(&privateKey.PublicKey))
-	message := key.recoverMessage(chaintest.Must(rsa.SignPKCS1v15(nil, privateKey, crypto.SHA256, digest)))
+	privateKey, digest := testutil.Must(rsa.GenerateKey(rand.Reader, 1025)), make([]byte, 32)
+	key := testutil.Must(NewRSAKey(&privateKey.PublicKey))
+	message := key.recoverMessage(testutil.Must(rsa.SignPKCS1v15(nil, privateKey, crypto.SHA256, digest)))
 	signMessage := func(encoded []byte) []byte {
 		return new(big.Int).Exp(new(big.Int).SetBytes(encoded), privateKey.D, key.N).FillBytes(make([]byte, key.Size()))
 	}
@@ -70,8 +70,8 @@ func TestNewRSAKeyRejectsInvalidKeys(t *testing.T) {
 
 func BenchmarkRSA(b *testing.B) {
 	for _, bitCount := range []int{2048, 3072, 4096} {
-		privateKey, digest := chaintest.Must(rsa.GenerateKey(rand.Reader, bitCount)), make([]byte, 32)
-		key, signature := chaintest.Must(NewRSAKey(&privateKey.PublicKey)), chaintest.Must(rsa.SignPKCS1v15(nil, privateKey, crypto.SHA256, digest))
+		privateKey, digest := testutil.Must(rsa.GenerateKey(rand.Reader, bitCount)), make([]byte, 32)
+		key, signature := testutil.Must(NewRSAKey(&privateKey.PublicKey)), testutil.Must(rsa.SignPKCS1v15(nil, privateKey, crypto.SHA256, digest))
 		runBenchmark(b, fmt.Sprint(bitCount, "/standard"), func(int) bool { return rsa.VerifyPKCS1v15(key.PublicKey, crypto.SHA256, digest, signature) == nil })
 		runBenchmark(b, fmt.Sprint(bitCount, "/sigverify"), func(int) bool { return key.VerifyPKCS1v15(crypto.SHA256, digest, signature) })
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"navarretrust.example/tilelog/internal/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 type signedDigest struct {
@@ -19,12 +19,12 @@ type signedDigest struct {
 }
 
 func generateKey(curve elliptic.Curve) *ecdsa.PrivateKey {
-	return chaintest.Must(ecdsa.GenerateKey(curve, rand.Reader))
+	return testutil.Must(ecdsa.GenerateKey(curve, rand.Reader))
 }
 
 func signRandomDigest(key *ecdsa.PrivateKey) signedDigest {
 	digest := sha512.Sum384([]byte(rand.Text()))
-	return signedDigest{chaintest.Must(NewECDSAKey(&key.PublicKey)), digest[:], chaintest.Must(ecdsa.SignASN1(rand.Reader, key, digest[:]))}
+	return signedDigest{testutil.Must(NewECDSAKey(&key.PublicKey)), digest[:], testutil.Must(ecdsa.SignASN1(rand.Reader, key, digest[:]))}
 }
 
 func TestResultsDoNotDependOnTables(t *testing.T) {

@@ -10,16 +10,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/segment/segmenttest"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -30,14 +33,14 @@ func BenchmarkSealing(b *testing.B) {
 	cluster.content = segmenttest.NewRealisticLog(b)
 	cluster.startAll()
 	_, err := getID(ct.SegmentIndex(b.N - 1)).ReadRoot(cluster.content.ReadTile) // Fills the cache of roots.
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ResetTimer()
 	cpuAtStart := getCPUTime(b)
 	for index := range ct.SegmentIndex(b.N) {
 		cluster.publish(index.End())
 		for _, node := range cluster.nodes {
 			node.waitUntilTrimmed(index.End())
-			waitUntil(b, "the node has a copy", func() bool {
+			testutil.WaitUntil(b, waitTimeout, "the node has a copy", func() bool {
 				_, err := os.Stat(node.getPath(getID(index)))
 				return err == nil
 			})
@@ -57,7 +60,7 @@ func BenchmarkReadTile(b *testing.B) {
 			b.ReportAllocs()
 			for position := 0; b.Loop(); position++ {
 				content, err := store.ReadTile(b.Context(), testShard, getID(0).GetDataTile(position%ct.TileWidth))
-				requireNoError(b, err)
+				require.NoError(b, err)
 				b.SetBytes(int64(len(content)))
 			}
 		})

@@ -16,16 +16,18 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/lock/locktest"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/peer/peertest"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/segment/segmenttest"
 	"navarretrust.example/tilelog/internal/storage"
-	"navarretrust.example/tilelog/internal/storage/etcdtest"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -53,25 +55,11 @@ func getSegmentFile(t testing.TB, index ct.SegmentIndex) []byte {
 
 func getRoot(t testing.TB, index ct.SegmentIndex) ct.Hash {
 	root, err := getID(index).ReadRoot(testContent.ReadTile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return root
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+const waitTimeout = 2 * time.Minute
 
 // testCluster is a set of storage nodes with real disks, gRPC and etcd, and
 // with a fake membership table and fake WALs.
@@ -101,7 +89,7 @@ type testNode struct {
 // newTestCluster returns stopped nodes, of which the first three are the write set.
 func newTestCluster(t testing.TB, nodeCount int) *testCluster {
 	c := &testCluster{
-		t: t, peers: peertest.New(t, nodeCount), etcd: &faultyKV{KV: etcdtest.Start(t)},
+		t: t, peers: peertest.New(t, nodeCount), etcd: &faultyKV{KV: locktest.Start(t).Etcd()},
 		content: &testContent, configure: func(*storage.Options) {},
 	}
 	c.table.Store(new(c.peers.Nodes()))
@@ -148,7 +136,7 @@ func (c *testCluster) getClientOptions(pool *peer.Pool) storage.Options {
 // openClient returns the store of a peer that has only role, and no disk.
 func (c *testCluster) openClient(role topology.Role) *storage.Store {
 	store, err := storage.Open(c.getClientOptions(c.peers.Add(topology.NodeName(role), role).Pool))
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return store
 }
 
@@ -165,7 +153,7 @@ func (c *testCluster) listHolders(index ct.SegmentIndex) []*testNode {
 
 func (c *testCluster) waitForCopies(index ct.SegmentIndex, expected int) {
 	c.t.Helper()
-	waitUntil(c.t, fmt.Sprintf("segment %d has %d copies", index, expected), func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, fmt.Sprintf("segment %d has %d copies", index, expected), func() bool {
 		time.Sleep(50 * time.Millisecond)
 		return len(c.listHolders(index)) == expected
 	})
@@ -173,7 +161,7 @@ func (c *testCluster) waitForCopies(index ct.SegmentIndex, expected int) {
 
 func (c *testCluster) wipeCatalog() {
 	_, err := c.etcd.Delete(c.t.Context(), "/segments/", clientv3.WithPrefix())
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 func (n *testNode) updateRow(modify func(*topology.Node)) {
@@ -198,7 +186,7 @@ func (n *testNode) start() {
 	}
 	c.configure(&options)
 	store, err := storage.Open(options)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	n.Start()
 	n.updateRow(func(row *topology.Node) { row.State = topology.StateReady })
 
@@ -224,19 +212,19 @@ func (n *testNode) stop() {
 // wipe stops the node and empties its disk.
 func (n *testNode) wipe() {
 	n.stop()
-	requireNoError(n.cluster.t, os.RemoveAll(n.directory))
+	require.NoError(n.cluster.t, os.RemoveAll(n.directory))
 	n.replica = &fakeReplica{cluster: n.cluster}
 }
 
 func (n *testNode) waitUntilReady() {
 	n.cluster.t.Helper()
-	waitUntil(n.cluster.t, fmt.Sprintf("node %s is ready", n.Name), func() bool { return len(n.store.Waiting()) == 0 })
+	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s is ready", n.Name), func() bool { return len(n.store.Waiting()) == 0 })
 }
 
 // waitUntilBlockedBy fails the test if the node becomes ready before it reports reason.
 func (n *testNode) waitUntilBlockedBy(reason string) {
 	n.cluster.t.Helper()
-	waitUntil(n.cluster.t, fmt.Sprintf("node %s reports %q", n.Name, reason), func() bool {
+	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s reports %q", n.Name, reason), func() bool {
 		waiting := n.store.Waiting()
 		if len(waiting) == 0 {
 			n.cluster.t.Fatalf("node %s is ready, expected it to report %q", n.Name, reason)
@@ -247,7 +235,7 @@ func (n *testNode) waitUntilBlockedBy(reason string) {
 
 func (n *testNode) waitUntilTrimmed(size ct.TreeSize) {
 	n.cluster.t.Helper()
-	waitUntil(n.cluster.t, fmt.Sprintf("node %s has trimmed to %d", n.Name, size), func() bool { return n.replica.base.Load() == uint64(size) })
+	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s has trimmed to %d", n.Name, size), func() bool { return n.replica.base.Load() == uint64(size) })
 }
 
 func (n *testNode) getPath(id segment.ID) string {
@@ -260,8 +248,8 @@ func (n *testNode) holds(index ct.SegmentIndex) bool {
 }
 
 func (n *testNode) writeFile(id segment.ID, content []byte) {
-	requireNoError(n.cluster.t, os.MkdirAll(filepath.Dir(n.getPath(id)), 0o700))
-	requireNoError(n.cluster.t, os.WriteFile(n.getPath(id), content, 0o600))
+	require.NoError(n.cluster.t, os.MkdirAll(filepath.Dir(n.getPath(id)), 0o700))
+	require.NoError(n.cluster.t, os.WriteFile(n.getPath(id), content, 0o600))
 }
 
 // writeCopies puts a segment on the disks of stopped nodes.
@@ -278,10 +266,10 @@ func (n *testNode) corruptTile(tile ct.Tile) {
 	original := getSegmentFile(t, index)
 	offset := bytes.Index(original, segment.CompressTile(content)) + 100
 	file, err := os.OpenFile(n.getPath(getID(index)), os.O_WRONLY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	_, err = file.WriteAt([]byte{original[offset] ^ 1}, int64(offset))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // checkTile reads tile from store and compares it with the log's content.
@@ -291,7 +279,7 @@ func checkTile(t *testing.T, store *storage.Store, tile ct.Tile) {
 	if err == nil && tile.Kind == ct.DataTile {
 		actual, err = segment.DecompressTile(actual)
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected, _ := testContent.ReadTile(tile); !bytes.Equal(actual, expected) {
 		t.Fatalf("%s differs from the log's content", tile.Path())
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -32,16 +34,16 @@ func (uncreatedShard) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 // buildForeignSegment returns a well-formed segment 0 with other timestamps.
 func buildForeignSegment(t *testing.T) []byte {
 	file, err := os.CreateTemp(t.TempDir(), "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	_, err = segment.Build(file, getID(0), func(tile ct.Tile) ([]byte, error) {
 		content, err := testContent.ReadTile(tile)
 		content[7] ^= 1
 		return content, err
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := os.ReadFile(file.Name())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -59,7 +61,7 @@ func TestStoreSegmentBeforeShardIsCreated(t *testing.T) {
 	if err := operator.StoreSegment(ctx, id, bytes.NewReader(file[:len(file)/8])); err == nil || operator.IsDurable(ctx, id, root) {
 		t.Fatal("a truncated file was stored")
 	}
-	requireNoError(t, operator.StoreSegment(ctx, id, bytes.NewReader(file)))
+	require.NoError(t, operator.StoreSegment(ctx, id, bytes.NewReader(file)))
 	if err := operator.StoreSegment(ctx, id, bytes.NewReader(buildForeignSegment(t))); status.Code(err) != codes.AlreadyExists {
 		t.Fatalf("StoreSegment with other entries returned %v, expected AlreadyExists", err)
 	}
@@ -108,9 +110,9 @@ func TestDeleteLogRequiresItsRemovalFromTheConfiguration(t *testing.T) {
 	}
 	cluster.configure = func(options *storage.Options) { options.Logs = nil }
 	cluster.startAll()
-	waitUntil(t, "DeleteLog succeeds", func() bool { return operator.DeleteLog(t.Context(), testLog.ID) == nil })
+	testutil.WaitUntil(t, waitTimeout, "DeleteLog succeeds", func() bool { return operator.DeleteLog(t.Context(), testLog.ID) == nil })
 	view, err := catalog.ReadView(t.Context(), cluster.etcd, testLog.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(view) > 0 || len(cluster.listHolders(0)) > 0 {
 		t.Fatalf("%d catalog records and %d copies remain", len(view), len(cluster.listHolders(0)))
 	}

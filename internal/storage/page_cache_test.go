@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {
@@ -23,7 +25,7 @@ func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {
 	tile := getID(0).GetDataTile(7)
 	expected, err := node.store.ReadTile(t.Context(), testShard, tile)
 	require.NoError(t, err)
-	waitUntil(t, "the segment is open", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the segment is open", func() bool {
 		extent := node.store.ReadCachedTile(testShard, tile, nil)
 		if extent.Content != nil {
 			require.Equal(t, expected, extent.Content)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
@@ -23,10 +25,10 @@ func TestAnyNodeReadsWhileTheLockIsDown(t *testing.T) {
 		stores = append(stores, node.store)
 	}
 	reader, err := segment.NewReader(bytes.NewReader(getSegmentFile(t, 1)), getID(1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	keyRange := segment.KeyRange{First: 0x1280, Last: 0x147f}
 	expectedKeys, err := reader.ReadKeys(keyRange)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	for _, store := range stores {
 		checkTile(t, store, getID(1).GetDataTile(255))
@@ -51,7 +53,7 @@ func TestReadsAreHedgedAroundAStalledReplica(t *testing.T) {
 	options := cluster.getClientOptions(nil)
 	options.Pool = pool
 	store, err := storage.Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const readCount = 200
 	for position := range readCount {
 		checkTile(t, store, getID(0).GetDataTile(position))

@@ -9,8 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // disableRepair leaves the work to recovery: the coordinator acts at its second
@@ -30,7 +33,7 @@ func TestSchedule07RestoringNodesInTurnKeepsSealedSegment(t *testing.T) {
 			snapshots := make([]string, len(cluster.nodes))
 			for i, node := range cluster.nodes {
 				snapshots[i] = t.TempDir()
-				requireNoError(t, os.CopyFS(snapshots[i], os.DirFS(node.directory)))
+				require.NoError(t, os.CopyFS(snapshots[i], os.DirFS(node.directory)))
 			}
 			cluster.publish(ct.SegmentSize)
 			for _, node := range cluster.nodes {
@@ -38,7 +41,7 @@ func TestSchedule07RestoringNodesInTurnKeepsSealedSegment(t *testing.T) {
 			}
 			for i, node := range cluster.nodes {
 				node.wipe()
-				requireNoError(t, os.CopyFS(node.directory, os.DirFS(snapshots[i])))
+				require.NoError(t, os.CopyFS(node.directory, os.DirFS(snapshots[i])))
 				if restoresCatalog {
 					cluster.wipeCatalog()
 				}
@@ -83,11 +86,11 @@ func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
 	first := cluster.nodes[0]
 	cluster.nodes[1].start()
 	first.start()
-	waitUntil(t, "the node names its silent peers", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the node names its silent peers", func() bool {
 		return strings.Contains(strings.Join(first.store.Waiting(), ""), "[n3 n4]")
 	})
 	// Segment 0 has no known copy and segment 1 has one, so n3 may hold the others.
-	waitUntil(t, "removing a silent node is reported as unsafe", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "removing a silent node is reported as unsafe", func() bool {
 		remaining, err := first.store.InspectNode(t.Context(), "n3")
 		return err == nil && remaining == storage.Redundancy{1, 1}
 	})
@@ -155,7 +158,7 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 		node.writeFile(getID(0), foreign)
 		node.start()
 	}
-	requireNoError(t, os.Remove(wiped.getPath(getID(0))))
+	require.NoError(t, os.Remove(wiped.getPath(getID(0))))
 	for _, report := range wiped.store.VerifyCopies(t.Context(), getID(0), getRoot(t, 0)) {
 		if report.Err == nil {
 			t.Fatalf("node %s reported a verified copy", report.Node)
@@ -165,7 +168,7 @@ func TestCopyOfAnotherTreeIsNeitherCountedNorCopiedWithoutTheWriteSet(t *testing
 		time.Sleep(observationPeriod)
 		for _, node := range cluster.nodes[2:] {
 			_, err := os.Stat(node.getPath(getID(0)))
-			requireNoError(t, err) // The foreign copies must still be on offer.
+			require.NoError(t, err) // The foreign copies must still be on offer.
 		}
 		if _, err := os.Stat(wiped.getPath(getID(0))); err == nil || len(wiped.store.Waiting()) == 0 {
 			t.Fatalf("node accepted an unverified copy (Stat error %v)", err)
@@ -187,8 +190,8 @@ func TestCorruptCopyIsNotServedAndIsReplaced(t *testing.T) {
 	tile := getID(0).GetDataTile(200)
 	for name, damage := range map[string]func(*testNode){
 		"bit flip":  func(node *testNode) { node.corruptTile(tile) },
-		"truncated": func(node *testNode) { requireNoError(node.cluster.t, os.Truncate(node.getPath(getID(0)), 10_000)) },
-		"deleted":   func(node *testNode) { requireNoError(node.cluster.t, os.Remove(node.getPath(getID(0)))) },
+		"truncated": func(node *testNode) { require.NoError(node.cluster.t, os.Truncate(node.getPath(getID(0)), 10_000)) },
+		"deleted":   func(node *testNode) { require.NoError(node.cluster.t, os.Remove(node.getPath(getID(0)))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -13,12 +14,13 @@ import (
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 func (c *testCluster) waitForRedundancy(store *storage.Store, expected storage.Redundancy) {
 	c.t.Helper()
-	waitUntil(c.t, "the coordinator reports the expected redundancy", func() bool {
+	testutil.WaitUntil(c.t, waitTimeout, "the coordinator reports the expected redundancy", func() bool {
 		actual, err := store.ReadRedundancy(c.t.Context())
 		return err == nil && actual[testShard] == expected
 	})
@@ -32,7 +34,7 @@ func TestCopiesOfDestroyedNodeAreReplacedAfterCatalogIsWiped(t *testing.T) {
 	cluster.nodes[0].wipe()
 	cluster.wipeCatalog()
 	cluster.waitForCopies(0, 3)
-	waitUntil(t, "the catalog lists the new holders", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the catalog lists the new holders", func() bool {
 		view, err := catalog.ReadView(t.Context(), cluster.etcd, testLog.ID)
 		return err == nil && slices.Equal(slices.Sorted(slices.Values(view.FindHolders(0))), []topology.NodeName{"n2", "n3", "n4"})
 	})
@@ -43,7 +45,7 @@ func TestCopiesOfDestroyedNodeAreReplacedAfterCatalogIsWiped(t *testing.T) {
 	var exported []float64
 	for _, node := range cluster.nodes[1:3] {
 		families, err := node.metrics.Gather()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, family := range families {
 			for _, metric := range family.GetMetric() {
 				if family.GetName() == "tilelog_segments" {
@@ -65,17 +67,17 @@ func TestDrainMovesCopiesAway(t *testing.T) {
 	cluster.startAll()
 	inspect := func() storage.Redundancy {
 		remaining, err := observer.store.InspectNode(t.Context(), draining.Name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return remaining
 	}
 	spare.stop()
 	cluster.nodes[2].stop()
 	draining.updateRow(func(row *topology.Node) { row.Draining = true })
-	waitUntil(t, "removal is reported to leave one copy", func() bool { return inspect() == storage.Redundancy{1: 1} })
+	testutil.WaitUntil(t, waitTimeout, "removal is reported to leave one copy", func() bool { return inspect() == storage.Redundancy{1: 1} })
 
 	cluster.nodes[2].start()
 	spare.start()
-	waitUntil(t, "the drain is complete", func() bool { return inspect().CountSegments() == 0 && !draining.holds(0) })
+	testutil.WaitUntil(t, waitTimeout, "the drain is complete", func() bool { return inspect().CountSegments() == 0 && !draining.holds(0) })
 	if holders := cluster.listHolders(0); !slices.Equal(holders, cluster.nodes[1:]) {
 		t.Fatalf("segment has %d holders after the drain, expected the three other nodes", len(holders))
 	}
@@ -89,7 +91,7 @@ func TestNewNodeReceivesItsShare(t *testing.T) {
 		writeCopies(index, cluster.nodes[:3]...)
 	}
 	cluster.startAll()
-	waitUntil(t, "the empty node has a copy", func() bool { return cluster.nodes[3].holds(0) })
+	testutil.WaitUntil(t, waitTimeout, "the empty node has a copy", func() bool { return cluster.nodes[3].holds(0) })
 	for index := range ct.SegmentIndex(segmentCount) {
 		cluster.waitForCopies(index, 3)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -66,7 +67,7 @@ func TestCorruptWALIsNotSealed(t *testing.T) {
 	cluster.startAll()
 	cluster.nodes[1].replica.published.Store(ct.SegmentSize)
 	cluster.nodes[2].replica.published.Store(ct.SegmentSize)
-	waitUntil(t, "a corrupt WAL has been read twice", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "a corrupt WAL has been read twice", func() bool {
 		return max(cluster.nodes[1].replica.readCount.Load(), cluster.nodes[2].replica.readCount.Load()) > ct.TileWidth
 	})
 	for _, node := range cluster.nodes {

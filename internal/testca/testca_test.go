@@ -10,17 +10,12 @@ import (
 	"time"
 
 	ctx509 "github.com/google/certificate-transparency-go/x509"
+
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func createCA(directory string) *CA {
-	return must(Open(must(directory, Create(directory))))
+	return testutil.Must(Open(testutil.Must(directory, Create(directory))))
 }
 
 func TestLeavesChainToRoots(t *testing.T) {
@@ -28,27 +23,27 @@ func TestLeavesChainToRoots(t *testing.T) {
 	ca := createCA(directory)
 	createCA(directory) // must keep the roots
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(directory, RootsFile))))
+	roots.AppendCertsFromPEM(testutil.Must(os.ReadFile(filepath.Join(directory, RootsFile))))
 	for i, issuer := range ca.Issuers {
-		intermediate := must(x509.ParseCertificate(issuer.Chain[0]))
+		intermediate := testutil.Must(x509.ParseCertificate(issuer.Chain[0]))
 		intermediates := x509.NewCertPool()
 		intermediates.AddCert(intermediate)
 		// The years cross 2050, where the time encoding changes.
 		options := LeafOptions{NotBefore: time.Now(), NotAfter: time.Date(2045+i, 1, 1, 0, 0, 0, 0, time.UTC)}
-		leaf := must(x509.ParseCertificate(must(issuer.IssueLeaf(options)).DER))
+		leaf := testutil.Must(x509.ParseCertificate(testutil.Must(issuer.IssueLeaf(options)).DER))
 		if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates}); err != nil || !leaf.NotAfter.Equal(options.NotAfter) {
 			t.Errorf("issuer %d: error %v and NotAfter %s, expected %s", i, err, leaf.NotAfter, options.NotAfter)
 		}
-		if !bytes.Equal(leaf.Raw, must(issuer.IssueLeaf(options)).DER) {
+		if !bytes.Equal(leaf.Raw, testutil.Must(issuer.IssueLeaf(options)).DER) {
 			t.Errorf("issuer %d: equal options gave different leaves", i)
 		}
 		options.Precertificate = true
-		issued := must(issuer.IssueLeaf(options))
-		precertificate := must(x509.ParseCertificate(issued.DER))
+		issued := testutil.Must(issuer.IssueLeaf(options))
+		precertificate := testutil.Must(x509.ParseCertificate(issued.DER))
 		if err := precertificate.CheckSignatureFrom(intermediate); err != nil {
 			t.Errorf("issuer %d: %v", i, err)
 		}
-		if !bytes.Equal(issued.LoggedTBS, must(ctx509.BuildPrecertTBS(precertificate.RawTBSCertificate, nil))) {
+		if !bytes.Equal(issued.LoggedTBS, testutil.Must(ctx509.BuildPrecertTBS(precertificate.RawTBSCertificate, nil))) {
 			t.Errorf("issuer %d: LoggedTBS differs from certificate-transparency-go's", i)
 		}
 	}
@@ -62,13 +57,13 @@ func TestLeavesHaveRealisticSizeAndEntropy(t *testing.T) {
 		var tile, compressed bytes.Buffer
 		leafBytes := 0
 		for i := range leafCount {
-			leaf := must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Seed: [32]byte{byte(i)}, Precertificate: true}))
+			leaf := testutil.Must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Seed: [32]byte{byte(i)}, Precertificate: true}))
 			leafBytes += len(leaf.DER)
 			tile.Write(leaf.LoggedTBS)
 			tile.Write(leaf.DER)
 		}
 		compressor := gzip.NewWriter(&compressed)
-		must(must(compressor.Write(tile.Bytes())), compressor.Close())
+		testutil.Must(testutil.Must(compressor.Write(tile.Bytes())), compressor.Close())
 		size, ratio := leafBytes/leafCount, float64(tile.Len())/float64(compressed.Len())
 		t.Logf("%s: %d bytes per leaf, %d per compressed entry, ratio %.2f", keyType, size, compressed.Len()/leafCount, ratio)
 		if size < 1000 || size > 1400 || ratio > realRatio {
@@ -82,7 +77,7 @@ func BenchmarkIssueLeaf(b *testing.B) {
 	for _, keyType := range keyTypes {
 		b.Run(string(keyType), func(b *testing.B) {
 			for b.Loop() {
-				must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Precertificate: true}))
+				testutil.Must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Precertificate: true}))
 			}
 		})
 	}

@@ -20,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/chain/certificate"
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/sigverify"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func hasEqualFields(actual *certificate.Certificate, expected *x509.Certificate) bool {
@@ -29,8 +30,8 @@ func hasEqualFields(actual *certificate.Certificate, expected *x509.Certificate)
 }
 
 func TestAgreesWithX509(t *testing.T) {
-	rsaKey := chaintest.Must(rsa.GenerateKey(rand.Reader, 2048))
-	ecdsaKey := chaintest.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	rsaKey := testutil.Must(rsa.GenerateKey(rand.Reader, 2048))
+	ecdsaKey := testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	templates := rapid.Custom(func(t *rapid.T) *x509.Certificate {
 		return &x509.Certificate{
 			Subject:               pkix.Name{CommonName: rapid.String().Draw(t, "name")},
@@ -51,10 +52,10 @@ func TestAgreesWithX509(t *testing.T) {
 			seed := 100*int(algorithm) + index
 			template := templates.Example(seed)
 			template.SignatureAlgorithm = algorithm
-			der := chaintest.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+			der := testutil.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
 			der[len(der)-1] ^= byte(seed % 2)
-			expected, actual := chaintest.Must(x509.ParseCertificate(der)), chaintest.Must(certificate.Parse(der))
-			isValid := chaintest.Must(actual.ParsePublicKey()).Verify(new(sigverify.Verifier), chaintest.Must(actual.ParseSignature()))
+			expected, actual := testutil.Must(x509.ParseCertificate(der)), testutil.Must(certificate.Parse(der))
+			isValid := testutil.Must(actual.ParsePublicKey()).Verify(new(sigverify.Verifier), testutil.Must(actual.ParseSignature()))
 			for property, agrees := range map[string]bool{
 				"fields":     hasEqualFields(actual, expected),
 				"signature":  isValid == (expected.CheckSignature(algorithm, expected.RawTBSCertificate, expected.Signature) == nil),
@@ -76,8 +77,8 @@ func TestRemovePoisonAtEveryLength(t *testing.T) {
 		for length := base; length < base+300; length++ {
 			padding := pkix.Extension{Id: asn1.ObjectIdentifier{1, 2, 3}, Value: make([]byte, length)}
 			issued := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison, padding))
-			expected := chaintest.Must(ctx509.RemoveCTPoison(chaintest.Must(asn1.Marshal(issued.TBS))))
-			if !bytes.Equal(chaintest.Must(certificate.Parse(issued.DER)).RemovePoison(), expected) {
+			expected := testutil.Must(ctx509.RemoveCTPoison(testutil.Must(asn1.Marshal(issued.TBS))))
+			if !bytes.Equal(testutil.Must(certificate.Parse(issued.DER)).RemovePoison(), expected) {
 				t.Fatalf("extension length %d: result differs from certificate-transparency-go", length)
 			}
 		}
@@ -85,7 +86,7 @@ func TestRemovePoisonAtEveryLength(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(chaintest.IssueCA(nil, "CA", chaintest.WithKey(chaintest.Must(rsa.GenerateKey(rand.Reader, 1024)))).DER)
+	f.Add(chaintest.IssueCA(nil, "CA", chaintest.WithKey(testutil.Must(rsa.GenerateKey(rand.Reader, 1024)))).DER)
 	f.Add(chaintest.IssueCA(nil, "precertificate", chaintest.WithExtensions(chaintest.Poison)).DER)
 	f.Fuzz(func(t *testing.T, der []byte) {
 		actual, err := certificate.Parse(der)

@@ -14,6 +14,8 @@ import (
 	"encoding/pem"
 	"math/big"
 	"time"
+
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // NotAfter is the default expiry of every certificate.
@@ -60,19 +62,19 @@ func WithExtensions(extensions ...pkix.Extension) Option {
 
 // Issue creates a certificate without extensions; a nil issuer self-signs it.
 func Issue(issuer *Certificate, commonName string, options ...Option) *Certificate {
-	c := &Certificate{Key: Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), SignerOptions: crypto.SHA256}
+	c := &Certificate{Key: testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), SignerOptions: crypto.SHA256}
 	if issuer == nil {
 		issuer = c
 	}
-	c.Version, c.SerialNumber = 2, Must(rand.Int(rand.Reader, big.NewInt(1<<62)))
-	c.Subject.FullBytes = Must(asn1.Marshal(pkix.Name{CommonName: commonName}.ToRDNSequence()))
+	c.Version, c.SerialNumber = 2, testutil.Must(rand.Int(rand.Reader, big.NewInt(1<<62)))
+	c.Subject.FullBytes = testutil.Must(asn1.Marshal(pkix.Name{CommonName: commonName}.ToRDNSequence()))
 	c.Issuer = issuer.Subject
 	c.Validity.NotBefore, c.Validity.NotAfter = NotAfter.AddDate(0, -3, 0), NotAfter
 	for _, option := range options {
 		option(c)
 	}
 	if c.PublicKeyInfo.FullBytes == nil {
-		c.PublicKeyInfo.FullBytes = Must(x509.MarshalPKIXPublicKey(c.Key.Public()))
+		c.PublicKeyInfo.FullBytes = testutil.Must(x509.MarshalPKIXPublicKey(c.Key.Public()))
 	}
 	if c.Algorithm.Algorithm == nil {
 		c.Algorithm.Algorithm = asn1.ObjectIdentifier{1, 2, 840, 10045, 4, 3, 2}
@@ -80,9 +82,9 @@ func Issue(issuer *Certificate, commonName string, options ...Option) *Certifica
 			c.Algorithm = pkix.AlgorithmIdentifier{Algorithm: asn1.ObjectIdentifier{1, 2, 840, 113549, 1, 1, 11}, Parameters: asn1.NullRawValue}
 		}
 	}
-	tbs := Must(asn1.Marshal(c.TBS))
-	signature := Must(crypto.SignMessage(issuer.Key, rand.Reader, tbs, c.SignerOptions))
-	c.DER = Must(asn1.Marshal(Envelope{
+	tbs := testutil.Must(asn1.Marshal(c.TBS))
+	signature := testutil.Must(crypto.SignMessage(issuer.Key, rand.Reader, tbs, c.SignerOptions))
+	c.DER = testutil.Must(asn1.Marshal(Envelope{
 		TBS:       asn1.RawValue{FullBytes: tbs},
 		Algorithm: c.Algorithm,
 		Signature: asn1.BitString{Bytes: signature, BitLength: 8 * len(signature)},
@@ -106,9 +108,9 @@ type Envelope struct {
 // Reencode returns a copy whose envelope was modified after signing.
 func (c *Certificate) Reencode(modify func(*Envelope)) *Certificate {
 	var envelope Envelope
-	Must(asn1.Unmarshal(append([]byte(nil), c.DER...), &envelope))
+	testutil.Must(asn1.Unmarshal(append([]byte(nil), c.DER...), &envelope))
 	modify(&envelope)
-	return &Certificate{TBS: c.TBS, Key: c.Key, DER: Must(asn1.Marshal(envelope))}
+	return &Certificate{TBS: c.TBS, Key: c.Key, DER: testutil.Must(asn1.Marshal(envelope))}
 }
 
 // ListDER returns the encodings of certificates.
@@ -128,10 +130,10 @@ func EncodePEM(certificates ...*Certificate) string {
 	return string(text)
 }
 
-// Must panics if a step of test setup has failed.
-func Must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
+// DecodePEM returns the content of every PEM block.
+func DecodePEM(text []byte) (blocks [][]byte) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
 	}
-	return value
+	return blocks
 }

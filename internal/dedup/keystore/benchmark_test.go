@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/ct"
 )
@@ -15,9 +16,9 @@ var keyCountFlag = flag.Int("keys", 1_000_000, "number of keys that BenchmarkSto
 
 func measureCPUTime(b *testing.B, work func()) time.Duration {
 	var before, after syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	work()
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
 }
 
@@ -33,7 +34,7 @@ func BenchmarkStore(b *testing.B) {
 		appendTime += measureCPUTime(b, func() {
 			for ; size < *keyCountFlag*step/stepCount; size += batchSize {
 				entries, _ := makeEntries(size, size+batchSize)
-				requireNoError(b, store.Append(AllPartitions, ct.LeafIndex(size), entries))
+				require.NoError(b, store.Append(AllPartitions, ct.LeafIndex(size), entries))
 				waitUntilMerged(store) // No log grows fast enough to skip a merge.
 			}
 		})
@@ -50,5 +51,5 @@ func BenchmarkStore(b *testing.B) {
 	}
 	b.ReportMetric(float64(appendTime)/float64(*keyCountFlag), "append-cpu-ns/key")
 	b.ReportMetric(float64(missTime)/float64(len(absentKeys)*stepCount/2), "miss-cpu-ns")
-	requireNoError(b, store.Close())
+	require.NoError(b, store.Close())
 }

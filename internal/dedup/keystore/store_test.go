@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -40,13 +41,6 @@ func makeEntries(start, end int) (entries []ct.KeyRecord, keys []ct.DedupKey) {
 	return entries, keys
 }
 
-func requireNoError(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func waitUntilMerged(store *Store) {
 	for ; store.health.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		store.mutex.RLock()
@@ -61,7 +55,7 @@ func waitUntilMerged(store *Store) {
 func openStore(t rapid.TB, filesystem vfs.FS, directory string) *Store {
 	t.Helper()
 	store, err := Open(Options{Directory: directory, FS: filesystem})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -117,7 +111,7 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 		}), 40, 40).Draw(t, "log")
 		filesystem := vfs.NewCrashableMem()
 		store := openStore(t, filesystem, "store")
-		defer func() { requireNoError(t, store.Close()) }()
+		defer func() { require.NoError(t, store.Close()) }()
 		drawRange := func(t *rapid.T) (Partition, ct.TreeSize, ct.TreeSize) {
 			partition := PartitionOf(rapid.SampledFrom(log).Draw(t, "entry").Key)
 			start := store.Watermarks()[partition]
@@ -126,14 +120,14 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
 				partition, start, end := drawRange(t)
-				requireNoError(t, store.Append(partition.Set()|PartitionSet(rapid.Uint16().Draw(t, "others")), ct.LeafIndex(start), log[start:end]))
+				require.NoError(t, store.Append(partition.Set()|PartitionSet(rapid.Uint16().Draw(t, "others")), ct.LeafIndex(start), log[start:end]))
 				if actual := store.Watermarks()[partition]; actual != end {
 					t.Fatalf("watermark is %d, expected %d", actual, end)
 				}
 			},
 			"ingest": func(t *rapid.T) {
 				partition, start, end := drawRange(t)
-				requireNoError(t, store.Ingest(t.Context(), partition, start, end, produceChunks(log, partition, start, end)))
+				require.NoError(t, store.Ingest(t.Context(), partition, start, end, produceChunks(log, partition, start, end)))
 				var expected Digests
 				for i, entry := range log[:end] {
 					expected.Add(segment.IndexedKey{Key: entry.Key, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp})
@@ -144,19 +138,19 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 			},
 			"drop": func(t *rapid.T) {
 				dropped := PartitionSet(rapid.Uint16().Draw(t, "dropped"))
-				requireNoError(t, store.Drop(dropped))
+				require.NoError(t, store.Drop(dropped))
 				if occupied := store.Watermarks().AtLeast(1); occupied&dropped != 0 {
 					t.Fatalf("partitions %b are occupied after dropping %b", occupied, dropped)
 				}
 			},
-			"flush": func(t *rapid.T) { requireNoError(t, store.flushMemtables(t.Context(), 1)) },
+			"flush": func(t *rapid.T) { require.NoError(t, store.flushMemtables(t.Context(), 1)) },
 			"losePower": func(t *rapid.T) {
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 				filesystem = filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
-				requireNoError(t, store.Close())
+				require.NoError(t, store.Close())
 				store = openStore(t, filesystem, "store")
 			},
-			"": func(t *rapid.T) { requireNoError(t, checkInvariant(t, store, log)) },
+			"": func(t *rapid.T) { require.NoError(t, checkInvariant(t, store, log)) },
 		})
 	})
 }
@@ -174,12 +168,12 @@ func TestMissesAreConsistentWithConcurrentWrites(t *testing.T) {
 	}
 	for range 50 {
 		for i := range log {
-			requireNoError(t, store.Append(AllPartitions, ct.LeafIndex(i), log[i:i+1]))
-			requireNoError(t, store.flushMemtable(t.Context(), PartitionOf(log[i].Key), 8))
+			require.NoError(t, store.Append(AllPartitions, ct.LeafIndex(i), log[i:i+1]))
+			require.NoError(t, store.flushMemtable(t.Context(), PartitionOf(log[i].Key), 8))
 		}
-		requireNoError(t, store.Drop(AllPartitions))
+		require.NoError(t, store.Drop(AllPartitions))
 	}
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	readers.Wait()
 }
 
@@ -192,23 +186,23 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 	}
 	original := vfs.NewMem()
 	store := openStore(t, original, "store")
-	requireNoError(t, errors.Join(store.Append(1, 0, log[:2100]), store.flushMemtables(t.Context(), 1), store.Append(1, 2100, log[2100:]), store.Close()))
+	require.NoError(t, errors.Join(store.Append(1, 0, log[:2100]), store.flushMemtables(t.Context(), 1), store.Append(1, 2100, log[2100:]), store.Close()))
 	directory := t.TempDir()
 	_, err := vfs.Clone(original, vfs.Default, "store", directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	names, err := original.List("store")
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	detectedCount, checkLookups := 0, newInvariantChecker(t, log)
 	checkContent := func(name string, content []byte) {
 		filesystem, path := vfs.NewMem(), filepath.Join("store", name)
 		_, err := vfs.Clone(original, filesystem, "store", "store")
-		requireNoError(t, errors.Join(err, filesystem.Remove(path)))
+		require.NoError(t, errors.Join(err, filesystem.Remove(path)))
 		if content != nil {
 			file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, err = file.Write(slices.Clone(content))
-			requireNoError(t, errors.Join(err, file.Close()))
+			require.NoError(t, errors.Join(err, file.Close()))
 		}
 		store, err := Open(Options{Directory: "store", FS: filesystem})
 		if err == nil {
@@ -222,7 +216,7 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 	}
 	for _, name := range names {
 		content, err := os.ReadFile(filepath.Join(directory, name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkContent(name, nil)
 		for offset := range content {
 			checkContent(name, content[:offset])
@@ -249,9 +243,9 @@ func TestFullDiskIsNotCorruption(t *testing.T) {
 	}))
 	log, _ := makeEntries(0, 200)
 	store := openStore(t, filesystem, "store")
-	requireNoError(t, errors.Join(store.Append(AllPartitions, 0, log[:100]), store.flushMemtables(t.Context(), 1)))
+	require.NoError(t, errors.Join(store.Append(AllPartitions, 0, log[:100]), store.flushMemtables(t.Context(), 1)))
 	isFull.Store(true)
-	requireNoError(t, store.Append(AllPartitions, 100, log[100:]))
+	require.NoError(t, store.Append(AllPartitions, 100, log[100:]))
 	if err := store.Close(); !errors.Is(err, ErrDisk) || errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Close returned %v, expected only ErrDisk", err)
 	}
@@ -260,14 +254,14 @@ func TestFullDiskIsNotCorruption(t *testing.T) {
 	if actual := store.Watermarks().Min(AllPartitions); actual != 100 {
 		t.Errorf("watermark is %d, expected 100", actual)
 	}
-	requireNoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
+	require.NoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
 }
 
 func TestUnreadableAndForeignRunsAreCorruption(t *testing.T) {
 	log, _ := makeEntries(0, 100)
 	filesystem := vfs.NewMem()
 	store := openStore(t, filesystem, "store")
-	requireNoError(t, errors.Join(store.Append(AllPartitions, 0, log), store.Close()))
+	require.NoError(t, errors.Join(store.Append(AllPartitions, 0, log), store.Close()))
 	unreadable := errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
 			return syscall.EIO
@@ -293,10 +287,10 @@ func TestMergesKeepOriginalsAndBoundTheRunCount(t *testing.T) {
 	directory := t.TempDir()
 	store := openStore(t, vfs.Default, directory)
 	for start := 0; start < len(log); start += batchSize {
-		requireNoError(t, errors.Join(store.Append(1, ct.LeafIndex(start), log[start:][:batchSize]), store.flushMemtables(t.Context(), 1)))
+		require.NoError(t, errors.Join(store.Append(1, ct.LeafIndex(start), log[start:][:batchSize]), store.flushMemtables(t.Context(), 1)))
 	}
 	waitUntilMerged(store)
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	if names, err := vfs.Default.List(directory); err != nil || len(names) > 5 {
 		t.Errorf("store has files %v (error %v), expected at most 5", names, err)
 	}
@@ -304,7 +298,7 @@ func TestMergesKeepOriginalsAndBoundTheRunCount(t *testing.T) {
 	if actual := store.Watermarks()[0]; int(actual) != len(log) {
 		t.Errorf("watermark is %d, expected %d", actual, len(log))
 	}
-	requireNoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
+	require.NoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
 }
 
 func TestLargeRunIsReadFromItsFile(t *testing.T) {
@@ -316,15 +310,15 @@ func TestLargeRunIsReadFromItsFile(t *testing.T) {
 	if err := store.Ingest(t.Context(), partition, 0, size, func(func([]segment.IndexedKey) error) error { return producerErr }); !errors.Is(err, producerErr) {
 		t.Fatalf("Ingest returned %v, expected %v", err, producerErr)
 	}
-	requireNoError(t, store.Ingest(t.Context(), partition, 0, size, produceChunks(log, partition, 0, 1000)))
+	require.NoError(t, store.Ingest(t.Context(), partition, 0, size, produceChunks(log, partition, 0, 1000)))
 	expected, _, err := store.Lookup(keys)
-	requireNoError(t, errors.Join(err, checkInvariant(t, store, log)))
+	require.NoError(t, errors.Join(err, checkInvariant(t, store, log)))
 	if actual, _, err := store.LookupCached(keys); errors.Is(err, ErrNotCached) {
 		t.Log("the file system refused a nonblocking read")
 	} else if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("LookupCached differs from Lookup (error %v)", err)
 	}
-	requireNoError(t, os.Truncate(filepath.Join(directory, runID{partition: partition, end: size}.String()), 0))
+	require.NoError(t, os.Truncate(filepath.Join(directory, runID{partition: partition, end: size}.String()), 0))
 	if _, _, err := store.LookupCached(keys); !errors.Is(err, ErrNotCached) {
 		t.Errorf("LookupCached in a truncated run returned %v, expected ErrNotCached", err)
 	}

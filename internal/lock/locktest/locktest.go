@@ -16,7 +16,7 @@ func Start(t testing.TB) *lock.Client {
 	t.Helper()
 	urls := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	config := embed.NewConfig()
-	config.Dir = t.TempDir()
+	config.Dir, config.TickMs, config.ElectionMs = t.TempDir(), 10, 100
 	config.ListenClientUrls, config.AdvertiseClientUrls = urls, urls
 	config.ListenPeerUrls, config.AdvertisePeerUrls = urls, urls
 	config.InitialCluster = config.InitialClusterFromName(config.Name)

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // ReadRealTiles returns uncompressed data tiles of a production log, or skips
-// the test if they are absent. The test's package must be directly in internal/.
+// the test if they are absent.
 func ReadRealTiles(t testing.TB) [][]byte {
 	t.Helper()
-	const pattern = "../../../shared/testdata/*/tile/data/*"
+	pattern := testutil.GetRealPath(t, "*/tile/data/*")
 	paths, _ := filepath.Glob(pattern)
 	if len(paths) == 0 {
 		t.Skipf("no real data tiles match %s", pattern)

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/storage/etcdtest"
+	"navarretrust.example/tilelog/internal/lock/locktest"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -66,7 +66,7 @@ func measureCatalog(t testing.TB, etcd clientv3.KV) (byteCount int, revision int
 }
 
 func TestCatalogOf122000SegmentsIsRebuiltFromInventories(t *testing.T) {
-	etcd := etcdtest.Start(t)
+	etcd := locktest.Start(t).Etcd()
 	publishers := newPublishers(etcd, 9)
 	for _, fault := range []clientv3.Op{
 		clientv3.OpDelete("/segments/", clientv3.WithPrefix()),
@@ -107,7 +107,7 @@ func TestCatalogOf122000SegmentsIsRebuiltFromInventories(t *testing.T) {
 }
 
 func TestRecordOfNewerVersionIsLeftUntouched(t *testing.T) {
-	etcd := etcdtest.Start(t)
+	etcd := locktest.Start(t).Etcd()
 	response, err := etcd.Put(t.Context(), formatKey(logIDs[0], "n0"), "\x08\x02")
 	if err != nil {
 		t.Fatal(err)
@@ -135,7 +135,7 @@ func FuzzParseInventory(f *testing.F) {
 func BenchmarkCatalog(b *testing.B) {
 	for _, nodeCount := range []int{3, 9, 3000} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
-			etcd := etcdtest.Start(b)
+			etcd := locktest.Start(b).Etcd()
 			publishers := newPublishers(etcd, nodeCount)
 			publishAll(b, publishers...)
 			byteCount, _ := measureCatalog(b, etcd)
