@@ -11,8 +11,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/tiles"
-	"navarretrust.example/tilelog/internal/writeset"
 )
 
 const (
@@ -27,9 +25,11 @@ type Builder struct {
 	Settings config.Metadata
 	Shards   []config.Shard
 	// Logs is in the order of Shards.
-	Logs     []*ct.Log
-	Tiles    *tiles.Reader
-	Describe func(context.Context, ct.ShardName) (writeset.Description, error)
+	Logs []*ct.Log
+	// ReadTile returns an uncompressed tile.
+	ReadTile func(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	// ReadHead returns the published head.
+	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool, err error)
 }
 
 func formatSubmissionURL(shard config.Shard) string { return "https://" + shard.Origin + "/" }
@@ -80,14 +80,14 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 	}
 	log.Description, log.MaxMergeDelay = log.FriendlyName, log.MaxMergeDelaySeconds
 	log.SubmissionURL, log.MonitoringURL = log.Submission.URL, log.Monitoring.URL
-	description, err := b.Describe(ctx, shard.Name)
+	head, isFrozen, err := b.ReadHead(ctx, shard.Name)
 	if err != nil {
 		return nil, err
 	}
-	if head := description.Checkpoint; description.Frozen {
+	if isFrozen {
 		log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
 	}
-	if log.StatusTime, err = b.readStatusTime(ctx, shard.Name, description); err != nil {
+	if log.StatusTime, err = b.readStatusTime(ctx, shard.Name, head, isFrozen); err != nil {
 		return nil, err
 	}
 	return encodeFile(log)
@@ -95,16 +95,15 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 
 // readStatusTime returns the time of an active shard's first entry, or of a frozen
 // shard's last. An empty shard has only the date of its checkpoint.
-func (b Builder) readStatusTime(ctx context.Context, shard ct.ShardName, description writeset.Description) (time.Time, error) {
-	head := description.Checkpoint
+func (b Builder) readStatusTime(ctx context.Context, shard ct.ShardName, head ct.TreeHead, isFrozen bool) (time.Time, error) {
 	if head.Size == 0 {
 		return head.Timestamp.Time().UTC().Truncate(24 * time.Hour), nil
 	}
 	var index uint64
-	if description.Frozen {
+	if isFrozen {
 		index = uint64(head.Size) - 1
 	}
-	content, err := b.Tiles.ReadUncompressed(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: index / ct.TileWidth, Width: int(index%ct.TileWidth) + 1})
+	content, err := b.ReadTile(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: index / ct.TileWidth, Width: int(index%ct.TileWidth) + 1})
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/metadata"
 	"navarretrust.example/tilelog/internal/public"
@@ -19,7 +20,13 @@ func (n *node) listDocumentRoutes(c *components, refusals *refusal.Writer) map[s
 		document := public.Document{Endpoint: refusal.Endpoint(name), ContentType: contentType, Build: build}
 		routes[path.Join("/", directory, name)] = document.NewHandler(refusals)
 	}
-	builder := metadata.Builder{Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, Tiles: c.tiles, Describe: c.writeSets.Describe}
+	builder := metadata.Builder{
+		Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, ReadTile: c.tiles.ReadUncompressed,
+		ReadHead: func(ctx context.Context, shard ct.ShardName) (ct.TreeHead, bool, error) {
+			description, err := c.writeSets.Describe(ctx, shard)
+			return description.Checkpoint.TreeHead, description.Frozen, err
+		},
+	}
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
 	for i, log := range n.keys.Logs {
