@@ -63,7 +63,7 @@ func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {
 	if first.local == nil {
 		t.Fatalf("first choice is node %s, expected the local replica", first.name)
 	}
-	index.ReportStaleMiss(testShard, Result{source: first})
+	index.ReportStaleMiss(Result{source: first})
 	if l.chooseSource(keystore.PartitionOf(key)) == first {
 		t.Fatal("the stale replica is still the first choice")
 	}
@@ -106,7 +106,7 @@ func TestFalseHitIsBypassedAndRepaired(t *testing.T) {
 			testutil.WaitUntil(t, waitTimeout, "the damaged replica answers", func() bool {
 				hit = lookupKey(t, c.client, key)
 				if !hit.Found {
-					c.client.ReportStaleMiss(testShard, hit)
+					c.client.ReportStaleMiss(hit)
 				}
 				return hit.Found
 			})
@@ -131,7 +131,7 @@ func TestLookupInMemoryNeedsACurrentUndemotedReplica(t *testing.T) {
 	if len(results) != 2 || !results[0].Found || results[0].Index != 7 || results[1].Found || results[1].Watermark != 100 {
 		t.Fatalf("got %+v, expected a hit at index 7 and a miss at watermark 100", results)
 	}
-	index.ReportStaleMiss(testShard, results[1])
+	index.ReportStaleMiss(results[1])
 	if index.LookupInMemory(testShard, keys) != nil && results[1].source.getDemotion() > 0 {
 		t.Error("a demoted replica answered")
 	}

@@ -92,7 +92,7 @@ func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error)
 
 // ReportStaleMiss reports that the sequencer refused the watermark of miss. The
 // next lookups prefer the other replicas.
-func (x *Index) ReportStaleMiss(_ ct.ShardName, miss Result) {
+func (x *Index) ReportStaleMiss(miss Result) {
 	if miss.source != nil {
 		miss.source.demote()
 	}

@@ -71,13 +71,6 @@ func (p *Pool) SetAddress(name topology.NodeName, address string) {
 	}
 }
 
-// Address returns the last address set for a node, or "".
-func (p *Pool) Address(name topology.NodeName) string {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.targets[name].address
-}
-
 // Close closes every connection. Later calls fail.
 func (p *Pool) Close() {
 	p.mutex.Lock()

@@ -92,7 +92,7 @@ func (b *backend) Lookup(ctx context.Context, _ ct.ShardName, keys []ct.DedupKey
 }
 
 func (b *backend) ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result) { b.falseHits.Add(1) }
-func (b *backend) ReportStaleMiss(ct.ShardName, dedup.Result)             { b.staleMisses.Add(1) }
+func (b *backend) ReportStaleMiss(dedup.Result)                           { b.staleMisses.Add(1) }
 
 func (b *backend) Submit(ctx context.Context, _ ct.ShardName, submissions []sequencer.Submission) ([]sequencer.Result, error) {
 	b.submitCalls.Add(1)

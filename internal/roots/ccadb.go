@@ -16,9 +16,6 @@ import (
 	"navarretrust.example/tilelog/internal/chain/certificate"
 )
 
-// CCADBReportURL is CCADB's report of the roots included by any root program.
-const CCADBReportURL = "https://ccadb.my.salesforce-sites.com/ccadb/RootCACertificatesIncludedByRSReportCSV"
-
 const (
 	ccadbCertificateColumn = "X.509 Certificate (PEM)"
 	ccadbUsageColumn       = "Intended Use Case(s) Served"

@@ -39,7 +39,7 @@ type Options struct {
 	// not all fill an empty lock at once. It is set on every node but the seeds.
 	DefersWrites bool
 
-	// CCADBURL, normally CCADBReportURL, adds every root that browsers come to
+	// CCADBURL, the address of a CSV report, adds every root that browsers come to
 	// trust. It is empty by default because it lets an outside server extend the
 	// accepted roots; set it for a public log. See journal/chain-validation.md.
 	CCADBURL string

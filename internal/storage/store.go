@@ -41,7 +41,6 @@ import (
 
 const (
 	defaultRepairBytesPerSecond = 64 << 20
-	defaultScrubBytesPerSecond  = 16 << 20
 	defaultRepairDelay          = 10 * time.Second
 )
 
@@ -95,8 +94,6 @@ type Options struct {
 
 	// RepairBytesPerSecond limits repair traffic in each direction; default 64 MiB.
 	RepairBytesPerSecond int
-	// ScrubBytesPerSecond limits scrubbing; default 16 MiB.
-	ScrubBytesPerSecond int
 	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
 	RepairDelay time.Duration
 	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
@@ -150,8 +147,7 @@ func Open(options Options) (*Store, error) {
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
-		ReadRoot: s.readRoot, ScrubBytesPerSecond: cmp.Or(options.ScrubBytesPerSecond, defaultScrubBytesPerSecond),
-		Etcd: options.Etcd, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
+		ReadRoot: s.readRoot, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
 	})
 	s.repair = repair.NewService(repair.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,

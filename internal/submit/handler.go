@@ -36,12 +36,12 @@ const (
 	getRootsPath    = endpointPrefix + "get-roots"
 )
 
-// Index is the part of *dedup.Client that a Handler uses. Its hits are untrusted.
+// Index is the part of *dedup.Index that a Handler uses. Its hits are untrusted.
 type Index interface {
 	LookupInMemory(ct.ShardName, []ct.DedupKey) []dedup.Result
 	Lookup(context.Context, ct.ShardName, []ct.DedupKey) ([]dedup.Result, error)
 	ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result)
-	ReportStaleMiss(ct.ShardName, dedup.Result)
+	ReportStaleMiss(dedup.Result)
 }
 
 // Sequencer is the part of *sequencer.Client that a Handler uses.

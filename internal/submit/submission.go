@@ -145,7 +145,7 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 	case sequencer.Unverified:
 		return s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
 	case sequencer.StaleWatermark:
-		s.handler.index.ReportStaleMiss(s.shard.Signer.Name, s.miss)
+		s.handler.index.ReportStaleMiss(s.miss)
 		s.isMiss = false
 		return receipt{}, errStaleWatermark
 	case sequencer.Retry:

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -48,14 +47,12 @@ type Options struct {
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
-	ReadRoot            func(context.Context, segment.ID) (ct.Hash, error)
-	ScrubBytesPerSecond int
-	Etcd                clientv3.KV
-	Disk                *disk.Disk
-	Publisher           *catalog.Publisher
-	Holder              *holder.Server
-	Client              *remote.Client
-	Logger              *slog.Logger
+	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
+	Disk      *disk.Disk
+	Publisher *catalog.Publisher
+	Holder    *holder.Server
+	Client    *remote.Client
+	Logger    *slog.Logger
 }
 
 // Recovery keeps one node's disk, catalog records and readiness consistent.

@@ -20,6 +20,7 @@ import (
 const (
 	// startupScrubTimeout bounds the scrubbing that precedes readiness.
 	startupScrubTimeout = 300 * time.Millisecond
+	scrubBytesPerSecond = 16 << 20
 	headersPerSecond    = 1000
 	rootRetryInterval   = 5 * time.Second
 	// scrubInterval is the shortest time between the starts of two full passes.
@@ -68,7 +69,7 @@ func (r *Recovery) scrubHeaders(ctx context.Context, logID ct.LogID, limiter *ra
 // runScrubber reads every byte. Each pass starts at a random position, so that a
 // node that restarts often still covers its whole disk.
 func (r *Recovery) runScrubber(ctx context.Context) {
-	limiter := holder.NewLimiter(r.options.ScrubBytesPerSecond)
+	limiter := holder.NewLimiter(scrubBytesPerSecond)
 	for ctx.Err() == nil {
 		nextPass := time.Now().Add(scrubInterval)
 		r.visitHeld(ctx, rand.Uint32(), func(id segment.ID) { r.scrubSegment(ctx, id, limiter) })
