@@ -106,14 +106,14 @@ func newImportCutoverCommand() *cobra.Command {
 		var applyFence fence.Fence
 		switch {
 		case *sunlightLock != "":
-			applyFence = fence.Sunlight(*sunlightLock)
+			applyFence = fence.NewSunlightFence(*sunlightLock)
 		case *tesseractDirectory != "":
-			applyFence = fence.TesseraCT(*tesseractDirectory)
+			applyFence = fence.NewTesseraCTFence(*tesseractDirectory)
 		case key.File != "":
 			applyFence = key.Apply
 		case *readOnly:
 			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
-			applyFence = fence.Unchanging(*minCheckpointAge)
+			applyFence = fence.NewObservationFence(*minCheckpointAge)
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}

@@ -54,7 +54,8 @@ type replicaState struct {
 	assigned, held, released keystore.PartitionSet
 	// unrecovered may have been lost here, and has not been seen intact since.
 	unrecovered keystore.PartitionSet
-	// rewriteCount increases when a build or a deletion has moved a watermark.
+	// rewriteCount increases when a build or a deletion has moved a watermark. Its only
+	// effect is to signal a change of state.
 	rewriteCount int
 
 	// hasCheckpoint reports that this boot has read checkpointSize from the write

@@ -29,8 +29,11 @@ func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
 	for delay := time.Duration(0); wait.SleepOrWake(ctx, delay, r.lookupSeen); {
 		if err := r.readBounds(ctx); err != nil {
 			maxDelay := retryInterval
-			if errors.Is(err, writeset.ErrNotCreated) && r.updateState(func(state *replicaState) { state.hasCheckpoint = true }).sealedSize == 0 {
-				delay, maxDelay = 2*delay+retryInterval, absentShardInterval
+			if errors.Is(err, writeset.ErrNotCreated) {
+				state := r.updateState(func(state *replicaState) { state.hasCheckpoint = true })
+				if isImporting := state.sealedSize > 0; !isImporting {
+					delay, maxDelay = 2*delay+retryInterval, absentShardInterval
+				}
 			}
 			delay = min(delay+2*minTailInterval, maxDelay)
 			continue
@@ -87,7 +90,8 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 		}
 	}
 	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
-	if *lastReadTime = time.Now(); len(entries) < maxTailKeys {
+	*lastReadTime = time.Now()
+	if len(entries) < maxTailKeys {
 		wait.SleepOrWake(ctx, min(max(interval, minTailInterval), maxTailInterval), changed.Done())
 	}
 	return nil

@@ -94,8 +94,8 @@ func splitErrors(err error) []error {
 	return []error{err}
 }
 
-// absorbDamage reports the bad objects in err, and returns any other error.
-func (c *checker) absorbDamage(err error) error {
+// reportObjectErrors reports the bad objects in err, and returns any other error.
+func (c *checker) reportObjectErrors(err error) error {
 	for _, cause := range splitErrors(err) {
 		damage, isDamage := errors.AsType[*staticlog.ObjectError](cause)
 		if !isDamage {
@@ -133,7 +133,7 @@ func (c *checker) checkTile(ctx context.Context, tile ct.Tile) error {
 	tile.Kind = ct.DataTile
 	content, leaves, err := c.tree.ReadEntries(ctx, tile.Index)
 	if err != nil {
-		return c.absorbDamage(err)
+		return c.reportObjectErrors(err)
 	}
 	var digests keystore.Digests
 	for _, leaf := range leaves {
@@ -175,7 +175,7 @@ func (c *checker) checkUnhashedFields(ctx context.Context, tile ct.Tile, leaf ct
 			return nil
 		}
 	}
-	return c.absorbDamage(&staticlog.ObjectError{Path: tile.Path(), Err: fmt.Errorf("entry %d: pre_certificate does not match the logged TBSCertificate", leaf.Index())})
+	return c.reportObjectErrors(&staticlog.ObjectError{Path: tile.Path(), Err: fmt.Errorf("entry %d: pre_certificate does not match the logged TBSCertificate", leaf.Index())})
 }
 
 func (c *checker) checkIssuerOnce(ctx context.Context, fingerprint ct.Fingerprint) (signsPrecertificates bool, err error) {
@@ -193,7 +193,7 @@ func (c *checker) checkIssuerOnce(ctx context.Context, fingerprint ct.Fingerprin
 func (c *checker) checkIssuer(ctx context.Context, fingerprint ct.Fingerprint) (signsPrecertificates bool, err error) {
 	der, err := c.source.ReadIssuer(ctx, fingerprint)
 	if err != nil {
-		return false, c.absorbDamage(err)
+		return false, c.reportObjectErrors(err)
 	}
 	parsed, parseErr := certificate.Parse(der)
 	return parseErr == nil && parsed.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning), nil

@@ -44,7 +44,7 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 	advance := c.StartPhase("copies", ct.TreeSize(segmentCount.Start()))
 	err = parallel.VisitRange(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
 		defer advance(ct.SegmentSize)
-		return c.absorbDamage(c.checkCopies(ctx, index))
+		return c.reportObjectErrors(c.checkCopies(ctx, index))
 	})
 	if err == nil {
 		err = c.checkTiles(ctx, c.isUnreadable)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/dirlock"
 	"navarretrust.example/tilelog/internal/wait"
@@ -43,7 +44,8 @@ func (n *node) reportDiskFault(err error) {
 // acquireDataDirectory locks the data directory, once its disk works.
 func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 	directory := n.config.DataDirectory
-	for attempt := 0; ; attempt++ {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for {
 		lock, err := dirlock.Acquire(directory)
 		if err == nil {
 			if err = probeDisk(n.options.FS, directory); err == nil {
@@ -51,14 +53,12 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 			}
 			lock.Close()
 		}
-		// These are mistakes in the setup, which waiting does not cure.
+		// These are configuration errors, which a retry cannot resolve.
 		if errors.Is(err, dirlock.ErrLocked) || errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.ENOTDIR) {
 			return nil, err
 		}
 		n.setStartupStep(fmt.Sprintf("a working disk: %v", err))
-		if attempt%240 == 0 {
-			slog.Warn("waiting for a working disk", "error", err)
-		}
+		warnings.Do(func() { slog.Warn("waiting for a working disk", "error", err) })
 		if !wait.Sleep(ctx, diskProbeInterval) {
 			return nil, ctx.Err()
 		}

@@ -61,7 +61,7 @@ func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
 		c.Close()
 		return nil, err
 	}
-	go c.Table.keepCurrent(refreshCtx)
+	go c.Table.pollSeeds(refreshCtx)
 	return c, nil
 }
 

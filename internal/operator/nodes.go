@@ -105,7 +105,7 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 	if err != nil {
 		return err
 	}
-	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Segments.ForgetNode(ctx, name) })
+	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Segments.DeleteNodeRecords(ctx, name) })
 }
 
 // listMissingCopies ignores index partitions, which are rebuilt from the segments.

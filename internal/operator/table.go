@@ -130,7 +130,7 @@ func (t *Table) waitForSeed(ctx context.Context) error {
 	}
 }
 
-func (t *Table) keepCurrent(ctx context.Context) {
+func (t *Table) pollSeeds(ctx context.Context) {
 	for wait.Sleep(ctx, refreshInterval) {
 		_ = t.Refresh(ctx) // The previous table stays in use; calls to its nodes report their own errors.
 	}

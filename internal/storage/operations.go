@@ -88,8 +88,8 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (Redund
 	return total, nil
 }
 
-// ForgetNode deletes the catalog records of a node that was removed from the cluster.
-func (s *Store) ForgetNode(ctx context.Context, name topology.NodeName) error {
+// DeleteNodeRecords deletes the catalog records of a node that was removed from the cluster.
+func (s *Store) DeleteNodeRecords(ctx context.Context, name topology.NodeName) error {
 	for _, log := range s.options.Logs {
 		if err := catalog.DeleteRecord(ctx, s.options.Etcd, log.ID, name); err != nil {
 			return err

@@ -72,7 +72,7 @@ type Options struct {
 	Pool     remote.Pool
 	// WriteSetSize returns 2f+1.
 	WriteSetSize func() int
-	// Etcd is needed by storage nodes, InspectNode, ForgetNode and DeleteLog.
+	// Etcd is needed by storage nodes, InspectNode, DeleteNodeRecords and DeleteLog.
 	Etcd clientv3.KV
 
 	// Directory holds the node's segment files.

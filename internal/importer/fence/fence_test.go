@@ -52,18 +52,18 @@ func TestSunlightFenceCoversStagedEntries(t *testing.T) {
 		return published.ReadObject(ctx, path)
 	}
 
-	_, err := Sunlight(database)(t.Context(), log, source)
+	_, err := NewSunlightFence(database)(t.Context(), log, source)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	runSQL("CREATE TABLE checkpoints (logID BLOB PRIMARY KEY, body BLOB NOT NULL) STRICT; INSERT INTO checkpoints VALUES (x'01', x'02')")
-	_, err = Sunlight(database)(t.Context(), log, source)
+	_, err = NewSunlightFence(database)(t.Context(), log, source)
 	require.ErrorContains(t, err, "no record")
 	runSQL("INSERT INTO checkpoints VALUES (x'%x', x'%x')", log.ID, generateLog(249).Checkpoint.Note)
-	_, err = Sunlight(database)(t.Context(), log, source)
+	_, err = NewSunlightFence(database)(t.Context(), log, source)
 	require.ErrorContains(t, err, "older than the published checkpoint")
 
 	runSQL("REPLACE INTO checkpoints VALUES (x'%x', x'%x')", log.ID, committed.Checkpoint.Note)
 	for range 2 {
-		final, err := Sunlight(database)(t.Context(), log, source)
+		final, err := NewSunlightFence(database)(t.Context(), log, source)
 		require.NoError(t, err)
 		require.Equal(t, committed.Checkpoint.TreeHead, final.TreeHead)
 		tree, err := staticlog.OpenTree(t.Context(), final.Source, final.TreeHead, nil)
@@ -93,11 +93,11 @@ func TestTesseraCTFenceKeepsTreeState(t *testing.T) {
 		require.Equal(t, expected, string(content))
 	}
 
-	_, err = TesseraCT(directory)(t.Context(), other.Signer.Log, other.ReadObject)
+	_, err = NewTesseraCTFence(directory)(t.Context(), other.Signer.Log, other.ReadObject)
 	require.ErrorContains(t, err, "the key or the origin differs")
 	requireState(string(state))
 	for range 2 {
-		final, err := TesseraCT(directory)(t.Context(), published.Signer.Log, published.ReadObject)
+		final, err := NewTesseraCTFence(directory)(t.Context(), published.Signer.Log, published.ReadObject)
 		require.NoError(t, err)
 		require.Equal(t, committed.Checkpoint.Root, final.Root)
 		requireState(Marker + string(state))
@@ -138,7 +138,7 @@ func TestUnchangingRefusesRunningSource(t *testing.T) {
 	log := generateLog(5)
 	synctest.Test(t, func(t *testing.T) {
 		head := log.Checkpoint.TreeHead
-		_, err := Unchanging(0)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+		_, err := NewObservationFence(0)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
 			head.Timestamp++
 			checkpoint, err := log.Signer.SignCheckpoint(head)
 			return checkpoint.Note, err
@@ -161,7 +161,7 @@ func TestUnchangingWaitsForMinCheckpointAge(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			head, start := log.Checkpoint.TreeHead, time.Now()
-			_, err := Unchanging(DefaultMinCheckpointAge)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+			_, err := NewObservationFence(DefaultMinCheckpointAge)(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
 				head.Timestamp = ct.NewTimestamp(start.Add(time.Since(start).Truncate(test.republishInterval) - test.age))
 				checkpoint, err := log.Signer.SignCheckpoint(head)
 				return checkpoint.Note, err

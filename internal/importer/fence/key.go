@@ -45,7 +45,7 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 		return FinalTree{}, err
 	}
 	// A process that read the key just before the rename has now had time to start.
-	published, err := Unchanging(0)(ctx, log, source)
+	published, err := NewObservationFence(0)(ctx, log, source)
 	if err := errors.Join(err, k.verifyStopped(ctx)); err != nil {
 		return FinalTree{}, err
 	}

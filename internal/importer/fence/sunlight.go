@@ -23,10 +23,10 @@ import (
 	"navarretrust.example/tilelog/internal/staticlog"
 )
 
-// Sunlight fences a Sunlight log through its SQLite lock database, using the
+// NewSunlightFence fences a Sunlight log through its SQLite lock database, using the
 // sqlite3 program. Sunlight commits by a compare-and-swap of its checkpoint in
 // that database, so the fence also stops a running process.
-func Sunlight(databaseFile string) Fence {
+func NewSunlightFence(databaseFile string) Fence {
 	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
 		published, err := source.ReadCheckpoint(ctx, log)
 		if err != nil {

@@ -17,11 +17,11 @@ import (
 	"navarretrust.example/tilelog/internal/staticlog"
 )
 
-// TesseraCT fences a TesseraCT log with POSIX storage. It commits by replacing
+// NewTesseraCTFence fences a TesseraCT log with POSIX storage. It commits by replacing
 // .state/treeState, and may return receipts before a checkpoint covers them. It
 // reads that file under a lock before each batch and each checkpoint, so the fence
 // also stops a running process.
-func TesseraCT(storageDirectory string) Fence {
+func NewTesseraCTFence(storageDirectory string) Fence {
 	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
 		published, err := source.ReadCheckpoint(ctx, log)
 		if err != nil {

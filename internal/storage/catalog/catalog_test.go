@@ -25,7 +25,7 @@ type fakeDisk struct{ Inventory }
 
 func (d *fakeDisk) GetInventory(ct.LogID) Inventory { return d.Inventory }
 
-func (d *fakeDisk) Expect(_ ct.LogID, previous Inventory) {
+func (d *fakeDisk) MarkMissingAsLost(_ ct.LogID, previous Inventory) {
 	d.Lost = roaring.AndNot(roaring.Or(previous.Held, previous.Lost), d.Held)
 }
 

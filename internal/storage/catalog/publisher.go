@@ -19,8 +19,8 @@ import (
 type Disk interface {
 	// GetInventory returns the current inventory of a log.
 	GetInventory(ct.LogID) Inventory
-	// Expect marks the segments of previous that are not held as lost.
-	Expect(logID ct.LogID, previous Inventory)
+	// MarkMissingAsLost marks the segments of previous that are not held as lost.
+	MarkMissingAsLost(logID ct.LogID, previous Inventory)
 }
 
 // Publisher keeps one node's records equal to its inventories.
@@ -58,7 +58,7 @@ func (p *Publisher) IsCataloged(id segment.ID) bool {
 }
 
 // Publish reads the node's records and rewrites those that differ from the
-// disk. The first call passes the records to Disk.Expect before it overwrites
+// disk. The first call passes the records to Disk.MarkMissingAsLost before it overwrites
 // them, so a loss stays on record across any number of restarts.
 func (p *Publisher) Publish(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -90,7 +90,7 @@ func (p *Publisher) Publish(ctx context.Context) error {
 			isMalformed = err != nil
 		}
 		if !p.isLoaded && !isMalformed {
-			p.disk.Expect(logID, recorded)
+			p.disk.MarkMissingAsLost(logID, recorded)
 		}
 		inventories[logID] = p.disk.GetInventory(logID)
 		// An empty record is written too, because a missing one may have been lost.

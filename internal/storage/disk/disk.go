@@ -145,16 +145,16 @@ func (d *Disk) GetCounts() Counts {
 	return counts
 }
 
-// Expect marks the segments of previous that are not held as lost.
-func (d *Disk) Expect(logID ct.LogID, previous catalog.Inventory) {
+// MarkMissingAsLost marks the segments of previous that are not held as lost.
+func (d *Disk) MarkMissingAsLost(logID ct.LogID, previous catalog.Inventory) {
 	d.updateInventory(logID, func(inventory catalog.Inventory) {
 		inventory.Lost.Or(roaring.AndNot(roaring.Or(previous.Held, previous.Lost), inventory.Held))
 	})
 }
 
-// DismissLoss ends the node's responsibility for a lost segment, and deletes
+// ClearLoss ends the node's responsibility for a lost segment, and deletes
 // its damaged copy. The caller has verified f+1 copies.
-func (d *Disk) DismissLoss(id segment.ID) error {
+func (d *Disk) ClearLoss(id segment.ID) error {
 	d.nameMutex.Lock()
 	defer d.nameMutex.Unlock()
 	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Lost.Remove(uint32(id.Index)) })

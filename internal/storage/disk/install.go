@@ -64,7 +64,7 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	if err := durable.SyncDirectory(vfs.Default, d.getLogPath(id.Log)); err != nil {
 		return d.checkFault(err)
 	}
-	// A lost segment stays lost until DismissLoss, because one copy is not f+1.
+	// A lost segment stays lost until ClearLoss, because one copy is not f+1.
 	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Add(uint32(id.Index)) })
 	return nil
 }

@@ -19,7 +19,7 @@ const (
 	openDuration = 5 * time.Second
 )
 
-// copyKey includes Disk.damageCount, so that a file that was set aside is not read
+// copyKey includes Disk.damageCount, so that a file that was quarantined is not read
 // through an earlier descriptor once its replacement is held.
 type copyKey struct {
 	id          segment.ID

@@ -13,14 +13,14 @@ import (
 
 // Inspect calls use with the held copy of segment id, whose length it has
 // checked. If the copy is missing or unreadable, or use returns
-// segment.ErrCorrupt, the copy is set aside and the segment becomes lost.
+// segment.ErrCorrupt, the copy is quarantined and the segment becomes lost.
 func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
 	if !d.Holds(id) {
 		return fmt.Errorf("%w: %s", ErrNotHeld, id)
 	}
 	file, err := os.Open(d.getPath(id, intactSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		d.setAside(id, nil, err)
+		d.quarantineCopy(id, nil, err)
 		return fmt.Errorf("%w: %s", ErrNotHeld, id)
 	}
 	if err != nil {
@@ -36,12 +36,12 @@ func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
 		err = use(reader)
 	}
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
-		d.setAside(id, info, err)
+		d.quarantineCopy(id, info, err)
 	}
 	return err
 }
 
-// Read is like Inspect, but falls back to a copy that was set aside. The
+// Read is like Inspect, but falls back to a copy that was quarantined. The
 // reader still returns only blocks that match their checksums, so a segment
 // stays readable while each block is intact in some copy.
 func (d *Disk) Read(id segment.ID, use func(*segment.Reader) error) error {
@@ -70,9 +70,9 @@ func openComplete(file *os.File, info fs.FileInfo, id segment.ID) (*segment.Read
 	return reader, err
 }
 
-// setAside marks segment id as lost, unless the damaged file (nil if missing)
+// quarantineCopy marks segment id as lost, unless the damaged file (nil if missing)
 // has been removed or replaced since it was opened.
-func (d *Disk) setAside(id segment.ID, damaged fs.FileInfo, cause error) {
+func (d *Disk) quarantineCopy(id segment.ID, damaged fs.FileInfo, cause error) {
 	d.nameMutex.Lock()
 	defer d.nameMutex.Unlock()
 	path := d.getPath(id, intactSuffix)

@@ -50,7 +50,7 @@ func (s *Server) Verify(ctx context.Context, request *storagepb.VerifyRequest) (
 }
 
 // VerifyCopy verifies the checksums and the root of the local copy of segment
-// id, at the byte rate of limiter. A copy that fails is set aside.
+// id, at the byte rate of limiter. A copy that fails is quarantined.
 func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Limiter) (*storagepb.CopyStatus, error) {
 	return s.confirmCopy(id, func(reader *segment.Reader) error {
 		if _, err := reader.WriteTo(limitRate(ctx, io.Discard, limiter)); err != nil {
@@ -65,7 +65,7 @@ func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Li
 }
 
 // confirmCopy reports on the local copy of segment id, if it passes check.
-// Peers trim and delete on the strength of the report.
+// Peers rely on the report when they trim a WAL or delete a copy.
 func (s *Server) confirmCopy(id segment.ID, check func(*segment.Reader) error) (*storagepb.CopyStatus, error) {
 	var report storagepb.CopyStatus
 	err := s.options.Disk.Inspect(id, func(reader *segment.Reader) error {

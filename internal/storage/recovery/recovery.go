@@ -104,7 +104,8 @@ func (r *Recovery) Run(ctx context.Context) {
 		}
 		r.lastFailure.Store(&err)
 	}
-	if group.Wait(); ctx.Err() != nil {
+	group.Wait()
+	if ctx.Err() != nil {
 		return
 	}
 	r.lastFailure.Store(nil)
@@ -137,7 +138,7 @@ func (r *Recovery) assessLosses(ctx context.Context) error {
 	}
 	for i, log := range r.options.Logs {
 		r.presumedLost[log.ID] = deficient[i]
-		r.options.Disk.Expect(log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient[i]})
+		r.options.Disk.MarkMissingAsLost(log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient[i]})
 	}
 	return nil
 }

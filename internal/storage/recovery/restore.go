@@ -26,7 +26,7 @@ const (
 )
 
 func (r *Recovery) runRestorer(ctx context.Context) {
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = lossPollInterval {
 		var hasFailed atomic.Bool
 		var group errgroup.Group
 		group.SetLimit(restoreConcurrency)
@@ -47,7 +47,7 @@ func (r *Recovery) runRestorer(ctx context.Context) {
 			}
 		}
 		_ = group.Wait() // The tasks report through lastFailure.
-		if delay = lossPollInterval; !hasFailed.Load() {
+		if !hasFailed.Load() {
 			r.lastFailure.Store(nil)
 		}
 	}
@@ -59,11 +59,11 @@ func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
 	client := r.options.Client
 	holders := remote.ListHolders(client.FindCopies(ctx, id, r.options.Name))
 	if r.presumedLost[id.Log].Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
-		return r.options.Disk.DismissLoss(id) // Its holders were only late to start.
+		return r.options.Disk.ClearLoss(id) // Its holders were only late to start.
 	}
 	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, false))
 	if len(holders) == 0 {
-		if err := r.salvageSegment(ctx, id); err != nil {
+		if err := r.rebuildSegment(ctx, id); err != nil {
 			return err
 		}
 		holders = append(holders, r.options.Name)
@@ -76,12 +76,12 @@ func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
 	if requiredCopies := r.options.GetRequiredCopies(); hostCount < requiredCopies {
 		return remote.NewShortageError(id, hostCount, requiredCopies, failures)
 	}
-	return r.options.Disk.DismissLoss(id)
+	return r.options.Disk.ClearLoss(id)
 }
 
-// salvageSegment rebuilds a segment of which every copy is damaged, from the
+// rebuildSegment rebuilds a segment of which every copy is damaged, from the
 // data tiles that are intact in one copy or another.
-func (r *Recovery) salvageSegment(ctx context.Context, id segment.ID) error {
+func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	root, err := r.options.ReadRoot(ctx, id)
 	if err != nil {
 		return fmt.Errorf("%w: %w", remote.ErrUnavailable, err)

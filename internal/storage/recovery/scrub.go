@@ -60,7 +60,7 @@ func (r *Recovery) scrubHeaders(ctx context.Context, logID ct.LogID, limiter *ra
 		if err := errors.Join(err, limiter.Wait(ctx)); err != nil {
 			return err
 		}
-		// Inspect sets a bad copy aside, and the full scrub logs other errors.
+		// Inspect quarantines a bad copy, and the full scrub logs other errors.
 		_ = r.options.Disk.Inspect(id, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
 	}
 	return nil

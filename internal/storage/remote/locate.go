@@ -42,9 +42,9 @@ func getGroup(id segment.ID) segment.ID {
 	return id
 }
 
-// locate returns the cataloged holders of segment id, which are only a hint,
+// locateHolders returns the cataloged holders of segment id, which are only a hint,
 // and whether the coordinator has answered.
-func (c *Client) locate(ctx context.Context, id segment.ID) (holders []topology.NodeName, hasCatalog bool) {
+func (c *Client) locateHolders(ctx context.Context, id segment.ID) (holders []topology.NodeName, hasCatalog bool) {
 	table := c.GetTable()
 	if len(table) <= placement.CopyCount {
 		return table.Names(), false
@@ -120,7 +120,7 @@ func HasRoot(reply Copy, root ct.Hash) bool {
 // extraNodes, about their copies.
 func (c *Client) FindCopies(ctx context.Context, id segment.ID, extraNodes ...topology.NodeName) []Copy {
 	c.invalidateLocation(id)
-	cataloged, _ := c.locate(ctx, id)
+	cataloged, _ := c.locateHolders(ctx, id)
 	live := c.GetTable().Filter(placement.IsLive)
 	ranked := live.Rank(id)
 	names := slices.Concat(extraNodes, cataloged, ranked[:min(len(ranked), searchWidth)], live.Choose(id, nil))

@@ -165,7 +165,7 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 		}
 		return []topology.NodeName{c.options.Name}
 	case catalogedHolders:
-		names, hasCatalog := c.locate(ctx, s.id)
+		names, hasCatalog := c.locateHolders(ctx, s.id)
 		s.hasCatalog.Store(hasCatalog)
 		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 		// If all holders are slow, the local copy is the cheapest.

@@ -69,8 +69,8 @@ type coordinator struct {
 
 	running   map[ct.SegmentIndex]bool
 	downSince map[topology.NodeName]time.Time
-	// refusedAt records when a target was last full or too slow.
-	refusedAt map[topology.NodeName]time.Time
+	// refusalTimes records when a target was last full or too slow.
+	refusalTimes map[topology.NodeName]time.Time
 	// isSettled means that the plan for latest was empty.
 	isSettled bool
 	warnings  rate.Sometimes
@@ -79,9 +79,9 @@ type coordinator struct {
 func newCoordinator(options Options, log *ct.Log) *coordinator {
 	return &coordinator{
 		options: options, log: log, outcomes: make(chan outcome, maxTasks),
-		running:   make(map[ct.SegmentIndex]bool),
-		refusedAt: make(map[topology.NodeName]time.Time),
-		warnings:  rate.Sometimes{Interval: time.Minute},
+		running:      make(map[ct.SegmentIndex]bool),
+		refusalTimes: make(map[topology.NodeName]time.Time),
+		warnings:     rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *coordinator) selectEligible(table placement.Table) placement.Table {
 func (c *coordinator) executePlan(ctx context.Context, tasks []task, concurrency int) {
 	planContext, cancel := context.WithTimeout(ctx, planLifetime)
 	defer cancel()
-	maps.DeleteFunc(c.refusedAt, func(_ topology.NodeName, at time.Time) bool { return time.Since(at) > c.options.Delay })
+	maps.DeleteFunc(c.refusalTimes, func(_ topology.NodeName, at time.Time) bool { return time.Since(at) > c.options.Delay })
 	for _, next := range tasks {
 		for len(c.running) >= concurrency && planContext.Err() == nil {
 			select {
@@ -185,7 +185,7 @@ func (c *coordinator) executePlan(ctx context.Context, tasks []task, concurrency
 			continue
 		}
 		next.candidates = next.candidates.Filter(func(node topology.Node) bool {
-			_, hasRefused := c.refusedAt[node.Name]
+			_, hasRefused := c.refusalTimes[node.Name]
 			return !hasRefused || slices.Contains(next.holders, node.Name)
 		})
 		c.running[next.index] = true
@@ -220,7 +220,7 @@ func (c *coordinator) recordOutcome(finished outcome) {
 	for _, failure := range finished.failures {
 		// The other codes may be the fault of the source.
 		if code := status.Code(failure.Err); code == codes.ResourceExhausted || code == codes.DeadlineExceeded {
-			c.refusedAt[failure.Node] = time.Now()
+			c.refusalTimes[failure.Node] = time.Now()
 		}
 	}
 	if finished.err != nil {

@@ -32,11 +32,16 @@ const (
 	maxBuilds = 2
 	// rankDelay is the time that each member leaves the previous one to start.
 	rankDelay = 2 * time.Second
-	// stuckTimeout is the longest wait for a member that reports progress.
-	stuckTimeout = 30 * time.Second
+	// peerSealingTimeout is the longest wait for a member that reports progress.
+	peerSealingTimeout = 30 * time.Second
 	// firstTransferTimeout replaces a slow target. It doubles with each failure.
 	firstTransferTimeout = 15 * time.Second
 	maxBackoffExponent   = 4
+	// Within each failureCycleLength failures, a job builds the segment again after
+	// rebuildFailureCount, and logs a warning after warningFailureCount.
+	failureCycleLength  = 16
+	rebuildFailureCount = 2
+	warningFailureCount = 4
 )
 
 // Replica is the local WAL of one log.
@@ -141,7 +146,7 @@ func (j *job) run(ctx context.Context) {
 			j.failureCount++
 			delay <<= min(j.failureCount, maxBackoffExponent)
 			// Single failures are routine while nodes restart.
-			if j.failureCount%16 == maxBackoffExponent {
+			if j.failureCount%failureCycleLength == warningFailureCount {
 				j.options.Logger.Warn("cannot seal segment; its entries stay in the WAL", "shard", j.shard, "segment", j.id.Index, "error", err)
 			}
 		}
@@ -173,8 +178,8 @@ func (j *job) advance(ctx context.Context) error {
 			return nil
 		}
 		return j.replica.Trim(j.id.Index.End())
-	case table.Select(holders).CountHosts() >= requiredCopies, // The catalog update is on its way.
-		isSealedElsewhere && elapsed < stuckTimeout,
+	case table.Select(holders).CountHosts() >= requiredCopies, // The catalog update is pending.
+		isSealedElsewhere && elapsed < peerSealingTimeout,
 		elapsed < rankDelay*time.Duration(slices.Index(members, j.options.Name)):
 		return nil
 	default:
@@ -199,7 +204,7 @@ func (j *job) rankMembers(ctx context.Context) []topology.NodeName {
 func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeName) error {
 	j.sealing.Store(j.id, struct{}{})
 	defer j.sealing.Delete(j.id)
-	if len(holders) == 0 || j.failureCount%16 == 2 {
+	if len(holders) == 0 || j.failureCount%failureCycleLength == rebuildFailureCount {
 		if err := j.build(ctx, root); err != nil {
 			return err
 		}
