@@ -32,6 +32,7 @@ type workspace struct {
 	keep               bool
 	hasEvidence        bool
 	binary, nodeBinary string
+	etcdBinary         string
 	directory          string
 	binaries           harness.Binaries
 }
@@ -54,6 +55,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&space.hasEvidence, "outside-evidence", false, "run a witness and an S3 mirror, scrape every node each second, and print both lags")
 	flags.StringVar(&space.binary, "binary", "", "tilelog binary")
 	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
+	flags.StringVar(&space.etcdBinary, "etcd-binary", "", "etcd binary for the external lock")
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
 		newColdStartsCommand(space), newSlowNodeCommand(space), newSaturateCommand(space), newIdleCommand(space),
 		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
@@ -63,10 +65,10 @@ func newRootCommand() *cobra.Command {
 // runInDirectory builds the programs in a new directory and calls action. A failed run keeps its files.
 func (space *workspace) runInDirectory(command *cobra.Command, programs []harness.Program, action func() error) error {
 	if space.nodeCount < 3 || space.rate <= 0 {
-		return fmt.Errorf("got --nodes %d and --rate %g, expected at least 3 nodes and a positive rate", space.nodeCount, space.rate)
+		return fmt.Errorf("--nodes is %d and --rate is %g, expected at least 3 nodes and a positive rate", space.nodeCount, space.rate)
 	}
 	var err error
-	for _, path := range []*string{&space.parentDirectory, &space.binary, &space.nodeBinary} {
+	for _, path := range []*string{&space.parentDirectory, &space.binary, &space.nodeBinary, &space.etcdBinary} {
 		if *path != "" {
 			if *path, err = filepath.Abs(*path); err != nil {
 				return err
@@ -76,7 +78,7 @@ func (space *workspace) runInDirectory(command *cobra.Command, programs []harnes
 	if space.directory, err = os.MkdirTemp(space.parentDirectory, "tilelog-harness-"); err != nil {
 		return err
 	}
-	space.binaries = harness.Binaries{harness.Tilelog: space.binary, harness.FaultNode: space.nodeBinary}
+	space.binaries = harness.Binaries{harness.Tilelog: space.binary, harness.FaultNode: space.nodeBinary, harness.Etcd: space.etcdBinary}
 	if err = space.binaries.Build(command.Context(), space.directory, programs...); err == nil {
 		err = action()
 	}

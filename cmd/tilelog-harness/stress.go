@@ -19,17 +19,17 @@ type clusterRunner func(command *cobra.Command, action func(*harness.Cluster) er
 
 func newStressCommand(space *workspace) *cobra.Command {
 	parent := &cobra.Command{Use: "stress", Short: "Measure competing traffic, overload, stalls, bulk reads and TLS"}
-	var bench stress.Bench
+	var benchmark stress.Benchmark
 	flags := parent.PersistentFlags()
-	flags.StringSliceVar(&bench.NodeCPUs, "node-cpus", nil, "one range of cores for each node, such as 0-3,4-7,8-11")
-	flags.DurationVar(&bench.Duration, "duration", 22*time.Second, "length of the measured phase, or of the stall")
-	flags.StringVar(&bench.ProfileFile, "profile", "", "file for the sequencer's CPU profile (not of a stall)")
+	flags.StringSliceVar(&benchmark.NodeCPUs, "node-cpus", nil, "one range of cores for each node, such as 0-3,4-7,8-11")
+	flags.DurationVar(&benchmark.Duration, "duration", 22*time.Second, "length of the measured phase, or of the stall")
+	flags.StringVar(&benchmark.ProfileFile, "profile", "", "file for the sequencer's CPU profile (not of a stall)")
 	addScenario := func(name, summary string, runOnCluster clusterRunner, measure func(context.Context) error) *cobra.Command {
 		command := &cobra.Command{Use: name, Args: cobra.NoArgs, Short: summary, RunE: func(command *cobra.Command, _ []string) error {
 			debug.SetGCPercent(clientGCPercent)
 			return runOnCluster(command, func(cluster *harness.Cluster) error {
-				bench.Cluster, bench.Rate, bench.Output = cluster, space.rate, command.OutOrStdout()
-				return bench.Run(command.Context(), measure)
+				benchmark.Cluster, benchmark.Rate, benchmark.Output = cluster, space.rate, command.OutOrStdout()
+				return benchmark.Run(command.Context(), measure)
 			})
 		}}
 		parent.AddCommand(command)
@@ -42,12 +42,12 @@ func newStressCommand(space *workspace) *cobra.Command {
 	var reads stress.ReadOptions
 	var traffic stress.MixedOptions
 	mixed := addScenario("mixed", "Fresh precertificates beside monitors, pollers, stalled connections and duplicates", runOnDev,
-		func(ctx context.Context) error { return bench.MeasureMixedTraffic(ctx, reads, traffic) })
+		func(ctx context.Context) error { return benchmark.MeasureMixedTraffic(ctx, reads, traffic) })
 	mixed.Flags().IntVar(&traffic.PollerCount, "pollers", 400, "clients that read the checkpoint every second")
 	mixed.Flags().IntVar(&traffic.StalledCount, "stalled-connections", 2000, "connections that stop within a request or response")
 	mixed.Flags().Float64Var(&traffic.DuplicateRate, "duplicate-rate", 30000, "duplicates per second")
 	bulk := addScenario("bulk-read", "Entries served per CPU-second", runOnDev,
-		func(ctx context.Context) error { return bench.MeasureBulkReads(ctx, reads) })
+		func(ctx context.Context) error { return benchmark.MeasureBulkReads(ctx, reads) })
 	for _, command := range []*cobra.Command{mixed, bulk} {
 		command.Flags().IntVar(&reads.EntryCount, "entries", 360448, "entries logged beforehand")
 		command.Flags().IntVar(&reads.MonitorCount, "monitors", 40, "clients that download the log from different offsets")
@@ -55,12 +55,12 @@ func newStressCommand(space *workspace) *cobra.Command {
 
 	var excess stress.OverloadOptions
 	overload := addScenario("overload", "A multiple of the measured capacity", runOnDev,
-		func(ctx context.Context) error { return bench.MeasureOverload(ctx, excess) })
+		func(ctx context.Context) error { return benchmark.MeasureOverload(ctx, excess) })
 	overload.Flags().IntVar(&excess.CapacityEntries, "capacity-entries", 81920, "entries with which the capacity is measured")
 	overload.Flags().Float64Var(&excess.Factor, "factor", 3, "offered new entries as a multiple of the capacity")
 
 	var retryTimeout time.Duration
-	measureStall := func(ctx context.Context) error { return bench.MeasureStall(ctx, retryTimeout) }
+	measureStall := func(ctx context.Context) error { return benchmark.MeasureStall(ctx, retryTimeout) }
 	for _, command := range []*cobra.Command{
 		addScenario("storage-stall", "Writes and fsyncs block on all nodes",
 			space.newProxiedRunner(harness.Options{NodeProgram: harness.FaultNode}, harness.FaultNode), measureStall),
@@ -70,7 +70,7 @@ func newStressCommand(space *workspace) *cobra.Command {
 		command.Flags().DurationVar(&retryTimeout, "retry-timeout", 5*time.Second, "how long a client retries a submission")
 	}
 
-	addScenario("tls", "HTTP/1.1 over TLS, and the reconnections after a failure", runOnDev, bench.MeasureTLS)
+	addScenario("tls", "HTTP/1.1 over TLS, and the reconnections after a failure", runOnDev, benchmark.MeasureTLS)
 	return parent
 }
 

@@ -1,6 +1,6 @@
 // Package harness runs clusters of real tilelog processes on loopback, injects
-// faults, and observes them as a client and an operator do. It requires Linux
-// and no privileges.
+// faults, and observes them as a client and an operator do: it parses responses
+// without the server's types. It requires Linux and no privileges.
 package harness
 
 import (

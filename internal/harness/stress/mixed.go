@@ -36,7 +36,7 @@ type MixedOptions struct {
 }
 
 // fillLog logs entryCount entries and returns their corpus.
-func (b *Bench) fillLog(ctx context.Context, entryCount int) (corpusFile string, err error) {
+func (b *Benchmark) fillLog(ctx context.Context, entryCount int) (corpusFile string, err error) {
 	options, err := b.newSaturation(ctx, "p256", entryCount)
 	if err != nil {
 		return "", err
@@ -47,7 +47,7 @@ func (b *Bench) fillLog(ctx context.Context, entryCount int) (corpusFile string,
 }
 
 // MeasureBulkReads measures the CPU time of downloads from the page cache.
-func (b *Bench) MeasureBulkReads(ctx context.Context, reads ReadOptions) error {
+func (b *Benchmark) MeasureBulkReads(ctx context.Context, reads ReadOptions) error {
 	if _, err := b.fillLog(ctx, reads.EntryCount); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (b *Bench) MeasureBulkReads(ctx context.Context, reads ReadOptions) error {
 // MeasureMixedTraffic submits fresh precertificates beside unthrottled monitors,
 // pollers, stalled connections and duplicates, all from one address. It evicts the
 // segments from the page cache throughout.
-func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixed MixedOptions) (err error) {
+func (b *Benchmark) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixed MixedOptions) (err error) {
 	fresh := b.newWorkload("mix", b.Rate)
 	fresh.PrecertificateShare, fresh.MaxPending = 1, maxPendingSubmissions/2
 	fresh.BulkMonitors, fresh.Pollers, fresh.StalledConnections = reads.MonitorCount, mixed.PollerCount, mixed.StalledCount
@@ -103,7 +103,7 @@ func (b *Bench) MeasureMixedTraffic(ctx context.Context, reads ReadOptions, mixe
 	return nil
 }
 
-func (b *Bench) evictSegments(ctx context.Context) error {
+func (b *Benchmark) evictSegments(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, b.Duration)
 	defer cancel()
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = evictionInterval {

@@ -22,7 +22,7 @@ type OverloadOptions struct {
 // MeasureOverload measures the capacity for P-384 issuers and the cost of a
 // refusal, and then offers a multiple of that capacity without retries. Of the new
 // entries, 10% are precertificates, which should all fit, 40% certificates and 50% old.
-func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) (err error) {
+func (b *Benchmark) MeasureOverload(ctx context.Context, overload OverloadOptions) (err error) {
 	var saturation load.Options
 	var saturated phase
 	// The first phase only builds the nodes' tables for the issuer keys.
@@ -68,7 +68,7 @@ func (b *Bench) MeasureOverload(ctx context.Context, overload OverloadOptions) (
 
 // measureRefusalCost sends the corpus of options to the second shard, which reads
 // and parses each request, as for shedding, and then rejects its NotAfter.
-func (b *Bench) measureRefusalCost(ctx context.Context, options load.Options) (microseconds float64, err error) {
+func (b *Benchmark) measureRefusalCost(ctx context.Context, options load.Options) (microseconds float64, err error) {
 	logs := slices.Clone(options.Target.Logs)
 	logs[0].Endpoints, options.Target.Logs = logs[1].Endpoints, logs
 	var result phase

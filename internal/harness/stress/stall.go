@@ -24,7 +24,7 @@ const (
 // MeasureStall blocks commits for b.Duration: it pauses all external etcd members
 // if there are any, and otherwise blocks the writes and fsyncs of all nodes.
 // Clients retry each submission for retryTimeout.
-func (b *Bench) MeasureStall(ctx context.Context, retryTimeout time.Duration) error {
+func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration) error {
 	options := b.newWorkload("p256", b.Rate)
 	options.Duration, options.RetryTimeout = healthyPeriod+b.Duration+recoveryPeriod, retryTimeout
 	options.Pollers = 4
@@ -53,7 +53,7 @@ func (b *Bench) MeasureStall(ctx context.Context, retryTimeout time.Duration) er
 	return nil
 }
 
-func (b *Bench) setStalled(isStalled bool) error {
+func (b *Benchmark) setStalled(isStalled bool) error {
 	var group errgroup.Group
 	for _, member := range b.Cluster.EtcdMembers {
 		if isStalled {
@@ -74,7 +74,7 @@ func (b *Bench) setStalled(isStalled bool) error {
 	return group.Wait()
 }
 
-func (b *Bench) readMaxResidentMiB() (maximum int, err error) {
+func (b *Benchmark) readMaxResidentMiB() (maximum int, err error) {
 	for _, node := range b.Cluster.Nodes {
 		entry, err := procfs.NewProc(node.Process().PID())
 		if err != nil {

@@ -30,8 +30,8 @@ const (
 	attemptTimeout = 5 * time.Second
 )
 
-// Bench is a ready cluster and the settings that all scenarios share.
-type Bench struct {
+// Benchmark is a ready cluster and the settings that all scenarios share.
+type Benchmark struct {
 	Cluster *harness.Cluster
 	// NodeCPUs is empty, or has one taskset(1) list of cores for each node.
 	NodeCPUs []string
@@ -47,7 +47,7 @@ type Bench struct {
 }
 
 // Run restarts each node on its cores, runs measure, and verifies every response.
-func (b *Bench) Run(ctx context.Context, measure func(context.Context) error) error {
+func (b *Benchmark) Run(ctx context.Context, measure func(context.Context) error) error {
 	if b.Duration < time.Second {
 		return fmt.Errorf("duration is %v, expected at least 1s", b.Duration)
 	}
@@ -75,7 +75,7 @@ func (b *Bench) Run(ctx context.Context, measure func(context.Context) error) er
 	return err
 }
 
-func (b *Bench) restartNodes(ctx context.Context) error {
+func (b *Benchmark) restartNodes(ctx context.Context) error {
 	for _, node := range b.Cluster.Nodes {
 		if err := node.Stop(ctx); err != nil {
 			return err
@@ -88,7 +88,7 @@ func (b *Bench) restartNodes(ctx context.Context) error {
 }
 
 // startNode starts node on its cores, and waits until all nodes are ready.
-func (b *Bench) startNode(ctx context.Context, node *harness.Node) error {
+func (b *Benchmark) startNode(ctx context.Context, node *harness.Node) error {
 	if command := node.Command; len(b.NodeCPUs) > 0 {
 		node.Command = append([]string{"taskset", "--cpu-list", b.NodeCPUs[slices.Index(b.Cluster.Nodes, node)]}, command...)
 		defer func() { node.Command = command }()
@@ -100,7 +100,7 @@ func (b *Bench) startNode(ctx context.Context, node *harness.Node) error {
 }
 
 // newWorkload returns an open loop of new entries at rate, without readers.
-func (b *Bench) newWorkload(keyMix string, rate float64) load.Options {
+func (b *Benchmark) newWorkload(keyMix string, rate float64) load.Options {
 	options := load.DefaultOptions()
 	options.Target, options.Shards, options.TLS = b.Cluster.Target, []string{b.Cluster.Target.Logs[0].Name}, b.clientTLS
 	options.KeyMix, options.Rate, options.Duration, options.AttemptTimeout = keyMix, rate, b.Duration, attemptTimeout
@@ -109,7 +109,7 @@ func (b *Bench) newWorkload(keyMix string, rate float64) load.Options {
 }
 
 // writeCorpus issues the new leaves of options beforehand.
-func (b *Bench) writeCorpus(ctx context.Context, options *load.Options, leafCount int) error {
+func (b *Benchmark) writeCorpus(ctx context.Context, options *load.Options, leafCount int) error {
 	b.corpusCount++
 	options.CorpusFile = filepath.Join(b.Cluster.Directory, fmt.Sprintf("corpus-%d", b.corpusCount))
 	return load.WriteCorpus(ctx, *options, leafCount)
@@ -121,7 +121,7 @@ func countLeaves(options load.Options) int {
 }
 
 // newSaturation returns a closed loop that ends after entryCount new entries.
-func (b *Bench) newSaturation(ctx context.Context, keyMix string, entryCount int) (load.Options, error) {
+func (b *Benchmark) newSaturation(ctx context.Context, keyMix string, entryCount int) (load.Options, error) {
 	options := b.newWorkload(keyMix, 0)
 	options.Connections, options.Duration = saturationConnections, 0
 	err := b.writeCorpus(ctx, &options, entryCount)
@@ -144,7 +144,7 @@ func (p phase) formatUsage() string {
 }
 
 // runPhase runs options, and the concurrent actions from the start of its schedule.
-func (b *Bench) runPhase(ctx context.Context, options load.Options, actions ...func(context.Context) error) (result phase, err error) {
+func (b *Benchmark) runPhase(ctx context.Context, options load.Options, actions ...func(context.Context) error) (result phase, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	traffic, err := b.Cluster.StartLoad(ctx, options)
 	if err != nil {
@@ -161,7 +161,7 @@ func (b *Bench) runPhase(ctx context.Context, options load.Options, actions ...f
 }
 
 // saveProfile covers the first three quarters of a measured phase.
-func (b *Bench) saveProfile(ctx context.Context) error {
+func (b *Benchmark) saveProfile(ctx context.Context) error {
 	if b.ProfileFile == "" {
 		return nil
 	}
@@ -180,6 +180,9 @@ func (b *Bench) saveProfile(ctx context.Context) error {
 	}
 	defer response.Body.Close()
 	profile, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: status %d with body %.300q", url, response.StatusCode, profile)
+	}
 	return errors.Join(err, os.WriteFile(b.ProfileFile, profile, 0o600))
 }
 

@@ -22,7 +22,7 @@ const reconnectionPeriod = 5 * time.Second
 // MeasureTLS submits over HTTP/1.1, first in plain text and then to the nodes' own
 // TLS listeners, and then kills and pauses the sequencer. Every handshake is a full
 // one, with a P-256 certificate.
-func (b *Bench) MeasureTLS(ctx context.Context) error {
+func (b *Benchmark) MeasureTLS(ctx context.Context) error {
 	if err := b.measureSteadyState(ctx, "plain"); err != nil {
 		return err
 	}
@@ -46,7 +46,11 @@ func (b *Bench) MeasureTLS(ctx context.Context) error {
 	return errors.Join(paused.Process().Resume(), harness.WaitUntilReady(ctx, b.Cluster.Nodes...))
 }
 
-func (b *Bench) measureSteadyState(ctx context.Context, name string) error {
+func (b *Benchmark) measureSteadyState(ctx context.Context, name string) error {
+	// A restarted node must first rebuild its tables for the issuer keys.
+	if _, err := b.fillLog(ctx, int(b.Rate*healthyPeriod.Seconds())); err != nil {
+		return err
+	}
 	options := b.newWorkload("p256", b.Rate)
 	if err := b.writeCorpus(ctx, &options, countLeaves(options)); err != nil {
 		return err
@@ -63,7 +67,7 @@ func (b *Bench) measureSteadyState(ctx context.Context, name string) error {
 }
 
 // measureReconnection applies fail to the sequencer under load, and returns that node.
-func (b *Bench) measureReconnection(ctx context.Context, name string, fail func(*harness.Node) error) (*harness.Node, error) {
+func (b *Benchmark) measureReconnection(ctx context.Context, name string, fail func(*harness.Node) error) (*harness.Node, error) {
 	options := b.newWorkload("p256", b.Rate)
 	options.Duration, options.AttemptTimeout = healthyPeriod+reconnectionPeriod, load.ReceiptDeadline
 	var handshakeCount atomic.Int64
@@ -103,7 +107,7 @@ func (b *Bench) measureReconnection(ctx context.Context, name string, fail func(
 }
 
 // enableTLS restarts the nodes with a self-signed certificate, which later workloads trust.
-func (b *Bench) enableTLS(ctx context.Context) (err error) {
+func (b *Benchmark) enableTLS(ctx context.Context) (err error) {
 	path := filepath.Join(b.Cluster.Directory, "public.pem")
 	if b.clientTLS, err = harness.WriteLoopbackCertificate(path); err != nil {
 		return err
