@@ -27,6 +27,7 @@ func main() {
 // workspace holds what all commands share.
 type workspace struct {
 	nodeCount          int
+	basePort           int
 	rate               float64
 	parentDirectory    string
 	keep               bool
@@ -93,7 +94,7 @@ func (space *workspace) runInDirectory(command *cobra.Command, programs []harnes
 func (space *workspace) runOnDev(command *cobra.Command, serverCPUs string, action func(*harness.Cluster) error) error {
 	return space.runInDirectory(command, []harness.Program{harness.Tilelog}, func() error {
 		dev, err := harness.NewDev(harness.DevOptions{
-			Directory: space.directory, Binary: space.binaries[harness.Tilelog], NodeCount: space.nodeCount, CPUs: serverCPUs,
+			Directory: space.directory, Binary: space.binaries[harness.Tilelog], NodeCount: space.nodeCount, BasePort: space.basePort, CPUs: serverCPUs,
 		})
 		if err != nil {
 			return err

@@ -20,6 +20,8 @@ type DevOptions struct {
 	// Binary is any version of tilelog.
 	Binary    string
 	NodeCount int
+	// BasePort, if set, replaces the reserved ports, which suffice for 9 nodes.
+	BasePort int
 	// Arguments are additional flags of `tilelog dev`.
 	Arguments []string
 	// CPUs, if set, is the taskset(1) list of cores for all server processes.
@@ -45,8 +47,11 @@ func NewDev(options DevOptions) (*Dev, error) {
 	}
 	dataDirectory := filepath.Join(cluster.Directory, "dev")
 	cluster.ClusterFile = filepath.Join(dataDirectory, "cluster.json")
-	dev := &Dev{Cluster: cluster}
-	if dev.BasePort, err = cluster.ports.Reserve(options.NodeCount * devPortsPerNode); err != nil {
+	dev := &Dev{Cluster: cluster, BasePort: options.BasePort}
+	if dev.BasePort == 0 {
+		dev.BasePort, err = cluster.ports.Reserve(options.NodeCount * devPortsPerNode)
+	}
+	if err != nil {
 		cluster.Close()
 		return nil, err
 	}
