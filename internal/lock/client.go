@@ -139,6 +139,9 @@ func (c *Client) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
 func (c *Client) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next []byte) ([]byte, error) {
 	response, err := c.runTransaction(ctx, NewSwap(formatKey(id), expected, next))
 	if response.GetSucceeded() {
+		if c.router == nil {
+			c.compactIfDue(response.Header.Revision)
+		}
 		return next, nil
 	}
 	return GetReadValue(response), err
