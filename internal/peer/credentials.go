@@ -88,14 +88,13 @@ func (c *Credentials) reload() *keyMaterial {
 // Certificate returns the current certificate.
 func (c *Credentials) Certificate() *x509.Certificate { return c.reload().keyPair.Leaf }
 
-// ClientTLSConfig returns the configuration for one handshake with a server that
-// must present serverName, which is a pki.NodeDNSName or a pki.RoleDNSName.
+// ClientTLSConfig returns the configuration for a server that must present serverName,
+// which is a pki.NodeDNSName or a pki.RoleDNSName. It keeps the CAs of the time of the call.
 func (c *Credentials) ClientTLSConfig(serverName string) *tls.Config {
-	material := c.reload()
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{material.keyPair},
-		RootCAs:                     material.authorities,
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.reload().keyPair, nil },
+		RootCAs:                     c.reload().authorities,
 		ServerName:                  serverName,
 		DynamicRecordSizingDisabled: true,
 	}

@@ -8,11 +8,13 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/peer/peertest"
+	"navarretrust.example/tilelog/internal/pki"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -104,6 +106,22 @@ func TestCertificateRotation(t *testing.T) {
 	expectCode(t, client.Pool.Conn("n1", peer.Commit), 0, codes.PermissionDenied)
 	copyFile(t, renewed.Credentials.CertificateFile, client.Credentials.CertificateFile)
 	expectCode(t, client.Pool.Conn("n1", peer.Read), 0, codes.OK)
+}
+
+// The client of an external lock keeps one configuration for all its connections.
+func TestRetainedClientConfigurationUsesRotatedCertificate(t *testing.T) {
+	cluster := peertest.New(t, 1)
+	startService(cluster.Peers[0])
+	client, renewed := cluster.Add("client", topology.RoleRead), cluster.Add("client", topology.RoleSequencer)
+	transport := credentials.NewTLS(client.Credentials.ClientTLSConfig(pki.NodeDNSName("n1")))
+	copyFile(t, renewed.Credentials.KeyFile, client.Credentials.KeyFile)
+	copyFile(t, renewed.Credentials.CertificateFile, client.Credentials.CertificateFile)
+	connection, err := grpc.NewClient("passthrough:///"+client.Pool.Address("n1"), grpc.WithTransportCredentials(transport))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	expectCode(t, connection, 0, codes.OK)
 }
 
 func BenchmarkCall(b *testing.B) {
