@@ -54,6 +54,8 @@ type acmeSource struct {
 	options ACMEOptions
 	// client has an account of its own, which it registers at its first order.
 	client *acme.Client
+	// issued equals current, or the placeholder while current is from another directory URL.
+	issued atomic.Pointer[tls.Certificate]
 	// challenge is set while the CA validates an order of this node.
 	challenge atomic.Pointer[tls.Certificate]
 	// challengeReads bounds the calls that unauthenticated handshakes cause.
@@ -71,6 +73,9 @@ func NewACME(options ACMEOptions) (Source, error) {
 	content, _ := os.ReadFile(options.File) // A missing or damaged file is replaced from another node.
 	if s.current.Store(s.decodeKeyPair(content)); s.current.CompareAndSwap(nil, placeholder) {
 		s.problem.Store(new(errors.New("no node has one yet")))
+	}
+	if s.issued.Store(s.current.Load()); s.isFromOtherDirectory(content) {
+		s.issued.Store(placeholder)
 	}
 	publictlspb.RegisterCertificatesServer(options.Server, s)
 	return s, errors.Join(keyErr, placeholderErr)
@@ -113,17 +118,17 @@ func (s *acmeSource) Run(ctx context.Context) error {
 	var nextOrderTime time.Time
 	joinTime, orderDelay := time.Now(), minOrderDelay
 	for wait.Sleep(ctx, refreshInterval) {
-		if time.Now().Before(computeRenewalTime(s.current.Load().Leaf, 0)) {
+		if time.Now().Before(computeRenewalTime(s.issued.Load().Leaf, 0)) {
 			nextOrderTime, orderDelay = time.Time{}, minOrderDelay
 			continue
 		}
 		isJoined, rank := s.options.IsJoined(), slices.Index(s.listPublicNodes(), s.options.Name)
 		switch newest, now := s.fetchKeyPair(ctx, &publictlspb.KeyPairRequest{}), time.Now(); {
-		case expiresLater(newest, s.current.Load()):
+		case expiresLater(newest, s.issued.Load()):
 			s.installCertificate(newest)
 		case !isJoined:
 			joinTime = now
-		case now.Sub(joinTime) >= time.Duration(rank)*firstOrderStagger && now.After(nextOrderTime) && now.After(computeRenewalTime(s.current.Load().Leaf, rank)):
+		case now.Sub(joinTime) >= time.Duration(rank)*firstOrderStagger && now.After(nextOrderTime) && now.After(computeRenewalTime(s.issued.Load().Leaf, rank)):
 			s.renewCertificate(ctx)
 			// The delay also follows a success, which a wrong local clock makes due at once.
 			nextOrderTime, orderDelay = time.Now().Add(orderDelay), min(2*orderDelay, maxOrderDelay)
@@ -151,9 +156,10 @@ func (s *acmeSource) renewCertificate(ctx context.Context) {
 
 func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
 	s.current.Store(certificate)
+	s.issued.Store(certificate)
 	s.problem.Store(nil)
 	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
-	content, err := encodeKeyPair(certificate)
+	content, err := s.encodeKeyPair(certificate)
 	if err == nil {
 		err = durable.WritePrivateFile(s.options.File, content)
 	}

@@ -36,7 +36,7 @@ func (s *acmeSource) orderCertificate(ctx context.Context) (*tls.Certificate, er
 	if err != nil {
 		return nil, err
 	}
-	content, err := encodeKeyPair(&tls.Certificate{Certificate: chain, PrivateKey: key})
+	content, err := s.encodeKeyPair(&tls.Certificate{Certificate: chain, PrivateKey: key})
 	if certificate := s.decodeKeyPair(content); certificate != nil {
 		return certificate, nil
 	}

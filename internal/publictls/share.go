@@ -17,7 +17,11 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-const peerTimeout = time.Second
+const (
+	peerTimeout = time.Second
+	// directoryBlockType names the optional first PEM block, which holds the issuing CA's directory URL.
+	directoryBlockType = "ACME DIRECTORY"
+)
 
 var publicRoles = []topology.Role{topology.RoleSubmit, topology.RoleRead}
 
@@ -30,16 +34,22 @@ func (s *acmeSource) listPublicNodes() (names []topology.NodeName) {
 	return names
 }
 
-func encodeKeyPair(certificate *tls.Certificate) ([]byte, error) {
+func (s *acmeSource) encodeKeyPair(certificate *tls.Certificate) ([]byte, error) {
 	if certificate == nil {
 		return nil, nil
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
-	content := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	content := pem.EncodeToMemory(&pem.Block{Type: directoryBlockType, Bytes: []byte(s.options.DirectoryURL)})
+	content = append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
 	for _, der := range certificate.Certificate {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
 	}
 	return content, err
+}
+
+func (s *acmeSource) isFromOtherDirectory(content []byte) bool {
+	block, _ := pem.Decode(content)
+	return block != nil && block.Type == directoryBlockType && string(block.Bytes) != s.options.DirectoryURL
 }
 
 // decodeKeyPair returns nil unless content has a key and its certificate for the domain.
@@ -56,11 +66,11 @@ func (s *acmeSource) GetKeyPair(ctx context.Context, request *publictlspb.KeyPai
 	if err := peer.RequireRole(ctx, publicRoles...); err != nil {
 		return nil, err
 	}
-	certificate := s.current.Load()
+	certificate := s.issued.Load()
 	if request.Challenge {
 		certificate = s.challenge.Load()
 	}
-	content, err := encodeKeyPair(certificate)
+	content, err := s.encodeKeyPair(certificate)
 	return &publictlspb.KeyPair{Pem: content}, err
 }
 
@@ -76,7 +86,8 @@ func (s *acmeSource) fetchKeyPair(ctx context.Context, request *publictlspb.KeyP
 			var responder grpcpeer.Peer
 			response, err := publictlspb.NewCertificatesClient(s.options.Pool.Conn(name, peer.Read)).GetKeyPair(ctx, request, grpc.Peer(&responder))
 			// Roles in the membership table are not certified.
-			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil {
+			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil &&
+				(request.Challenge || !s.isFromOtherDirectory(response.Pem)) {
 				certificates[i] = s.decodeKeyPair(response.Pem)
 			}
 		})
