@@ -65,6 +65,7 @@ func TestLoadNamesEachMistake(t *testing.T) {
 		{"  key_file: key.pem\n", "", "config.yaml:11: cluster_tls.key_file: is required"},
 		{"{name: n2", "{name: n1", "config.yaml:16: seeds[1].name:"},
 		{"{name: n1", "{name: n4", "must list this node"},
+		{"shards:\n", "shards:\n" + strings.Repeat("  - {name: a}\n", 128), "has 129 shards"},
 		{"128/28", "128", "192.0.2.128"},
 		{"2027-07-01", "2026-07-01", "config.yaml:26: shards[0].not_after_limit:"},
 		{"2027-01-01T00:00:00Z", "January", "config.yaml:25: shards[0].not_after_start:"},

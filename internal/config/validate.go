@@ -128,6 +128,9 @@ func (n *Node) validateSeeds(p *Problems) {
 
 func (n *Node) validateShards(p *Problems) {
 	p.Require(len(n.Shards) > 0, "shards", "is empty")
+	// A node publishes its inventories in one etcd transaction, which has at most this many operations.
+	const maxShardCount = 128
+	p.Require(len(n.Shards) <= maxShardCount, "shards", "has %d shards, expected at most %d", len(n.Shards), maxShardCount)
 	for i, shard := range n.Shards {
 		field := fmt.Sprintf("shards[%d]", i)
 		p.Require(IsShardName(shard.Name), field+".name",
