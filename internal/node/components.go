@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/chain"
 	"navarretrust.example/tilelog/internal/cluster"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup"
 	"navarretrust.example/tilelog/internal/evidence"
@@ -244,14 +246,15 @@ func (n *node) openRoots(c *components) (err error) {
 		return nil
 	}
 	c.roots, err = roots.NewManager(roots.Options{
-		Node:       n.config.Name,
-		Files:      roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
-		StatePath:  n.joinDataPath(rootsFile),
-		Lock:       c.lock.Etcd(),
-		Signers:    n.keys.Signers,
-		CCADBURL:   n.config.CCADBURL,
-		Registerer: n.metrics,
-		Logger:     slog.Default(),
+		Node:         n.config.Name,
+		Files:        roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
+		StatePath:    n.joinDataPath(rootsFile),
+		Lock:         c.lock.Etcd(),
+		Signers:      n.keys.Signers,
+		DefersWrites: !slices.ContainsFunc(n.config.Seeds, func(seed config.Seed) bool { return seed.Name == n.config.Name }),
+		CCADBURL:     n.config.CCADBURL,
+		Registerer:   n.metrics,
+		Logger:       slog.Default(),
 	})
 	if err != nil {
 		return err
