@@ -116,7 +116,7 @@ func TestRetainedClientConfigurationUsesRotatedCertificate(t *testing.T) {
 	transport := credentials.NewTLS(client.Credentials.ClientTLSConfig(pki.NodeDNSName("n1")))
 	copyFile(t, renewed.Credentials.KeyFile, client.Credentials.KeyFile)
 	copyFile(t, renewed.Credentials.CertificateFile, client.Credentials.CertificateFile)
-	connection, err := grpc.NewClient("passthrough:///"+client.Pool.Address("n1"), grpc.WithTransportCredentials(transport))
+	connection, err := grpc.NewClient("passthrough:///"+cluster.Peers[0].Address, grpc.WithTransportCredentials(transport))
 	if err != nil {
 		t.Fatal(err)
 	}
