@@ -1,9 +1,12 @@
 package staticlog_test
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -85,4 +88,13 @@ func FuzzDataTile(f *testing.F) {
 			require.ErrorContains(t, err, dataPath)
 		}
 	})
+}
+
+func TestCheckpointFileMayHaveTrailingSpaces(t *testing.T) {
+	generateLog, _ := synthetictest.NewGenerator(t)
+	log, path := generateLog(1), filepath.Join(t.TempDir(), "checkpoint")
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(log.Checkpoint.Note, []byte("\n"), []byte(" \r\n")), 0o600))
+	checkpoint, err := staticlog.ReadCheckpointFile(path, log.Signer.Log)
+	require.NoError(t, err)
+	require.Equal(t, log.Checkpoint.TreeHead, checkpoint.TreeHead)
 }
