@@ -56,14 +56,14 @@ func NewExternalClient(endpoints []string, tlsConfig *tls.Config) (*Client, erro
 	if err != nil {
 		return nil, fmt.Errorf("connect to the external lock: %w", err)
 	}
-	return &Client{etcd: etcd, kv: etcdserverpb.NewKVClient(&router{getConnection: func(int) grpc.ClientConnInterface {
+	return &Client{etcd: etcd, kv: etcdserverpb.NewKVClient(&router{policy: FastRetries, getConnection: func(int) grpc.ClientConnInterface {
 		return etcd.ActiveConnection() // It balances consecutive calls over the endpoints.
 	}})}, nil
 }
 
 // NewEmbeddedClient reaches the embedded members through the peer port of the nodes
 // with the lock role. local may be nil.
-func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local LocalMember) *Client {
+func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local LocalMember, policy RetryPolicy) *Client {
 	// Each client has its own order, so those of a failed member spread over all others.
 	seed := maphash.MakeSeed()
 	getMember := func(index int) topology.NodeName {
@@ -76,7 +76,7 @@ func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local L
 		})
 		return names[index%len(names)]
 	}
-	connection := &router{getConnection: func(index int) grpc.ClientConnInterface { return pool.Conn(getMember(index), peer.Commit) }}
+	connection := &router{policy: policy, getConnection: func(index int) grpc.ClientConnInterface { return pool.Conn(getMember(index), peer.Commit) }}
 	c := &Client{etcd: clientv3.NewCtxClient(context.Background()), kv: etcdserverpb.NewKVClient(connection), local: local, router: connection, getMember: getMember}
 	c.etcd.KV = clientv3.NewKVFromKVClient(c.kv, c.etcd)
 	c.etcd.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), c.etcd)

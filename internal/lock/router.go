@@ -2,6 +2,7 @@ package lock
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -12,22 +13,29 @@ import (
 	"navarretrust.example/tilelog/internal/wait"
 )
 
-const (
-	// firstAttemptTimeout bounds the wait for a silent member. It doubles with each
-	// timeout, so that a slow call still completes.
-	firstAttemptTimeout = 400 * time.Millisecond
-	maxRetryDelay       = 100 * time.Millisecond
+// RetryPolicy sets the pace of a client's attempts. Timeouts and delays double.
+type RetryPolicy struct {
+	// firstTimeout bounds the wait for a silent member.
+	firstTimeout, firstDelay, maxDelay time.Duration
+}
+
+var (
+	// FastRetries is for the few clients that a commit or a user waits for.
+	FastRetries = RetryPolicy{firstTimeout: 400 * time.Millisecond, firstDelay: time.Millisecond, maxDelay: 100 * time.Millisecond}
+	// SlowRetries is for the others. Thousands of them must not overload a lock that is starting.
+	SlowRetries = RetryPolicy{firstTimeout: 800 * time.Millisecond, firstDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second}
 )
 
 // router sends calls to one member until it fails, and then to the next.
 type router struct {
 	getConnection func(index int) grpc.ClientConnInterface
+	policy        RetryPolicy
 	index         atomic.Int64
 }
 
 // Invoke retries until ctx ends.
 func (r *router) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	for timeout, delay := firstAttemptTimeout, time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
+	for timeout, delay := r.policy.firstTimeout, r.policy.firstDelay; ; delay = min(2*delay, r.policy.maxDelay) {
 		index := r.index.Load()
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		err := r.getConnection(int(index)).Invoke(attemptCtx, method, request, response, options...)
@@ -40,7 +48,7 @@ func (r *router) Invoke(ctx context.Context, method string, request, response an
 			return err
 		}
 		r.index.CompareAndSwap(index, index+1)
-		if !wait.Sleep(ctx, delay) {
+		if !wait.Sleep(ctx, delay-rand.N(delay/2)) {
 			return err
 		}
 	}

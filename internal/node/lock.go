@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/member"
@@ -34,6 +35,10 @@ func (n *node) openLock(c *components) error {
 		c.addComponent("lock member", c.lockMember)
 		local = c.lockMember
 	}
-	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local)
+	policy := lock.SlowRetries
+	if slices.ContainsFunc([]topology.Role{topology.RoleLock, topology.RoleSequencer, topology.RoleSubmit}, n.config.HasRole) {
+		policy = lock.FastRetries
+	}
+	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, policy)
 	return nil
 }

@@ -59,13 +59,18 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 	return overview
 }
 
-// collectActivity asks at most maxProbedNodeCount other nodes.
+// collectActivity asks at most maxProbedNodeCount other nodes, first those whose
+// roles have leadership, takeovers or submissions to report.
 func (n *node) collectActivity(ctx context.Context, c *components) []admin.Activity {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(c.registry.Nodes()), func(member topology.Node) bool {
 		return member.Name == n.config.Name || member.State == topology.StateDown
 	})
+	getRank := func(member topology.Node) int {
+		return slices.IndexFunc([]topology.Role{topology.RoleLock, topology.RoleSequencer, topology.RoleSubmit, topology.RoleRead, topology.RoleStorage}, member.HasRole)
+	}
+	slices.SortStableFunc(others, func(a, b topology.Node) int { return getRank(a) - getRank(b) })
 	probedCount := min(len(others), maxProbedNodeCount)
 	activities := make([]admin.Activity, probedCount+1)
 	var group sync.WaitGroup

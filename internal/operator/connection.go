@@ -83,7 +83,7 @@ func (c *Connection) openClients(clusterTLS pki.Files) (err error) {
 func (c *Connection) openLock(clusterTLS pki.Files) (*lock.Client, error) {
 	external := c.Config.ExternalLock
 	if len(external.Endpoints) == 0 {
-		return lock.NewEmbeddedClient(c.Pool, c.Table.Nodes, nil), nil
+		return lock.NewEmbeddedClient(c.Pool, c.Table.Nodes, nil, lock.FastRetries), nil
 	}
 	credentials, err := peer.LoadCredentials(cmp.Or(external.TLS, clusterTLS))
 	if err != nil {

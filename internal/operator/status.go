@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
@@ -116,7 +117,9 @@ func mapConcurrently[Input, Output any](inputs []Input, convert func(int, Input)
 func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	document, err := connectNode(c.Pool, node.Name).DescribeNode(ctx, &operatorpb.Empty{})
+	// Among hundreds of new connections, a first attempt that times out does not show that a node is down.
+	retriesConnection := node.State != topology.StateDown && len(c.Table.Nodes()) > maxConcurrentCalls
+	document, err := connectNode(c.Pool, node.Name).DescribeNode(ctx, &operatorpb.Empty{}, grpc.WaitForReady(retriesConnection))
 	status := NodeStatus{Node: node}
 	switch status.NodeDescription, err = decodeDocument[NodeDescription](node.Name, document, err); {
 	case err != nil:

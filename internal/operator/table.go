@@ -21,6 +21,8 @@ import (
 
 const (
 	refreshInterval = time.Second
+	// refreshIntervalPerNode bounds the rate at which the seeds encode a large table.
+	refreshIntervalPerNode = 2 * time.Millisecond
 	// readTimeout bounds one call that changes nothing.
 	readTimeout = 3 * time.Second
 	// settleTimeout is how long a recovering seed's answer waits for a ready seed's.
@@ -131,7 +133,7 @@ func (t *Table) waitForSeed(ctx context.Context) error {
 }
 
 func (t *Table) pollSeeds(ctx context.Context) {
-	for wait.Sleep(ctx, refreshInterval) {
+	for wait.Sleep(ctx, refreshInterval+time.Duration(len(t.Nodes()))*refreshIntervalPerNode) {
 		_ = t.Refresh(ctx) // The previous table stays in use; calls to its nodes report their own errors.
 	}
 }

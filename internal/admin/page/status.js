@@ -7,6 +7,8 @@ const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 3000;
 const MAX_CHECKPOINT_AGE_MILLISECONDS = 5000;
 const MAX_FAILOVER_COUNT = 16;
+const MAX_NODE_ROW_COUNT = 100;
+const MAX_PROBLEM_COUNT = 20;
 const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", active: "ok", degraded: "warning", recovering: "warning", frozen: "muted" };
 const DATA_NAMES = { write_set: "write set", segments: "sealed segments", index: "deduplication index" };
 
@@ -19,6 +21,7 @@ const createBadge = (state) => createElement("span", getStateClass(state), state
 const createCell = (...children) => createElement("td", "", ...children);
 const createNumberCell = (text, className = "") => createElement("td", `number ${className}`, text);
 const createRow = (...cells) => createElement("tr", "", ...cells);
+const describeOmitted = (items, limit) => (items.length > limit ? [`and ${formatNumber(items.length - limit)} more`] : []);
 const formatTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 const formatDuration = (seconds) => (seconds < 10 ? `${formatNumber(1000 * seconds)} ms` : `${formatNumber(seconds)} s`);
 
@@ -48,7 +51,7 @@ function renderHealth(state, problems) {
   Object.assign(document.getElementById("health"), { className: getStateClass(state), textContent: state });
   document.title = `tilelog: ${state}`;
   document.querySelector("main").classList.toggle("stale", state === "disconnected");
-  updateChildren("problems", problems.map((problem) => createElement("li", "", problem)));
+  updateChildren("problems", [...problems.slice(0, MAX_PROBLEM_COUNT), ...describeOmitted(problems, MAX_PROBLEM_COUNT)].map((text) => createElement("li", "", text)));
 }
 
 function createShardRow(shard, { time, redundancy }) {
@@ -81,6 +84,18 @@ function createNodeRow(node, { activity }) {
   );
 }
 
+// A truncated table starts with the nodes that are not ready, and then those that report activity.
+function renderNodes(overview) {
+  const activeNames = new Set(overview.activity.map((item) => item.node));
+  const getRank = (node) => (node.state !== "ready" || node.draining ? 0 : activeNames.has(node.name) ? 1 : 2);
+  const nodes = [...overview.nodes];
+  if (nodes.length > MAX_NODE_ROW_COUNT) nodes.sort((a, b) => getRank(a) - getRank(b));
+  updateChildren("nodes", [
+    ...nodes.slice(0, MAX_NODE_ROW_COUNT).map((node) => createNodeRow(node, overview)),
+    ...describeOmitted(nodes, MAX_NODE_ROW_COUNT).map((text) => createRow(createElement("td", "muted", text))),
+  ]);
+}
+
 function renderFailovers(activity) {
   const all = [...failovers, ...activity.flatMap((item) => item.takeovers ?? [])];
   const distinct = new Map(all.map((failover) => [`${failover.shard} ${failover.epoch}`, failover]));
@@ -104,7 +119,7 @@ function renderOverview(overview) {
   document.getElementById("source").textContent =
     `seen from ${overview.name} at ${formatTime(overview.time)} UTC · traffic of ${overview.activity.length} of ${overview.nodes.length} nodes`;
   updateChildren("shards", overview.shards.map((shard) => createShardRow(shard, overview)));
-  updateChildren("nodes", overview.nodes.map((node) => createNodeRow(node, overview)));
+  renderNodes(overview);
   renderFailovers(overview.activity);
 
   traffic.addSample(overview.time, overview.activity);

@@ -65,7 +65,7 @@ func startCluster(t *testing.T) *testCluster {
 	c.checkError(err)
 	c.signer, err = ct.NewSigner("shard", "log.example/shard", key)
 	c.checkError(err)
-	c.client = lock.NewEmbeddedClient(c.peers.Add("sequencer", topology.RoleSequencer).Pool, c.peers.Nodes, nil)
+	c.client = lock.NewEmbeddedClient(c.peers.Add("sequencer", topology.RoleSequencer).Pool, c.peers.Nodes, nil, lock.FastRetries)
 	c.peers.Add("storage", topology.RoleStorage)
 	for i, p := range c.peers.Peers[:3] {
 		c.nodes = append(c.nodes, &testNode{Peer: p, directory: t.TempDir()})
@@ -199,7 +199,7 @@ func TestRandomRestartsWithOneStaleDiskLoseNoRecord(t *testing.T) {
 func TestOnlySequencersWriteRecordsAndOnlyLockNodesJoin(t *testing.T) {
 	c := startCluster(t)
 	pool := c.peers.Peers[4].Pool
-	client := lock.NewEmbeddedClient(pool, c.peers.Nodes, nil)
+	client := lock.NewEmbeddedClient(pool, c.peers.Nodes, nil, lock.FastRetries)
 	_, err := client.Etcd().Put(t.Context(), "/nodes/storage", "value")
 	c.checkError(err)
 	_, swapErr := client.CompareAndSwap(t.Context(), c.signer.ID, c.record.Encoded, []byte("value"))
