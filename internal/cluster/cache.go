@@ -8,12 +8,10 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -102,8 +100,7 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 	if err != nil {
 		return err
 	}
-	path := r.options.CacheFile
-	return renameio.WriteFile(path, content, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(r.options.CacheFile, content)
 }
 
 // computeChecksum keeps a bit flip from adding or removing a node.

@@ -2,9 +2,13 @@ package cluster
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -18,33 +22,71 @@ func readCPUSeconds(b *testing.B) float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-// BenchmarkScale runs all registries and etcd in one process, through the start,
-// an idle period and the failure of a lock node. Run it with -benchtime 1x.
-// 3,000 nodes need about 20 GB of memory and 100,000 file descriptors.
+// measurePhase runs action, and waits until isComplete holds for every node's table.
+func (c *testCluster) measurePhase(b *testing.B, phase string, action func(), isComplete func([]topology.Node) bool) {
+	b.Helper()
+	startTime, startCPU := time.Now(), readCPUSeconds(b)
+	action()
+	for _, node := range c.nodes {
+		c.waitUntil("the end of the phase "+phase, func() bool { return isComplete(node.Nodes()) })
+	}
+	b.ReportMetric(time.Since(startTime).Seconds(), phase+"-s")
+	b.ReportMetric(1000*(readCPUSeconds(b)-startCPU)/float64(len(c.nodes)), phase+"-cpu-ms/node")
+}
+
+func (c *testCluster) matchesRunningNodes(nodes []topology.Node) bool {
+	return countReadyNodes(nodes) == len(c.nodes)
+}
+
+// BenchmarkScale runs all registries and etcd in one process, through the start, an idle period
+// and the failure of a lock node. Run it with -benchtime 1x. A node needs 25 file descriptors.
 func BenchmarkScale(b *testing.B) {
 	const idleDuration = 10 * time.Second
-	for _, nodeCount := range []int{10, 100, 300, 1000, 3000} {
+	for _, nodeCount := range []int{10, 100, 300, 600} {
 		b.Run(fmt.Sprint(nodeCount), func(b *testing.B) {
 			c := newCluster(b, 5, nodeCount, defaultDownAfter)
-			measurePhase := func(phase string, action func()) {
-				startTime, startCPU := time.Now(), readCPUSeconds(b)
-				action()
-				for _, node := range c.nodes {
-					c.waitUntil("exactly the running nodes are ready", func() bool { return countReadyNodes(node.Nodes()) == len(c.nodes) })
-				}
-				b.ReportMetric(time.Since(startTime).Seconds(), phase+"-s")
-				b.ReportMetric(1000*(readCPUSeconds(b)-startCPU)/float64(nodeCount), phase+"-cpu-ms/node")
-			}
-			measurePhase("join", c.startNodes)
+			c.measurePhase(b, "join", c.startNodes, c.matchesRunningNodes)
 			time.Sleep(idleDuration)
-			measurePhase("idle", func() { time.Sleep(idleDuration) })
-			measurePhase("failure", func() {
+			c.measurePhase(b, "idle", func() { time.Sleep(idleDuration) }, c.matchesRunningNodes)
+			c.measurePhase(b, "failure", func() {
 				c.nodes[0].stop()
 				c.nodes = c.nodes[1:]
-			})
+			}, c.matchesRunningNodes)
 			b.ReportMetric(float64(len(c.readHistory())), "writes")
 		})
 	}
+}
+
+// BenchmarkRelay runs one fifth of a cluster of 3,000: one lock node and its 599 followers.
+// The other nodes are only records, which are written all at once, twice.
+func BenchmarkRelay(b *testing.B) {
+	const runningCount, nodeCount = 600, 3000
+	c := newCluster(b, 1, runningCount, defaultDownAfter)
+	c.measurePhase(b, "join", c.startNodes, c.matchesRunningNodes)
+	forEachOtherNode := func(write func(topology.NodeName) error) {
+		var group errgroup.Group
+		for i := runningCount; i < nodeCount; i++ {
+			group.Go(func() error { return write(topology.NodeName(fmt.Sprint("n", i+1))) })
+		}
+		if err := group.Wait(); err != nil {
+			b.Fatal(err)
+		}
+	}
+	c.measurePhase(b, "register", func() {
+		forEachOtherNode(func(name topology.NodeName) error {
+			node := c.peers.Peers[1].Node
+			node.Name, node.Host, node.Address, node.FreeBytes = name, string(name), string(name)+":8402", rand.Uint64N(1e12)
+			node.State = topology.StateDown // No node probes it.
+			_, err := c.nodes[0].swapRecord(b.Context(), record{Node: node, BootID: BootID(fmt.Sprintf("%X", rand.Uint64()))})
+			return err
+		})
+	}, func(nodes []topology.Node) bool { return len(nodes) == nodeCount })
+	c.measurePhase(b, "update", func() {
+		forEachOtherNode(func(name topology.NodeName) error { return c.nodes[0].SetDraining(b.Context(), name, true) })
+	}, func(nodes []topology.Node) bool {
+		return !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.State == topology.StateDown && !node.Draining })
+	})
+	b.ReportMetric(float64(len(c.readHistory())), "writes")
 }
 
 func countReadyNodes(nodes []topology.Node) (count int) {
