@@ -38,11 +38,11 @@ func TestRouterChangesMemberOnlyAfterTransientFailure(t *testing.T) {
 	}{
 		"unavailable member": {[]fakeMember{{code: codes.Unavailable}, {}, {}}, codes.OK, []int{1, 2, 0}},
 		"silent member":      {[]fakeMember{{latency: time.Hour}, {}}, codes.OK, []int{1, 2}},
-		"slow call":          {[]fakeMember{{latency: 3 * firstAttemptTimeout}}, codes.OK, []int{6}},
+		"slow call":          {[]fakeMember{{latency: 3 * FastRetries.firstTimeout}}, codes.OK, []int{6}},
 		"permanent failure":  {[]fakeMember{{code: codes.PermissionDenied}, {}}, codes.PermissionDenied, []int{2, 0}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := &router{getConnection: func(index int) grpc.ClientConnInterface { return &test.members[index%len(test.members)] }}
+			r := &router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return &test.members[index%len(test.members)] }}
 			for range 2 {
 				require.Equal(t, test.expectedCode, status.Code(r.Invoke(t.Context(), "", nil, nil)), name)
 			}
