@@ -1,4 +1,4 @@
-# Untested: this file has not been built with a container engine.
+# Tested only with Buildah and local substitutes for both base images.
 # From the repository root: docker build -f deploy/Dockerfile -t tilelog .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /source

@@ -25,5 +25,14 @@ Three nodes in one emulated machine on a saturated host needed 75 s and two atte
 attempts, with handovers of up to 0.9 s. A third, on tmpfs, had none, with handovers of up to 0.4 s. A fourth, on disk
 and a later commit, also had none. The cause of the slow handovers was not isolated.
 
-**Not run.** The Dockerfile, the arm64 binary, and the dashboard in Grafana. The dashboard's queries are checked with
-promtool, and its metric names against a live node.
+**arm64** ran under `qemu-aarch64`. It opened a data directory that the amd64 build had written, sequenced for two amd64
+members, and its `verify-history` passed on 853 receipts. The tests of `sigverify`, `chain`, `ct`, `segment` and `wal` passed
+too. Emulation on x86 does not exercise arm64's weaker memory ordering.
+
+**The Dockerfile** was built unchanged with Buildah and chroot isolation. No registry was reachable, so local images stood in
+for its two bases. Three containers formed a cluster and passed `verify-history`. The first attempt failed because user 65532
+could not read the bundle; the manual now names the owner.
+
+**The dashboard** has not run in Grafana, which neither Debian nor conda-forge supplied. Prometheus 2.42 scraped a cluster with a witness
+and a mirror through a crash: all 20 queries returned series with their legends' labels, all 25 rules evaluated, and the alerts for
+the dead node and the lost redundancy became pending.
