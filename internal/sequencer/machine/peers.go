@@ -131,6 +131,17 @@ func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
 	})
 }
 
+// probeStorageNodes probes every storage node, and returns those that do not answer.
+// The groups are small enough not to delay the commits of other shards.
+func (t *term) probeStorageNodes() (silent protocol.WriteSet) {
+	const groupSize = 128
+	for group := range slices.Chunk(t.listStorageNodes(), groupSize) {
+		t.probePeers(group, func() bool { return t.err != nil })
+		silent = append(silent, slices.DeleteFunc(group, t.machine.isReachable)...)
+	}
+	return silent
+}
+
 // readBoundedClock returns the local time, limited to maxClockDeviation around the
 // latest time that a majority of writeSet has reached. A minority of wrong clocks,
 // the local one included, therefore cannot move the log into the future. It

@@ -92,7 +92,7 @@ func (t *term) substituteRecord() error {
 		return errors.New("storage holds the shard but the lock has no record of it, so the lock was wiped or is the wrong one; " +
 			"check the lock's configuration, then run `tilelog recover`")
 	}
-	t.probePeers(t.listStorageNodes(), func() bool { return false })
+	silent := t.probeStorageNodes()
 	switch {
 	case t.err != nil:
 		return t.err
@@ -100,10 +100,11 @@ func (t *term) substituteRecord() error {
 		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
 	case t.cause == CauseCreation:
 		writeSet := t.selectWriteSet(nil)
+		t.probePeers(writeSet, func() bool { return writeSet.Count(t.machine.isReachable) == len(writeSet) })
 		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
-		if silent := slices.DeleteFunc(t.listStorageNodes(), t.machine.isReachable); len(silent) >= writeSet.Majority() {
+		if len(silent) >= writeSet.Majority() {
 			return fmt.Errorf("the storage nodes %v do not answer and might hold the shard; start or remove them first", silent)
 		}
 		t.record.Head = t.newGenesisHead(writeSet)
