@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	queryInterval = 2 * time.Millisecond
 	// searchWidth storage nodes are asked for a write set that is out of sight.
 	searchWidth = 9
+	// searchDelay lets the lock name the write set first, so that a node of a large
+	// cluster opens searchWidth connections per shard only when the lock does not help.
+	searchDelay = 300 * time.Millisecond
 	// absentSampleLifetime keeps the polling of a shard that is not created from connecting every pair of nodes.
 	absentSampleLifetime = time.Minute
 )
@@ -120,7 +124,13 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 		if !errors.Is(previous.err, ErrNotCreated) || len(s.sample) < searchWidth || time.Since(s.sampledAt) > absentSampleLifetime {
 			s.sample, s.sampledAt = s.sampleStorageNodes(), time.Now()
 		}
-		startCalls(read.Query(previous.head.Membership.Members().Union(s.sample)))
+		startCalls(read.Query(previous.head.Membership.Members()))
+		startOperation(func() func() {
+			if s.Lock != nil && len(s.Nodes()) > searchWidth {
+				wait.Sleep(ctx, searchDelay)
+			}
+			return func() { startCalls(read.Query(s.sample)) }
+		})
 		if s.Lock != nil {
 			startOperation(func() func() {
 				record, err := s.readLockRecord(ctx)
