@@ -25,6 +25,8 @@ const (
 	surveyorCount    = 3
 	surveyHedgeDelay = time.Second
 	surveyTimeout    = time.Minute
+	// surveyHedgeDelayPerNode allows for every node calling the coordinator at once.
+	surveyHedgeDelayPerNode = 3 * time.Millisecond
 )
 
 // ReadInventories returns a log's inventories from those nodes that answer.
@@ -57,7 +59,8 @@ func (c *Client) Survey(ctx context.Context, logID ct.LogID) (deficient *roaring
 		surveyors = append(surveyors, remaining.ChooseCoordinator(logID))
 		remaining = remaining.Filter(func(node topology.Node) bool { return !slices.Contains(surveyors, node.Name) })
 	}
-	result, err := hedge.Read(ctx, surveyors, surveyHedgeDelay, func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
+	hedgeDelay := surveyHedgeDelay + surveyHedgeDelayPerNode*time.Duration(len(c.GetTable()))
+	result, err := hedge.Read(ctx, surveyors, hedgeDelay, func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
 		return storagepb.NewCoordinatorClient(c.options.Pool.Conn(name, peer.Repair)).Survey(ctx, &storagepb.LogRequest{LogId: logID[:]})
 	})
 	if err != nil {

@@ -18,6 +18,10 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
+// surveyIntervalPerNode separates a log's surveys, each of which reads one record per
+// node, so that a cluster's start costs the lock a bounded number of records a second.
+const surveyIntervalPerNode = 500 * time.Microsecond
+
 // surveyor finds the segments of one log that a starting node may have lost
 // without knowing it, because the lock lost the record of its copies.
 type surveyor struct {
@@ -51,6 +55,8 @@ func (s *Service) Survey(ctx context.Context, request *storagepb.LogRequest) (*s
 		return nil, ctx.Err()
 	}
 	if target.startedAt.Before(calledAt) {
+		interval := surveyIntervalPerNode * time.Duration(len(target.options.Client.GetTable()))
+		time.Sleep(time.Until(target.startedAt.Add(interval)))
 		target.startedAt = time.Now()
 		target.result, target.err = target.runSurvey(context.WithoutCancel(ctx)) // Each step has a timeout.
 	}
