@@ -73,11 +73,13 @@ type Client struct {
 
 	mutex      sync.Mutex
 	sequencers map[ct.ShardName]topology.NodeName
+	// answerTimes has the time of each shard's last answered submission.
+	answerTimes map[ct.ShardName]time.Time
 }
 
 // NewClient returns a client that knows no sequencer yet.
 func NewClient(options ClientOptions) *Client {
-	return &Client{options: options, sequencers: map[ct.ShardName]topology.NodeName{}}
+	return &Client{options: options, sequencers: map[ct.ShardName]topology.NodeName{}, answerTimes: map[ct.ShardName]time.Time{}}
 }
 
 // Submit makes one attempt to log submissions, and returns one result for each.
@@ -147,6 +149,9 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 	if count := len(submissions); len(response.Outcomes) != count || len(response.Indexes) != count || len(response.Timestamps) != count {
 		return nil, fmt.Errorf("sequencer %s returned %d results for %d submissions", target, len(response.Outcomes), count)
 	}
+	c.mutex.Lock()
+	c.answerTimes[shard] = time.Now()
+	c.mutex.Unlock()
 	results := make([]Result, len(submissions))
 	for i := range results {
 		results[i] = Result{Outcome: Outcome(response.Outcomes[i]), Index: ct.LeafIndex(response.Indexes[i]), Timestamp: ct.Timestamp(response.Timestamps[i])}
@@ -190,12 +195,27 @@ func (c *Client) replaceSequencer(shard ct.ShardName, expected, next topology.No
 // may be frozen or cut off and never answer, or once ctx ends.
 func (c *Client) waitForSuccessor(ctx context.Context, shard ct.ShardName, target topology.NodeName) {
 	for ctx.Err() == nil {
+		// A sequencer that is only slow must not be slowed further by queries.
+		if remaining := time.Until(c.getAnswerTime(shard, target).Add(successorPollInterval)); remaining > 0 {
+			time.Sleep(remaining)
+			continue
+		}
 		if current, err := c.locateSequencer(ctx, shard); err == nil && current != target {
 			c.replaceSequencer(shard, target, current)
 			return
 		}
 		time.Sleep(successorPollInterval)
 	}
+}
+
+// getAnswerTime returns the zero time unless target is still the known sequencer.
+func (c *Client) getAnswerTime(shard ct.ShardName, target topology.NodeName) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sequencers[shard] != target {
+		return time.Time{}
+	}
+	return c.answerTimes[shard]
 }
 
 func encodeSubmissions(shard ct.ShardName, submissions []Submission) *sequencerpb.SubmitRequest {
