@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"math"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -70,6 +71,7 @@ func (r *reader) followTail(ctx context.Context, phase float64) {
 }
 
 // downloadRepeatedly reads all full tiles in order, beginning each pass at phase.
+// The seed rotates the log, so that concurrent runs start at different tiles too.
 func (r *reader) downloadRepeatedly(ctx context.Context, phase float64) {
 	limiter := rate.NewLimiter(rate.Inf, 1)
 	if tileRate := r.options.BulkRate / history.TileWidth; tileRate > 0 {
@@ -81,7 +83,7 @@ func (r *reader) downloadRepeatedly(ctx context.Context, phase float64) {
 		if tileCount == 0 {
 			wait.Sleep(ctx, readRetryInterval)
 		}
-		first := int64(phase * float64(tileCount))
+		first := int64(phase*float64(tileCount)) + int64(r.options.Seed&math.MaxInt32)
 		for i := int64(0); i < tileCount && wait.Sleep(ctx, limiter.Reserve().Delay()); i++ {
 			r.readTile(ctx, tlog.Tile{H: history.TileHeight, N: (first + i) % tileCount, W: history.TileWidth})
 		}
