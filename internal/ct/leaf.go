@@ -204,3 +204,7 @@ func (l Leaf) Entry() Entry {
 	}
 	return entry
 }
+
+// EncodeMerkleTreeLeaf prefixes the TimestampedEntry with version v1 and leaf type
+// timestamped_entry, which are both zero.
+func (l Leaf) EncodeMerkleTreeLeaf() []byte { return append([]byte{0, 0}, l.encoded[:l.entryEnd]...) }

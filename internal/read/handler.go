@@ -4,7 +4,6 @@ package read
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"maps"
 	"net/http"
@@ -149,11 +148,11 @@ type route struct {
 
 // routes are matched in order.
 var routes = []route{
-	{"checkpoint", "checkpoint", (*Handler).getCheckpoint},
+	{ct.CheckpointPath, "checkpoint", (*Handler).getCheckpoint},
 	{namesPathPrefix, "names-tile", (*Handler).getNamesTile},
 	{dataPathPrefix, "data-tile", (*Handler).getTile},
 	{"tile/", "hash-tile", (*Handler).getTile},
-	{issuerPathPrefix, "issuer", (*Handler).getIssuer},
+	{ct.IssuerPathPrefix, "issuer", (*Handler).getIssuer},
 	{"ct/v1/get-sth", "get-sth", (*Handler).getSTH},
 	{"ct/v1/get-sth-consistency", "get-sth-consistency", (*Handler).getSTHConsistency},
 	{"ct/v1/get-entries", "get-entries", (*Handler).getEntries},
@@ -161,9 +160,8 @@ var routes = []route{
 }
 
 const (
-	namesPathPrefix  = "tile/names/"
-	dataPathPrefix   = "tile/data/"
-	issuerPathPrefix = "issuer/"
+	namesPathPrefix = "tile/names/"
+	dataPathPrefix  = "tile/data/"
 )
 
 func findRoute(path string) route {
@@ -280,13 +278,12 @@ func (h *Handler) resolveTile(ctx context.Context, q query, path string) (ct.Til
 }
 
 func (h *Handler) getIssuer(ctx context.Context, q query) (resource, error) {
-	text := strings.TrimPrefix(q.path, issuerPathPrefix)
-	fingerprint, err := hex.DecodeString(text)
-	if err != nil || len(fingerprint) != len(ct.Fingerprint{}) || text != strings.ToLower(text) {
-		return resource{}, refusal.MalformedRequest.Errorf("fingerprint %.200q is not 64 lowercase hexadecimal digits", text)
+	fingerprint, err := ct.ParseIssuerPath(q.path)
+	if err != nil {
+		return resource{}, refusal.MalformedRequest.Wrap(err)
 	}
 	return h.recent.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
-		der, err := h.tiles.ReadIssuer(ctx, q.shard, ct.Fingerprint(fingerprint))
+		der, err := h.tiles.ReadIssuer(ctx, q.shard, fingerprint)
 		return resource{body: der, header: issuerHeader}, err
 	})
 }

@@ -148,7 +148,7 @@ func (h *Handler) readEntries(ctx context.Context, shard ct.ShardName, first, la
 	entries := make([]leafEntry, len(leaves))
 	for i, leaf := range leaves {
 		entry := leaf.Entry()
-		entries[i].LeafInput = encodeMerkleTreeLeaf(leaf, entry)
+		entries[i].LeafInput = leaf.EncodeMerkleTreeLeaf()
 		if entries[i].ExtraData, err = h.encodeExtraData(ctx, shard, entry); err != nil {
 			// A logged entry's issuer exists, so even tiles.ErrNotFound is transient.
 			return nil, refusal.Unavailable.Errorf("entry %d: %w", leaf.Index(), err)
@@ -163,17 +163,6 @@ func (h *Handler) readLeaves(ctx context.Context, shard ct.ShardName, tile ct.Ti
 		return nil, err
 	}
 	return ct.ParseLeaves(content)
-}
-
-// encodeMerkleTreeLeaf prefixes the TimestampedEntry with version v1 and leaf type
-// timestamped_entry, which are both zero. entry is leaf.Entry().
-func encodeMerkleTreeLeaf(leaf ct.Leaf, entry ct.Entry) []byte {
-	const chainPrefixLength, certificatePrefixLength = 2, 3
-	end := len(leaf.Bytes()) - chainPrefixLength - len(entry.Chain)*len(ct.Fingerprint{})
-	if entry.IsPrecertificate {
-		end -= certificatePrefixLength + len(entry.Precertificate)
-	}
-	return append([]byte{0, 0}, leaf.Bytes()[:end]...)
 }
 
 // encodeExtraData returns a PrecertChainEntry, or the certificate_chain of an

@@ -4,9 +4,7 @@ package clustersource
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -50,12 +48,8 @@ func (s *source) readObject(ctx context.Context, path string) ([]byte, error) {
 		checkpoint, err := s.WriteSets.ReadCheckpoint(ctx, s.shard)
 		return checkpoint.Note, err
 	}
-	if encoded, isIssuer := strings.CutPrefix(path, ct.IssuerPathPrefix); isIssuer {
-		fingerprint, err := hex.DecodeString(encoded)
-		if err != nil || len(fingerprint) != len(ct.Fingerprint{}) {
-			return nil, writeset.ErrNotFound
-		}
-		return s.WriteSets.ReadIssuer(ctx, s.shard, ct.Fingerprint(fingerprint))
+	if fingerprint, err := ct.ParseIssuerPath(path); err == nil {
+		return s.WriteSets.ReadIssuer(ctx, s.shard, fingerprint)
 	}
 	tile, err := ct.ParseTilePath(path)
 	if err != nil {
