@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -135,4 +136,18 @@ func receiveChunks(stream grpc.ServerStreamingClient[storagepb.Chunk], consume f
 			return err
 		}
 	}
+}
+
+// HasReply reports whether one of replies is from node name.
+func HasReply[T any](replies []Reply[T], name topology.NodeName) bool {
+	return slices.ContainsFunc(replies, func(reply Reply[T]) bool { return reply.Node == name })
+}
+
+// JoinErrors combines the errors of replies.
+func JoinErrors[T any](replies []Reply[T]) error {
+	errs := make([]error, len(replies))
+	for i := range replies {
+		errs[i] = replies[i].Err
+	}
+	return errors.Join(errs...)
 }

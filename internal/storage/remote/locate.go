@@ -1,12 +1,9 @@
 package remote
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -25,7 +22,6 @@ const (
 	// searchWidth is the number of highest-ranked nodes that are asked for a
 	// segment in addition to its cataloged holders.
 	searchWidth = 9
-	statTimeout = time.Second
 )
 
 // location is the outcome of one Locate call.
@@ -82,50 +78,4 @@ func (c *Client) fetchLocations(ctx context.Context, coordinator topology.NodeNa
 		}
 	}
 	return view
-}
-
-// Copy is one node's report on its copy of a segment.
-type Copy = Reply[*storagepb.CopyStatus]
-
-// ListHolders returns the nodes that reported an intact, durable copy.
-func ListHolders(copies []Copy) []topology.NodeName {
-	var holders []topology.NodeName
-	for _, reply := range copies {
-		if reply.Err == nil && len(reply.Value.GetRoot()) > 0 {
-			holders = append(holders, reply.Node)
-		}
-	}
-	return holders
-}
-
-// CountDurableHosts returns the number of hosts, at most placement.CopyCount,
-// that confirmed a cataloged copy with the given root. This is the evidence on
-// which the WAL is trimmed and surplus copies are removed.
-func (c *Client) CountDurableHosts(copies []Copy, root ct.Hash) int {
-	var names []topology.NodeName
-	for _, reply := range copies {
-		if HasRoot(reply, root) && reply.Value.GetIsCataloged() {
-			names = append(names, reply.Node)
-		}
-	}
-	return c.GetTable().Select(names).CountHosts()
-}
-
-// HasRoot reports whether reply confirms a copy with the given root.
-func HasRoot(reply Copy, root ct.Hash) bool {
-	return reply.Err == nil && bytes.Equal(reply.Value.GetRoot(), root[:])
-}
-
-// FindCopies asks the live nodes that are likely to hold segment id, and
-// extraNodes, about their copies.
-func (c *Client) FindCopies(ctx context.Context, id segment.ID, extraNodes ...topology.NodeName) []Copy {
-	c.invalidateLocation(id)
-	cataloged, _ := c.locateHolders(ctx, id)
-	live := c.GetTable().Filter(placement.IsLive)
-	ranked := live.Rank(id)
-	names := slices.Concat(extraNodes, cataloged, ranked[:min(len(ranked), searchWidth)], live.Choose(id, nil))
-	return callAll(ctx, c, live.Select(names).Names(), statTimeout,
-		func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
-			return node.Stat(ctx, storagepb.EncodeID(id))
-		})
 }

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
@@ -18,8 +16,6 @@ import (
 const (
 	// TransferTimeout allows the largest segments to pass a busy rate limiter.
 	TransferTimeout = 10 * time.Minute
-	// stallTimeout ends a download that has stopped making progress.
-	stallTimeout = 5 * time.Second
 	// maxFailedTargets ends a replication whose sources are at fault before it
 	// has called every node.
 	maxFailedTargets = 8
@@ -71,52 +67,4 @@ func (c *Client) Replicate(ctx context.Context, replication Replication) (keeper
 // NewShortageError reports that segment id has too few copies because of failures.
 func NewShortageError(id segment.ID, hostCount, requiredCopies int, failures []Copy) error {
 	return errors.Join(fmt.Errorf("%s is on %d hosts, %d are required", id, hostCount, requiredCopies), JoinErrors(failures))
-}
-
-// HasReply reports whether one of replies is from node name.
-func HasReply[T any](replies []Reply[T], name topology.NodeName) bool {
-	return slices.ContainsFunc(replies, func(reply Reply[T]) bool { return reply.Node == name })
-}
-
-// JoinErrors combines the errors of replies.
-func JoinErrors[T any](replies []Reply[T]) error {
-	errs := make([]error, len(replies))
-	for i := range replies {
-		errs[i] = replies[i].Err
-	}
-	return errors.Join(errs...)
-}
-
-// VerifyCopies has each node read its whole copy of segment id and verify the
-// checksums and the root, and with verifyEntries every hash and key.
-func (c *Client) VerifyCopies(ctx context.Context, id segment.ID, names []topology.NodeName, verifyEntries bool) []Copy {
-	return callAll(ctx, c, names, TransferTimeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
-		return node.Verify(ctx, &storagepb.VerifyRequest{Segment: storagepb.EncodeID(id), VerifyEntries: verifyEntries})
-	})
-}
-
-// RemoveCopies asks the nodes in names to delete their copies of segment id.
-// Each of them first has keepers verify theirs.
-func (c *Client) RemoveCopies(ctx context.Context, id segment.ID, names, keepers []topology.NodeName) error {
-	return JoinErrors(callAll(ctx, c, names, TransferTimeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.Empty, error) {
-		return node.Remove(ctx, &storagepb.RemoveRequest{Segment: storagepb.EncodeID(id), Keepers: storagepb.EncodeNames(keepers)})
-	}))
-}
-
-// Download writes the file of segment id from source to output.
-func (c *Client) Download(ctx context.Context, output io.Writer, source topology.NodeName, id segment.ID, priority storagepb.Priority) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stallTimer := time.AfterFunc(stallTimeout, cancel)
-	defer stallTimer.Stop()
-	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, &storagepb.TransferRequest{Segment: storagepb.EncodeID(id), Priority: priority})
-	if err != nil {
-		return err
-	}
-	return receiveChunks(stream, func(chunk []byte) error {
-		stallTimer.Stop()
-		defer stallTimer.Reset(stallTimeout)
-		_, err := output.Write(chunk)
-		return err
-	})
 }

@@ -5,13 +5,19 @@ import (
 	"errors"
 	"io"
 	"math"
+	"time"
 
+	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-const uploadChunkBytes = 256 << 10
+const (
+	uploadChunkBytes = 256 << 10
+	// stallTimeout ends a download that has stopped making progress.
+	stallTimeout = 5 * time.Second
+)
 
 // Upload stores file as target's copy of segment id.
 func (c *Client) Upload(ctx context.Context, target topology.NodeName, id segment.ID, file io.ReaderAt) error {
@@ -31,4 +37,22 @@ func (c *Client) Upload(ctx context.Context, target topology.NodeName, id segmen
 		return stream.CloseAndRecv()
 	}
 	return JoinErrors(callAll(ctx, c, []topology.NodeName{target}, TransferTimeout, upload))
+}
+
+// Download writes the file of segment id from source to output.
+func (c *Client) Download(ctx context.Context, output io.Writer, source topology.NodeName, id segment.ID, priority storagepb.Priority) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stallTimer := time.AfterFunc(stallTimeout, cancel)
+	defer stallTimer.Stop()
+	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, &storagepb.TransferRequest{Segment: storagepb.EncodeID(id), Priority: priority})
+	if err != nil {
+		return err
+	}
+	return receiveChunks(stream, func(chunk []byte) error {
+		stallTimer.Stop()
+		defer stallTimer.Reset(stallTimeout)
+		_, err := output.Write(chunk)
+		return err
+	})
 }
