@@ -14,8 +14,8 @@ import (
 func TestMapKeepsOrderAndLimitsWorkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		finishSeconds := Map(2, []time.Duration{5, 1, 1, 1}, func(_ int, seconds time.Duration) float64 {
-			time.Sleep(seconds * time.Second)
+		finishSeconds := Map(2, []int{5, 1, 1, 1}, func(_, seconds int) float64 {
+			time.Sleep(time.Duration(seconds) * time.Second)
 			return time.Since(startTime).Seconds()
 		})
 		require.Equal(t, []float64{5, 1, 2, 3}, finishSeconds)

@@ -147,7 +147,7 @@ func TestRecordsDoNotGrowWithTheCluster(t *testing.T) {
 			writeFile(t, m.options.Files.Roots[0], chaintest.EncodePEM(rootB))
 		}
 	}
-	running := append(recorded, unrecorded[0])
+	running := slices.Concat(recorded, unrecorded[:1])
 	for range 3 {
 		pollLock(running)
 	}
