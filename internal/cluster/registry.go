@@ -130,14 +130,7 @@ func (r *Registry) Nodes() []topology.Node { return r.snapshot.Load().nodes }
 
 // FindNode returns the named element of Nodes.
 func (r *Registry) FindNode(name topology.NodeName) (topology.Node, bool) {
-	nodes := r.Nodes()
-	index, found := slices.BinarySearchFunc(nodes, name, func(node topology.Node, name topology.NodeName) int {
-		return cmp.Compare(node.Name, name)
-	})
-	if !found {
-		return topology.Node{}, false
-	}
-	return nodes[index], true
+	return topology.Find(r.Nodes(), name)
 }
 
 // Changed returns a channel that is closed when Nodes or Synced next changes.

@@ -158,10 +158,8 @@ func (x *Index) VerifyReplicas(ctx context.Context, shard ct.ShardName, size ct.
 // nodes, call it again. It needs an operator's certificate.
 func (x *Index) DeleteLog(ctx context.Context, logID ct.LogID) error {
 	nodes := partitionsByNode{}
-	for _, node := range x.options.Registry.Nodes() {
-		if node.HasRole(topology.RoleStorage) {
-			nodes[node.Name] = keystore.AllPartitions
-		}
+	for _, node := range topology.SelectByRole(x.options.Registry.Nodes(), topology.RoleStorage) {
+		nodes[node.Name] = keystore.AllPartitions
 	}
 	_, err := callNodes(x, nodes, func(node deduppb.IndexClient, _ keystore.PartitionSet) (*deduppb.Empty, error) {
 		return node.DeleteLog(ctx, &deduppb.DeleteLogRequest{LogId: logID[:]})

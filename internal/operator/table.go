@@ -65,9 +65,8 @@ func (t *Table) Synced() bool { return true }
 
 // FindNode returns the named element of Nodes.
 func (t *Table) FindNode(name topology.NodeName) (topology.Node, error) {
-	nodes := t.Nodes()
-	if index := slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Name == name }); index >= 0 {
-		return nodes[index], nil
+	if node, found := topology.Find(t.Nodes(), name); found {
+		return node, nil
 	}
 	return topology.Node{}, fmt.Errorf("node %q is not a member of the cluster; `tilelog status` lists the members", name)
 }

@@ -53,9 +53,7 @@ func (c *Cache) Get(logID ct.LogID) *Shard {
 
 func (c *Cache) reloadNodes() {
 	c.changed = c.registry.Changed()
-	storageNodes := slices.DeleteFunc(slices.Clone(c.registry.Nodes()), func(node topology.Node) bool {
-		return !node.HasRole(topology.RoleStorage)
-	})
+	storageNodes := topology.SelectByRole(c.registry.Nodes(), topology.RoleStorage)
 	isEquivalent := func(a, b topology.Node) bool {
 		return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && getStatePenalty(&a) == getStatePenalty(&b)
 	}

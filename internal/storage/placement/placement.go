@@ -23,7 +23,7 @@ type Table []topology.Node
 
 // NewTable selects the storage nodes of a membership table.
 func NewTable(nodes []topology.Node) Table {
-	table := Table(nodes).Filter(func(node topology.Node) bool { return node.HasRole(topology.RoleStorage) })
+	table := topology.SelectByRole(nodes, topology.RoleStorage)
 	slices.SortFunc(table, func(a, b topology.Node) int { return cmp.Compare(a.Name, b.Name) })
 	return table
 }
@@ -46,15 +46,7 @@ func (t Table) Filter(keep func(topology.Node) bool) Table {
 }
 
 // Find returns the node called name.
-func (t Table) Find(name topology.NodeName) (topology.Node, bool) {
-	index, found := slices.BinarySearchFunc(t, name, func(node topology.Node, name topology.NodeName) int {
-		return cmp.Compare(node.Name, name)
-	})
-	if !found {
-		return topology.Node{}, false
-	}
-	return t[index], true
-}
+func (t Table) Find(name topology.NodeName) (topology.Node, bool) { return topology.Find(t, name) }
 
 // Select returns the nodes in names, ignoring unknown and repeated names.
 func (t Table) Select(names []topology.NodeName) Table {

@@ -1,0 +1,20 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Find returns the named element of nodes, which must be sorted by name.
+func Find(nodes []Node, name NodeName) (Node, bool) {
+	index, found := slices.BinarySearchFunc(nodes, name, func(node Node, name NodeName) int { return cmp.Compare(node.Name, name) })
+	if !found {
+		return Node{}, false
+	}
+	return nodes[index], true
+}
+
+// SelectByRole returns a new slice of the nodes that run role, in the same order.
+func SelectByRole(nodes []Node, role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return !node.HasRole(role) })
+}
