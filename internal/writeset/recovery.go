@@ -9,16 +9,17 @@ import (
 
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // maxCheckAge is far below the outage after which a member is replaced.
 const maxCheckAge = 3 * time.Second
 
-// standing is this node's relation to one write set, as the lock last confirmed it.
-type standing int
+// membershipStatus is this node's relation to one write set, as the lock last confirmed it.
+type membershipStatus int
 
 const (
-	unconfirmed standing = iota
+	unconfirmed membershipStatus = iota
 	confirmedMember
 	confirmedOutside
 )
@@ -52,35 +53,33 @@ func (w *RecoveryWatcher) Waiting() []string {
 }
 
 // Run keeps Waiting current until ctx ends. It reads the lock only for shards whose
-// standing is unconfirmed.
+// membershipStatus is unconfirmed.
 func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	const unconfirmedInterval, confirmedInterval = 50 * time.Millisecond, 250 * time.Millisecond
-	standings := map[*shard]standing{}
+	statuses := map[*shard]membershipStatus{}
 	for {
 		check, interval := &recoveryCheck{startTime: time.Now()}, confirmedInterval
 		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge
 		readCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 		for _, log := range w.client.options.Logs {
 			s := w.client.shards[log.Name]
-			if !wasPaused && standings[s] != unconfirmed && s.local.IsFollowing() == (standings[s] == confirmedMember) {
+			if !wasPaused && statuses[s] != unconfirmed && s.local.IsFollowing() == (statuses[s] == confirmedMember) {
 				continue
 			}
 			var reason string
-			if standings[s], reason = w.confirmStanding(readCtx, s); reason != "" {
+			if statuses[s], reason = w.confirmMembership(readCtx, s); reason != "" {
 				check.reasons, interval = append(check.reasons, fmt.Sprintf("shard %s: %s", log.Name, reason)), unconfirmedInterval
 			}
 		}
 		cancel()
 		w.lastCheck.Store(check)
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval) {
 			return nil
-		case <-time.After(interval):
 		}
 	}
 }
 
-func (w *RecoveryWatcher) confirmStanding(ctx context.Context, s *shard) (_ standing, reason string) {
+func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard) (_ membershipStatus, reason string) {
 	record, err := s.readLockRecord(ctx)
 	name, membership := s.Transport.Replicas.Name(), record.Head.Membership
 	switch members := membership.Members(); {
