@@ -22,10 +22,11 @@ func newRecoverCommand() *cobra.Command {
 resume it if every majority of its write set includes an intact data directory.
 Otherwise the shard signs nothing. A shard that is serving is left alone.
 
-A volume that was rolled back to a snapshot looks intact. If that may have happened
-and a node does not answer, this command can fork the log: start that node instead.`,
+A volume that was rolled back to a snapshot is detected only if another member or
+outside evidence has a later state. Otherwise, while a node does not answer, this
+command can fork the log: start that node instead.`,
 	}
-	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal (repeatable)")
+	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal, or halt a shard that has forked (repeatable)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence, and compare the served trees with --checkpoint")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		logs, err := findLogs(connection, arguments)
@@ -35,7 +36,7 @@ and a node does not answer, this command can fork the log: start that node inste
 		if len(logs) == 0 {
 			logs = connection.Logs
 		}
-		checkpoints, err := readNewestCheckpoints(connection, logs, checkpointFiles)
+		checkpoints, err := readCheckpoints(connection, logs, checkpointFiles)
 		if err != nil {
 			return err
 		}
@@ -44,15 +45,15 @@ and a node does not answer, this command can fork the log: start that node inste
 			if !isDryRun {
 				err = errors.Join(err, connection.RecoverShard(command.Context(), command.OutOrStdout(), log, checkpoints[log]))
 			} else if known, isSupplied := checkpoints[log]; isSupplied {
-				err = errors.Join(err, connection.CompareCheckpoint(command.Context(), command.OutOrStdout(), log, known))
+				err = errors.Join(err, connection.CompareCheckpoints(command.Context(), command.OutOrStdout(), log, known))
 			}
 		}
 		return err
 	})
 }
 
-func readNewestCheckpoints(connection *operator.Connection, logs []*ct.Log, paths []string) (map[*ct.Log]ct.Checkpoint, error) {
-	newest := map[*ct.Log]ct.Checkpoint{}
+func readCheckpoints(connection *operator.Connection, logs []*ct.Log, paths []string) (map[*ct.Log][]ct.Checkpoint, error) {
+	checkpoints := map[*ct.Log][]ct.Checkpoint{}
 	for _, path := range paths {
 		content, err := config.ReadCheckpointFile(path)
 		if err != nil {
@@ -64,9 +65,8 @@ func readNewestCheckpoints(connection *operator.Connection, logs []*ct.Log, path
 			return nil, fmt.Errorf("%s: %w", path, err)
 		case !slices.Contains(logs, log):
 			return nil, fmt.Errorf("%s is a checkpoint of shard %s, which is not among the arguments", path, log.Name)
-		case checkpoint.Timestamp > newest[log].Timestamp:
-			newest[log] = checkpoint
 		}
+		checkpoints[log] = append(checkpoints[log], checkpoint)
 	}
-	return newest, nil
+	return checkpoints, nil
 }

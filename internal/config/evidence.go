@@ -24,6 +24,8 @@ type OutsideEvidence struct {
 type Witness struct {
 	// URL is the witness's submission prefix.
 	URL string `json:"url"`
+	// MonitoringURL is the witness's monitoring prefix. The default is URL.
+	MonitoringURL string `json:"monitoring_url,omitempty"`
 	// VerifierKey has the form NAME+KEY_ID+KEY.
 	VerifierKey string `json:"verifier_key"`
 }
@@ -89,6 +91,9 @@ func (e OutsideEvidence) validate(p *Problems) {
 	for i, witness := range e.Witnesses {
 		field := fmt.Sprintf("outside_evidence.witnesses[%d]", i)
 		p.checkURL(field+".url", witness.URL)
+		if witness.MonitoringURL != "" {
+			p.checkURL(field+".monitoring_url", witness.MonitoringURL)
+		}
 		name, rest, _ := strings.Cut(witness.VerifierKey, "+")
 		p.Require(name != "" && strings.Contains(rest, "+"), field+".verifier_key", "must have the form NAME+KEY_ID+KEY")
 		p.Require(!names[name], field+".verifier_key", "witness %q is listed twice", name)

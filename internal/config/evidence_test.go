@@ -12,7 +12,7 @@ func TestOutsideEvidenceRoundTrip(t *testing.T) {
 	for text, expected := range map[string]OutsideEvidence{
 		"version: 1":             {},
 		"outside_evidence: none": {IsNone: true},
-		"outside_evidence: {witnesses: [{url: u, verifier_key: k}]}": {Witnesses: []Witness{{"u", "k"}}},
+		"outside_evidence: {witnesses: [{url: u, verifier_key: k}]}": {Witnesses: []Witness{{URL: "u", VerifierKey: "k"}}},
 		"outside_evidence:\n  mirror:\n    bucket: b":                {Mirror: Mirror{Bucket: "b"}},
 	} {
 		for content, pass := []byte(text), 0; pass < 2; pass++ {

@@ -3,15 +3,16 @@ package evidence
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/mirror"
+	"navarretrust.example/tilelog/internal/tree"
 	"navarretrust.example/tilelog/internal/witness"
 )
 
 // conflictDetector is a source that reports a fork or rollback which Publish reveals.
-// Only the mirror's signed proof halts the shard: a witness's refusal is unsigned.
+// Only a checkpoint with the log's signature halts the shard; a refusal is unsigned.
 type conflictDetector struct {
 	source
 	service    *Service
@@ -30,10 +31,10 @@ func (d *conflictDetector) Publish(ctx context.Context, checkpoint ct.Checkpoint
 	case err == nil:
 		d.firstRefusedTimestamp = 0
 		d.service.metrics.conflict.DeleteLabelValues(string(d.shardName), d.sourceName)
-	case errors.Is(err, mirror.ErrFork):
-		d.service.shards[d.shardName].haltReason.Store(new(err.Error()))
+	case errors.Is(err, tree.ErrFork):
+		d.service.shards[d.shardName].hasForked.Store(true)
+		d.service.options.HaltShard(d.shardName, fmt.Sprintf("%s: %v", d.sourceName, err))
 		d.reportConflict(err)
-		d.service.haltIfForked(ctx, d.shardName)
 	case !errors.Is(err, witness.ErrInconsistent):
 	case d.firstRefusedTimestamp == 0:
 		d.firstRefusedTimestamp = checkpoint.Timestamp
@@ -50,17 +51,4 @@ func (d *conflictDetector) reportConflict(err error) {
 		d.logTime = time.Now()
 		d.service.options.Logger.Error("outside evidence conflicts with the shard's tree", "shard", d.shardName, "source", d.sourceName, "error", err)
 	}
-}
-
-// haltIfForked reports whether this process has seen proof of a fork. Run calls it
-// every publishInterval, which also halts nodes that have restarted.
-func (s *Service) haltIfForked(ctx context.Context, name ct.ShardName) bool {
-	reason := s.shards[name].haltReason.Load()
-	if reason == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, publishInterval)
-	defer cancel()
-	s.options.HaltShard(ctx, name, *reason)
-	return true
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/mirror"
 	"navarretrust.example/tilelog/internal/tiles/tilestest"
+	"navarretrust.example/tilelog/internal/tree"
 	"navarretrust.example/tilelog/internal/witness"
 )
 
@@ -29,11 +29,11 @@ func TestOnlySignedProofHalts(t *testing.T) {
 		"transient witness refusal":  {[]error{witness.ErrInconsistent, nil, witness.ErrInconsistent}, 0, 0},
 		"persistent witness refusal": {[]error{witness.ErrInconsistent, witness.ErrInconsistent}, 1, 0},
 		"repaired witness":           {[]error{witness.ErrInconsistent, witness.ErrInconsistent, nil}, 0, 0},
-		"fork in the mirror":         {[]error{mirror.ErrFork}, 1, 1},
+		"signed proof of a fork":     {[]error{tree.ErrFork}, 1, 1},
 	} {
 		service, _ := newTestService(t)
 		haltCount := 0
-		service.options.HaltShard = func(context.Context, ct.ShardName, string) { haltCount++ }
+		service.options.HaltShard = func(ct.ShardName, string) { haltCount++ }
 		detector := &conflictDetector{service: service, shardName: tilestest.Shard}
 		var checkpoint ct.Checkpoint
 		for _, result := range test.results {

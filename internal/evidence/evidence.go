@@ -35,8 +35,8 @@ type Options struct {
 	Tiles   *tiles.Reader
 	// IsSequencer selects the shards that this node publishes. Two publishers are safe.
 	IsSequencer func(ct.ShardName) bool
-	// HaltShard stops every reachable node from signing for the shard.
-	HaltShard  func(ctx context.Context, shard ct.ShardName, reason string)
+	// HaltShard ends the shard's signing for good, on every node.
+	HaltShard  func(shard ct.ShardName, reason string)
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 }
@@ -59,8 +59,8 @@ type shard struct {
 	// the source that is ahead stops answering.
 	known ct.TreeHead
 
-	// haltReason is nil until the mirror proves a fork.
-	haltReason atomic.Pointer[string]
+	// hasForked is set once a source proves a fork.
+	hasForked atomic.Bool
 }
 
 // NewService checks the keys and credentials of the sources. It sends no request.
@@ -70,7 +70,7 @@ func NewService(options Options) (*Service, error) {
 		s.shards[signer.Name] = &shard{sources: map[string]source{}}
 	}
 	for _, configured := range options.Sources.Witnesses {
-		client, err := witness.NewClient(configured.URL, configured.VerifierKey)
+		client, err := witness.NewClient(configured)
 		if err != nil {
 			return nil, err
 		}

@@ -53,10 +53,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var shards sync.WaitGroup
 	for name := range s.shards {
 		shards.Go(func() {
-			for ticks := time.Tick(publishInterval); waitForTick(ctx, ticks); {
-				if s.haltIfForked(ctx, name) {
-					continue
-				}
+			for ticks := time.Tick(publishInterval); waitForTick(ctx, ticks) && !s.shards[name].hasForked.Load(); {
 				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 				if s.options.IsSequencer(name) {
 					s.publishShard(ctx, name, ticks)

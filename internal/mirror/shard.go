@@ -11,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/tree"
 )
 
 const (
@@ -115,7 +116,7 @@ func (s *Shard) readState(ctx context.Context, checkpoint ct.Checkpoint, hashes 
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyPredecessor(head, checkpoint.TreeHead, hashes); err != nil {
+	if err := tree.VerifyPredecessor(head, checkpoint.TreeHead, hashes); err != nil {
 		return nil, err
 	}
 	uploadedSize, err := s.readProgress(ctx, checkpoint.Size, hashes)

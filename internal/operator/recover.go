@@ -8,14 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/tiles"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/tree"
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
@@ -73,10 +72,17 @@ func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protoco
 }
 
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
-// evidence. known is a checkpoint from outside the cluster, or zero.
-func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known ct.Checkpoint) error {
+// evidence. known are checkpoints from outside the cluster: if one proves a fork, the
+// shard is halted for good.
+func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
+	var newest ct.Checkpoint
+	for _, checkpoint := range known {
+		if checkpoint.Timestamp > newest.Timestamp {
+			newest = checkpoint
+		}
+	}
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
-		if err = c.Sequencer.Recover(ctx, log.Name, known.Note); err == nil {
+		if err = c.Sequencer.Recover(ctx, log.Name, newest.Note); err == nil {
 			_, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
 		}
 		if err != nil {
@@ -92,38 +98,60 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	if err != nil {
 		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
 	}
-	return c.CompareCheckpoint(ctx, output, log, known)
+	err = c.CompareCheckpoints(ctx, output, log, known)
+	if errors.Is(err, tree.ErrFork) {
+		return errors.Join(err, c.haltShard(ctx, output, log, err.Error()))
+	}
+	return err
 }
 
-// CompareCheckpoint returns an error unless the shard serves a tree that extends
-// known. It changes nothing.
-func (c *Connection) CompareCheckpoint(ctx context.Context, output io.Writer, log *ct.Log, known ct.Checkpoint) error {
+// haltShard returns once the lock holds reason.
+func (c *Connection) haltShard(ctx context.Context, output io.Writer, log *ct.Log, reason string) error {
+	err := retryCommand(ctx, output, func(ctx context.Context) error {
+		if err := c.Sequencer.Halt(ctx, log.Name, reason); err != nil {
+			return err
+		}
+		record, err := c.readLockRecord(ctx, log)
+		if err == nil && record.ForkReason == "" {
+			return errors.New("the lock does not hold the halt yet")
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("shard %s is not halted, so stop every node now: %w", log.Name, err)
+	}
+	fmt.Fprintf(output, "Shard %s is halted for good.\n", log.Name)
+	return nil
+}
+
+// CompareCheckpoints returns an error unless the shard serves a tree that extends
+// each of known. It changes nothing.
+func (c *Connection) CompareCheckpoints(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
 	description, err := c.describeShard(ctx, output, log)
 	if err != nil {
 		return fmt.Errorf("shard %s: %w", log.Name, err)
 	}
 	published := description.Checkpoint
-	if isPrefix, err := c.isPrefix(ctx, log, known, published); err != nil {
-		return fmt.Errorf("shard %s is serving, but cannot be compared with the supplied checkpoint: %w", log.Name, err)
-	} else if !isPrefix {
-		return fmt.Errorf("shard %s is serving a tree of size %d that does not extend the supplied checkpoint of size %d; "+
-			"stop every node now, and see \"Every machine was rolled back\" in the runbook", log.Name, published.Size, known.Size)
+	for _, checkpoint := range known {
+		if conflict := c.verifyPredecessor(ctx, log, checkpoint, published); errors.Is(conflict, tree.ErrFork) {
+			return fmt.Errorf("the tree of shard %s does not extend the supplied checkpoint: %w; see \"The log has forked\" in the runbook", log.Name, conflict)
+		} else if conflict != nil {
+			err = fmt.Errorf("shard %s is serving, but cannot be compared with the supplied checkpoint: %w", log.Name, conflict)
+		}
 	}
-	fmt.Fprintf(output, "Shard %s is serving, with %d entries.\n", log.Name, published.Size)
-	return nil
+	if err == nil {
+		fmt.Fprintf(output, "Shard %s is serving, with %d entries.\n", log.Name, published.Size)
+	}
+	return err
 }
 
-// isPrefix compares hashes, because a tree that was rolled back can grow past known again.
-func (c *Connection) isPrefix(ctx context.Context, log *ct.Log, known, published ct.Checkpoint) (bool, error) {
-	if known.Size == 0 || known.Size > published.Size {
-		return known.Size == 0, nil
-	}
+// verifyPredecessor compares hashes, because a tree that was rolled back can grow past known again.
+func (c *Connection) verifyPredecessor(ctx context.Context, log *ct.Log, known, published ct.Checkpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	hashes, err := tiles.NewReader(tiles.Options{Logs: c.Logs, WriteSet: c.WriteSets, Segments: c.Segments}).OpenTree(ctx, log.Name, known.Size)
+	hashes, err := tiles.NewReader(tiles.Options{Logs: c.Logs, WriteSet: c.WriteSets, Segments: c.Segments}).OpenTree(ctx, log.Name, published.Size)
 	if err != nil {
-		return false, err
+		return err
 	}
-	root, err := tlog.TreeHash(int64(known.Size), hashes)
-	return root == known.Root, err
+	return tree.VerifyPredecessor(known.TreeHead, published.TreeHead, hashes)
 }

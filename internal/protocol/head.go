@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
@@ -37,6 +38,9 @@ type Head struct {
 	CommittedSize ct.TreeSize
 	Membership    Membership
 	Lifecycle     Lifecycle
+	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
+	// the last head of Epoch that it had fsynced, or zero. It may be empty.
+	AcceptedTimestamps []ct.Timestamp
 	// Encoded is the authenticated form of the other fields, or nil for no head.
 	Encoded []byte
 }
@@ -62,8 +66,9 @@ func ParseHead(encoded []byte) (Head, error) {
 			Current: convertStrings[topology.NodeName](message.WriteSet),
 			Next:    convertStrings[topology.NodeName](message.NextWriteSet),
 		},
-		Lifecycle: Lifecycle(message.Lifecycle),
-		Encoded:   encoded,
+		Lifecycle:          Lifecycle(message.Lifecycle),
+		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
+		Encoded:            encoded,
 	}, nil
 }
 
@@ -73,6 +78,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
+		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps),
 	})
 	return h
 }
@@ -101,6 +107,24 @@ func (h Head) IsAfter(other Head) bool {
 // head covers the zero TreeHead.
 func (h Head) Covers(earlier ct.TreeHead) bool {
 	return h.Timestamp >= earlier.Timestamp && (earlier.Size == 0 || h.Size > earlier.Size || h.Size == earlier.Size && h.Root == earlier.Root)
+}
+
+// provesRollback reports whether h records that the reporting member had accepted a
+// later head than it now holds. A member never replaces its head by an earlier one.
+func (h Head) provesRollback(report Report) bool {
+	index := slices.Index(h.Membership.Current, report.Member)
+	if index < 0 || index >= len(h.AcceptedTimestamps) || h.AcceptedTimestamps[index] == 0 {
+		return false
+	}
+	return Head{Epoch: h.Epoch, TreeHead: ct.TreeHead{Timestamp: h.AcceptedTimestamps[index]}}.IsAfter(report.Head)
+}
+
+func convertIntegers[To, From ~uint64](values []From) []To {
+	converted := slices.Grow([]To(nil), len(values))
+	for _, value := range values {
+		converted = append(converted, To(value))
+	}
+	return converted
 }
 
 func convertStrings[To, From ~string](values []From) (converted []To) {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -16,14 +17,42 @@ type LockRecord struct {
 	Epoch Epoch
 	// Head is the last committed head, from Epoch or an earlier one.
 	Head Head
+	Restriction
 	// Encoded is the stored value, or nil for no record.
 	Encoded []byte
 }
 
-// NewLockRecord encodes and authenticates a record.
+// Restriction is what signed checkpoints have proved about a shard. The lock record
+// holds it, so it binds every node and outlasts restarts.
+type Restriction struct {
+	// ForkReason, unless empty, forbids every later commit.
+	ForkReason string
+	// RequiredHead forbids adopting a tail that does not cover it. A commit clears it.
+	RequiredHead ct.TreeHead
+}
+
+// Merge returns the stricter value of each field.
+func (r Restriction) Merge(other Restriction) Restriction {
+	r.ForkReason = cmp.Or(r.ForkReason, other.ForkReason)
+	if other.RequiredHead.Timestamp > r.RequiredHead.Timestamp {
+		r.RequiredHead = other.RequiredHead
+	}
+	return r
+}
+
+// NewLockRecord encodes and authenticates a record without a restriction.
 func NewLockRecord(signer *ct.Signer, epoch Epoch, head Head) LockRecord {
-	message := &protocolpb.LockRecord{Epoch: epoch.Encode(), Head: head.Encoded}
-	return LockRecord{Epoch: epoch, Head: head, Encoded: encodeEnvelope(signer, recordDomain, message)}
+	return LockRecord{Epoch: epoch, Head: head}.Authenticate(signer)
+}
+
+// Authenticate returns the record with Encoded computed from the other fields.
+func (r LockRecord) Authenticate(signer *ct.Signer) LockRecord {
+	message := &protocolpb.LockRecord{Epoch: r.Epoch.Encode(), Head: r.Head.Encoded, ForkReason: []byte(r.ForkReason)}
+	if r.RequiredHead != (ct.TreeHead{}) {
+		message.RequiredHead = EncodeCheckpoint(ct.Checkpoint{TreeHead: r.RequiredHead})
+	}
+	r.Encoded = encodeEnvelope(signer, recordDomain, message)
+	return r
 }
 
 // ParseLockRecord decodes a record without authenticating it. No bytes give no record.
@@ -39,7 +68,8 @@ func ParseLockRecord(encoded []byte) (LockRecord, error) {
 	if err != nil {
 		return LockRecord{}, fmt.Errorf("lock record: %w", err)
 	}
-	return LockRecord{Epoch: ParseEpoch(message.Epoch), Head: head, Encoded: encoded}, nil
+	restriction := Restriction{ForkReason: string(message.ForkReason), RequiredHead: ParseCheckpoint(message.RequiredHead).TreeHead}
+	return LockRecord{Epoch: ParseEpoch(message.Epoch), Head: head, Restriction: restriction, Encoded: encoded}, nil
 }
 
 // VerifyLockRecord is ParseLockRecord for a holder of the log key.

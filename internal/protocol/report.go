@@ -94,6 +94,13 @@ func (r Reports) isSuperseded(report Report) bool {
 	return slices.ContainsFunc(r, func(other Report) bool { return other.Bindings.Supersedes(subject) })
 }
 
+// IsRolledBack reports whether another member's head proves that member has lost
+// what it had fsynced. Unlike Suspect, this reveals a rollback at block level.
+func (r Reports) IsRolledBack(member topology.NodeName) bool {
+	report := r.Get(member)
+	return !report.Recovered && slices.ContainsFunc(r, func(other Report) bool { return other.Head.provesRollback(report) })
+}
+
 // FindLatestHead returns the latest among known and the reported heads. Its
 // membership defines the quorum that the reports must form.
 func (r Reports) FindLatestHead(known Head) Head {
@@ -115,6 +122,8 @@ func (r Reports) DescribeMember(member topology.NodeName) string {
 		return fmt.Sprintf("%s is empty", member)
 	case report.Suspect:
 		condition = "copied or damaged"
+	case r.IsRolledBack(member):
+		condition = "rolled back"
 	case r.IsTrusted(member):
 		condition = "recovered"
 	}

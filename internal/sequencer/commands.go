@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -81,18 +80,14 @@ func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topolog
 	return err
 }
 
-// HaltShard calls machine.Halt on this node, and makes one attempt on every other
-// node with the sequencer role. The caller repeats it to reach the remaining ones.
-func (s *Service) HaltShard(ctx context.Context, shard ct.ShardName, reason string) {
+// Halt calls machine.Halt on one standby, and does not wait for the lock.
+func (c *Client) Halt(ctx context.Context, shard ct.ShardName, reason string) error {
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_HaltReason{HaltReason: reason}})
+}
+
+// HaltShard calls machine.Halt on this node.
+func (s *Service) HaltShard(shard ct.ShardName, reason string) {
 	s.postEvent(func() { s.machine.Halt(shard, reason, func(error) {}) })
-	command := &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_HaltReason{HaltReason: reason}}
-	var calls sync.WaitGroup
-	for _, node := range s.options.Nodes() {
-		if node.Name != s.options.Name && node.HasRole(topology.RoleSequencer) {
-			calls.Go(func() { _ = sendCommand(ctx, s.options.Transport.Pool, node.Name, command) })
-		}
-	}
-	calls.Wait()
 }
 
 func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Command) error {

@@ -91,7 +91,7 @@ func (s *Service) submit(ctx context.Context, request *sequencerpb.SubmitRequest
 
 func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (*sequencerpb.CommandResponse, error) {
 	role := pki.RoleOperator
-	if command.GetTakeOverFrom() != nil || command.GetHaltReason() != "" {
+	if command.GetTakeOverFrom() != nil {
 		role = topology.RoleSequencer
 	}
 	if err := peer.RequireRole(ctx, role); err != nil {

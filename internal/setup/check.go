@@ -92,7 +92,7 @@ func checkSharedFiles(p *config.Problems, shared config.Shared) {
 // checkOutsideEvidence finds the keys and credentials with which a sequencer node would not start.
 func checkOutsideEvidence(p *config.Problems, sources config.OutsideEvidence) {
 	for i, source := range sources.Witnesses {
-		_, err := witness.NewClient(source.URL, source.VerifierKey)
+		_, err := witness.NewClient(source)
 		p.RequireSuccess(fmt.Sprintf("outside_evidence.witnesses[%d].verifier_key", i), err)
 	}
 	if sources.Mirror.CredentialsFile != "" {

@@ -10,6 +10,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/tiles"
+	"navarretrust.example/tilelog/internal/tree"
 )
 
 // idleInterval separates requests for an unchanged tree. A cosignature does not
@@ -55,8 +56,31 @@ func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 	return ct.TreeHead{}, err
 }
 
-// Publish obtains a cosignature of checkpoint.
+// Publish obtains a cosignature of checkpoint. A refusal wraps tree.ErrFork only if the
+// witness also serves a conflicting checkpoint with the log's signature.
 func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
+	err := s.collectCosignature(ctx, checkpoint)
+	if errors.Is(err, ErrInconsistent) {
+		if comparisonErr := s.compareServedCheckpoint(ctx, checkpoint); comparisonErr != nil {
+			return fmt.Errorf("%w; its checkpoint: %w", err, comparisonErr)
+		}
+	}
+	return err
+}
+
+func (s *Shard) compareServedCheckpoint(ctx context.Context, local ct.Checkpoint) error {
+	served, err := s.client.readCheckpoint(ctx, s.signer.Log)
+	if err != nil {
+		return err
+	}
+	hashes, err := s.tiles.OpenTree(ctx, s.signer.Name, local.Size)
+	if err != nil {
+		return err
+	}
+	return tree.VerifyPredecessor(served.TreeHead, local.TreeHead, hashes)
+}
+
+func (s *Shard) collectCosignature(ctx context.Context, checkpoint ct.Checkpoint) error {
 	if s.signatureLine == nil || s.size != checkpoint.Size || time.Since(s.signatureTime) >= idleInterval {
 		err := s.requestCosignature(ctx, checkpoint)
 		if conflict, isConflict := errors.AsType[conflictError](err); isConflict {

@@ -3,7 +3,9 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +19,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 )
 
@@ -33,22 +36,24 @@ var ErrInconsistent = errors.New("the witness has cosigned a tree that is no pre
 
 // Client calls one witness. It is safe for concurrent use.
 type Client struct {
-	url        string
+	submissionPrefix, monitoringPrefix string
+
 	verifier   note.Verifier
 	httpClient *http.Client
 }
 
-// NewClient accepts an Ed25519 or ML-DSA-44 verifierKey.
-func NewClient(submissionPrefix, verifierKey string) (*Client, error) {
-	verifier, err := cosignature.NewVerifierForCosignatureV1(verifierKey)
+// NewClient accepts an Ed25519 or ML-DSA-44 verifier key.
+func NewClient(witness config.Witness) (*Client, error) {
+	verifier, err := cosignature.NewVerifierForCosignatureV1(witness.VerifierKey)
 	if err != nil {
-		return nil, fmt.Errorf("verifier_key of witness %s: %w", submissionPrefix, err)
+		return nil, fmt.Errorf("verifier_key of witness %s: %w", witness.URL, err)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = maxIdleConnections
 	return &Client{
-		url:      strings.TrimSuffix(submissionPrefix, "/") + "/add-checkpoint",
-		verifier: verifier,
+		submissionPrefix: strings.TrimSuffix(witness.URL, "/"),
+		monitoringPrefix: strings.TrimSuffix(cmp.Or(witness.MonitoringURL, witness.URL), "/"),
+		verifier:         verifier,
 		httpClient: &http.Client{
 			Transport: transport,
 			Timeout:   requestTimeout,
@@ -72,20 +77,39 @@ func (c *Client) addCheckpoint(ctx context.Context, oldSize ct.TreeSize, proof t
 	for _, hash := range proof {
 		body = fmt.Appendf(body, "%s\n", hash)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(fmt.Appendf(body, "\n%s", signedNote)))
+	statusCode, content, err := c.sendRequest(ctx, http.MethodPost, c.submissionPrefix+"/add-checkpoint", fmt.Appendf(body, "\n%s", signedNote))
 	if err != nil {
 		return nil, err
+	}
+	return c.parseResponse(statusCode, content, signedNote)
+}
+
+// readCheckpoint returns the checkpoint that the witness serves to monitors, if the log
+// has signed it. That endpoint is optional, and may lag by an hour.
+func (c *Client) readCheckpoint(ctx context.Context, log *ct.Log) (ct.Checkpoint, error) {
+	url := fmt.Sprintf("%s/%x/checkpoint", c.monitoringPrefix, sha256.Sum256([]byte(log.Origin)))
+	statusCode, content, err := c.sendRequest(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return ct.Checkpoint{}, err
+	}
+	if statusCode != http.StatusOK {
+		return ct.Checkpoint{}, fmt.Errorf("%s: status %d", url, statusCode)
+	}
+	return log.VerifyCheckpoint(content)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, url string, body []byte) (statusCode int, content []byte, err error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	if err != nil {
-		return nil, err
-	}
-	return c.parseResponse(response.StatusCode, content, signedNote)
+	content, err = io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	return response.StatusCode, content, err
 }
 
 func (c *Client) parseResponse(statusCode int, content, signedNote []byte) ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/tiles/tilestest"
 )
@@ -21,7 +22,7 @@ func FuzzParseResponse(f *testing.F) {
 	require.NoError(f, err)
 	signer, err := cosignature.NewSignerForCosignatureV1(privateKey)
 	require.NoError(f, err)
-	client, err := NewClient("", verifierKey)
+	client, err := NewClient(config.Witness{VerifierKey: verifierKey})
 	require.NoError(f, err)
 	signText := func(text []byte) []byte {
 		signed, err := note.Sign(&note.Note{Text: string(text)}, signer)

@@ -27,13 +27,15 @@ import (
 //
 // It need not know which swaps succeeded. A sequencer proposes only a head that is
 // durable on a majority of its write set, and every later takeover adopts such a
-// head, so the latest proposal covers every commit and contradicts none.
+// head, so the latest proposal covers every commit and contradicts none. A record
+// of a fork is final.
 type recordSet map[string][]byte
 
 func (s recordSet) add(key string, value []byte) {
 	added, err := protocol.ParseLockRecord(value)
 	known, _ := protocol.ParseLockRecord(s[key])
-	if err == nil && (added.Head.IsAfter(known.Head) || !known.Head.IsAfter(added.Head) && added.Epoch.Counter > known.Epoch.Counter) {
+	isLater := added.Head.IsAfter(known.Head) || !known.Head.IsAfter(added.Head) && added.Epoch.Counter > known.Epoch.Counter
+	if err == nil && known.ForkReason == "" && (isLater || added.ForkReason != "") {
 		s[key] = value
 	}
 }

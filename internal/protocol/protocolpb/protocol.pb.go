@@ -156,8 +156,10 @@ type Head struct {
 	WriteSet      []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	NextWriteSet  []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
 	Lifecycle     uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One for each element of write_set, or none.
+	AcceptedTimestamps []uint64 `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -253,11 +255,21 @@ func (x *Head) GetLifecycle() uint32 {
 	return 0
 }
 
+func (x *Head) GetAcceptedTimestamps() []uint64 {
+	if x != nil {
+		return x.AcceptedTimestamps
+	}
+	return nil
+}
+
 // LockRecord is stored as: version byte, this message, MAC.
 type LockRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Head          []byte                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Head       []byte                 `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	ForkReason []byte                 `protobuf:"bytes,3,opt,name=fork_reason,json=forkReason,proto3" json:"fork_reason,omitempty"`
+	// It has no note.
+	RequiredHead  *Checkpoint `protobuf:"bytes,4,opt,name=required_head,json=requiredHead,proto3" json:"required_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +314,20 @@ func (x *LockRecord) GetEpoch() *Epoch {
 func (x *LockRecord) GetHead() []byte {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+func (x *LockRecord) GetForkReason() []byte {
+	if x != nil {
+		return x.ForkReason
+	}
+	return nil
+}
+
+func (x *LockRecord) GetRequiredHead() *Checkpoint {
+	if x != nil {
+		return x.RequiredHead
 	}
 	return nil
 }
@@ -1622,7 +1648,7 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05Epoch\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\"\xa2\x02\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"\xd3\x02\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1632,11 +1658,16 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0ecommitted_size\x18\x06 \x01(\x04R\rcommittedSize\x12\x1b\n" +
 	"\twrite_set\x18\a \x03(\tR\bwriteSet\x12$\n" +
 	"\x0enext_write_set\x18\b \x03(\tR\fnextWriteSet\x12\x1c\n" +
-	"\tlifecycle\x18\t \x01(\rR\tlifecycle\"R\n" +
+	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12/\n" +
+	"\x13accepted_timestamps\x18\n" +
+	" \x03(\x04R\x12acceptedTimestamps\"\xb9\x01\n" +
 	"\n" +
 	"LockRecord\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
-	"\x04head\x18\x02 \x01(\fR\x04head\"_\n" +
+	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1f\n" +
+	"\vfork_reason\x18\x03 \x01(\fR\n" +
+	"forkReason\x12D\n" +
+	"\rrequired_head\x18\x04 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\frequiredHead\"_\n" +
 	"\aBinding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
@@ -1782,38 +1813,39 @@ var file_internal_protocol_protocolpb_protocol_proto_goTypes = []any{
 var file_internal_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
 	1,  // 1: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 2: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
-	9,  // 3: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	10, // 4: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	11, // 5: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	12, // 6: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	5,  // 7: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	13, // 8: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	14, // 9: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	19, // 10: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 11: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	4,  // 12: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 13: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 14: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	0,  // 15: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	16, // 16: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	7,  // 17: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	1,  // 18: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	4,  // 19: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	5,  // 20: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	1,  // 21: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 22: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
-	18, // 23: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
-	20, // 24: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Snapshot.Extent
-	1,  // 25: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 26: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 27: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	15, // 28: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 2: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	6,  // 3: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
+	9,  // 4: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	10, // 5: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	11, // 6: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	12, // 7: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	5,  // 8: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
+	13, // 9: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	14, // 10: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	19, // 11: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 12: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	4,  // 13: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 14: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 15: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	0,  // 16: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	16, // 17: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	7,  // 18: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	1,  // 19: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	4,  // 20: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	5,  // 21: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	1,  // 22: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 23: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
+	18, // 24: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
+	20, // 25: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Snapshot.Extent
+	1,  // 26: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 27: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 28: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	15, // 29: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	29, // [29:30] is the sub-list for method output_type
+	28, // [28:29] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocolpb_protocol_proto_init() }

@@ -15,7 +15,7 @@ var (
 	ErrAlreadyExists = errors.New("shard already exists")
 	// ErrNotSequencer refuses a command that only the serving sequencer can run.
 	ErrNotSequencer = errors.New("node is not the shard's sequencer")
-	// ErrHalted reports evidence that more than f disks were rolled back.
+	// ErrHalted reports a fork, or evidence that more than f disks were rolled back.
 	ErrHalted = errors.New("shard is halted and signs nothing")
 )
 
@@ -57,11 +57,9 @@ func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)
 			if err != nil {
 				return err
 			}
-			if checkpoint.Timestamp > s.operatorEvidence.Timestamp {
-				s.operatorEvidence = checkpoint.TreeHead
-			}
+			s.restriction = s.restriction.Merge(protocol.Restriction{RequiredHead: checkpoint.TreeHead})
 		}
-		if s.haltError == nil && s.hasWorkingSequencer() {
+		if s.checkForFork() == nil && s.hasWorkingSequencer() {
 			done(nil)
 		} else {
 			s.startTerm(CauseOperatorRecovery, done)

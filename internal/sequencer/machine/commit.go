@@ -88,13 +88,16 @@ func (t *term) cutBatch() {
 		}
 		r.submissions = nil
 	}
+	membership := t.selectMembership()
 	t.head = protocol.Head{
 		TreeHead:      ct.TreeHead{Size: t.frontier.Size(), Root: t.frontier.Root(), Timestamp: timestamp},
 		Epoch:         t.epoch,
 		Checksum:      t.head.Checksum.Extend(b.entries),
 		CommittedSize: max(t.head.CommittedSize, t.record.Head.Size),
-		Membership:    t.selectMembership(),
+		Membership:    membership,
 		Lifecycle:     t.lifecycle,
+
+		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
 	t.batches, t.retainedBytes, t.lastBatchTime = append(t.batches, b), t.retainedBytes+b.length, t.env.Now()

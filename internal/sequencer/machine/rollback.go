@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
@@ -47,8 +48,9 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 			return halt(fmt.Sprintf("%s holds a checkpoint of size %d that is ahead of every tail", report.Member, checkpoint.Size))
 		}
 	}
-	if !adopted.Covers(t.operatorEvidence) {
-		return halt(fmt.Sprintf("the supplied checkpoint of size %d is ahead of every tail", t.operatorEvidence.Size))
+	if required := t.restriction.RequiredHead; !adopted.Covers(required) {
+		return halt(fmt.Sprintf("an operator or outside evidence has a checkpoint of size %d or more, with timestamp %d, that is ahead of every tail",
+			required.Size, required.Timestamp))
 	}
 	if adopted.Membership.HasMajority(reports.IsTrusted) {
 		return nil
@@ -57,16 +59,24 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	// No running majority remembers the log, so the disks are all there is.
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
-		return reports.Contains(member) && !report.Suspect && (report.Head.Exists() || isNew)
+		return reports.Contains(member) && !report.Suspect && (isNew || report.Head.Exists() && !reports.IsRolledBack(member))
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
-		return halt("a majority of the write set has a copied, damaged, empty or missing data directory")
+		return halt("a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")
 	}
 	evidence, err := t.fetchEvidence()
 	// A source that stopped following long ago must not stand in for a silent one.
 	isSufficient := err == nil || errors.Is(err, ErrPartialEvidence) && isEvidenceRecent(evidence, adopted.TreeHead)
+	signed := evidence
 	if evidence.Root == (ct.Hash{}) {
-		evidence.Root = adopted.Root
+		// A witness's size is unsigned, so it must not restrict the shard for good.
+		signed.Size, evidence.Root = 0, adopted.Root
+	}
+	if !adopted.Covers(signed) {
+		t.restriction = t.restriction.Merge(protocol.Restriction{RequiredHead: signed})
+		if err := t.claimEpoch(); err != nil { // Its record stores the restriction.
+			return err
+		}
 	}
 	if !adopted.Covers(evidence) {
 		return halt(fmt.Sprintf("outside evidence has a checkpoint of size %d that is ahead of every tail", evidence.Size))
@@ -77,16 +87,36 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	return nil
 }
 
-// Halt ends the shard's term, and fails every later takeover by this process.
+// Halt ends the shard's signing for good: on this node at once, and on all others as
+// soon as the lock accepts the reason. The caller must have signed proof of a fork.
 func (m *Machine) Halt(name ct.ShardName, reason string, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
-		if s.haltError == nil {
-			s.haltError = fmt.Errorf("%w: %s", ErrHalted, reason)
+		if s.restriction.ForkReason == "" {
+			s.restriction.ForkReason, s.nextHintTime = reason, time.Time{}
 			s.logger.Error("halting the shard", "reason", reason)
+			s.refreshHint()
 		}
 		done(nil)
 		return nil
 	})
+}
+
+func (s *shard) checkForFork() error {
+	if s.restriction.ForkReason == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrHalted, s.restriction.ForkReason)
+}
+
+// listAcceptedTimestamps returns the value of Head.AcceptedTimestamps.
+func (t *term) listAcceptedTimestamps(writeSet protocol.WriteSet) []ct.Timestamp {
+	timestamps := make([]ct.Timestamp, len(writeSet))
+	for i, member := range writeSet {
+		if f := t.findFollower(member); f != nil {
+			timestamps[i] = f.acceptedTimestamp
+		}
+	}
+	return timestamps
 }
 
 func (t *term) fetchEvidence() (ct.TreeHead, error) {

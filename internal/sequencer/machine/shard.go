@@ -30,10 +30,8 @@ type shard struct {
 	// requiredMembers are those that the last failed fence needed, until a takeover succeeds.
 	requiredMembers protocol.WriteSet
 
-	// operatorEvidence is the newest checkpoint given to Recover, or zero.
-	operatorEvidence ct.TreeHead
-	// haltError is set by Halt, and never cleared.
-	haltError error
+	// restriction merges all that this process has learned. It is never relaxed.
+	restriction protocol.Restriction
 
 	// queue survives a change of term on this node.
 	queue      []*request
@@ -52,10 +50,10 @@ type shard struct {
 
 // advance does all that the current state allows. Every event ends with it.
 func (s *shard) advance() {
-	switch {
-	case s.haltError != nil:
-		s.endTerm(s.haltError)
-		s.setProblem(s.haltError.Error())
+	switch err := s.checkForFork(); {
+	case err != nil:
+		s.endTerm(err)
+		s.setProblem(err.Error())
 	case s.term == nil:
 		s.watchSequencer()
 	default:
@@ -77,6 +75,17 @@ func (s *shard) observe(epoch protocol.Epoch, head protocol.Head) {
 	if head.IsAfter(s.latestHead) && head.IsAuthentic(s.signer) {
 		s.latestHead = head
 	}
+}
+
+// observeRecord authenticates a value of the lock. It fails if the shard has forked.
+func (s *shard) observeRecord(encoded []byte) (protocol.LockRecord, error) {
+	record, err := protocol.VerifyLockRecord(s.signer, encoded)
+	if err != nil {
+		return record, err
+	}
+	s.observe(record.Epoch, record.Head)
+	s.restriction = s.restriction.Merge(record.Restriction)
+	return record, s.checkForFork()
 }
 
 func (s *shard) isServing() bool { return s.term != nil && s.term.window != nil }

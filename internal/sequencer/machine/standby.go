@@ -188,18 +188,26 @@ func (s *shard) recordFailure(t *term) {
 }
 
 // refreshHint reads the lock while no majority of the last known write set has a
-// sequencer, because the write set may have moved.
+// sequencer, because the write set may have moved. After a fork, it keeps the reason
+// in the lock.
 func (s *shard) refreshHint() {
 	const hintInterval = 500 * time.Millisecond
-	if s.term != nil || !s.isStandby() || s.hasWorkingSequencer() || s.env.Now().Before(s.nextHintTime) {
+	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && !s.hasWorkingSequencer()
+	if !isNeeded || s.env.Now().Before(s.nextHintTime) {
 		return
 	}
 	s.nextHintTime = s.env.Now().Add(hintInterval)
-	s.env.GetRecord(s.signer.ID, callTimeout, func(encoded []byte, _ error) {
-		if record, err := protocol.VerifyLockRecord(s.signer, encoded); err != nil {
-			s.setProblem(err.Error())
-		} else {
-			s.observe(record.Epoch, record.Head)
-		}
-	})
+	s.env.GetRecord(s.signer.ID, callTimeout, s.handleHint)
+}
+
+func (s *shard) handleHint(encoded []byte, _ error) {
+	record, err := s.observeRecord(encoded)
+	if err != nil {
+		s.setProblem(err.Error())
+	}
+	// This swap also fails the next commit of a sequencer that knows of no fork.
+	if record.Exists() && record.ForkReason == "" && s.restriction.ForkReason != "" {
+		record.Restriction = s.restriction
+		s.env.SwapRecord(s.signer.ID, encoded, record.Authenticate(s.signer).Encoded, callTimeout, s.handleHint)
+	}
 }

@@ -66,10 +66,9 @@ func (t *term) readRecord() error {
 	if err != nil {
 		return fmt.Errorf("waiting for the lock: %w", err)
 	}
-	if t.record, err = protocol.VerifyLockRecord(t.signer, encoded); err != nil {
+	if t.record, err = t.observeRecord(encoded); err != nil {
 		return err
 	}
-	t.observe(t.record.Epoch, t.record.Head)
 	switch {
 	case !t.record.Exists():
 		return t.substituteRecord()
@@ -146,17 +145,16 @@ func (t *term) learnBootIDs() error {
 func (t *term) claimEpoch() error {
 	epoch := protocol.Epoch{Counter: t.latestEpoch.Counter + 1, Nonce: t.env.Random(), Owner: t.machine.Name}
 	for previous := t.record.Epoch; t.record.Epoch != epoch; {
-		next := protocol.NewLockRecord(t.signer, epoch, t.record.Head)
+		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
 		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
 			t.env.SwapRecord(t.signer.ID, t.record.Encoded, next.Encoded, callTimeout, callback)
 		})
 		if err != nil {
 			return fmt.Errorf("waiting for the lock: %w", err)
 		}
-		if t.record, err = protocol.VerifyLockRecord(t.signer, encoded); err != nil {
+		if t.record, err = t.observeRecord(encoded); err != nil {
 			return err
 		}
-		t.observe(t.record.Epoch, t.record.Head)
 		// Within the previous epoch, its sequencer has merely committed again.
 		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
 			return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)

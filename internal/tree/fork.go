@@ -1,4 +1,4 @@
-package mirror
+package tree
 
 import (
 	"errors"
@@ -13,26 +13,26 @@ import (
 // depend on the order in which they were read, so a stale read cannot cause it.
 var ErrFork = errors.New("the log has forked or was rolled back")
 
-// verifyPredecessor returns nil if local may replace mirrored. Both heads must have
+// VerifyPredecessor returns nil if local equals or succeeds other. Both heads must have
 // verified signatures. hashes reads the tree of local.
-func verifyPredecessor(mirrored, local ct.TreeHead, hashes tlog.HashReader) error {
+func VerifyPredecessor(other, local ct.TreeHead, hashes tlog.HashReader) error {
 	newError := func(relation string) error {
-		return fmt.Errorf("the mirror's checkpoint (size %d, timestamp %d) %s the cluster's (size %d, timestamp %d)",
-			mirrored.Size, mirrored.Timestamp, relation, local.Size, local.Timestamp)
+		return fmt.Errorf("a signed checkpoint (size %d, timestamp %d) %s the cluster's (size %d, timestamp %d)",
+			other.Size, other.Timestamp, relation, local.Size, local.Timestamp)
 	}
-	if mirrored.Size > local.Size && mirrored.Timestamp <= local.Timestamp {
+	if other.Size > local.Size && other.Timestamp <= local.Timestamp {
 		return fmt.Errorf("%w: %w", ErrFork, newError("is larger but not newer than"))
 	}
-	if mirrored.Size > 0 && mirrored.Size <= local.Size {
-		root, err := computePrefixRoot(local, mirrored.Size, hashes)
+	if other.Size > 0 && other.Size <= local.Size {
+		root, err := computePrefixRoot(local, other.Size, hashes)
 		if err != nil {
 			return err
 		}
-		if root != mirrored.Root {
+		if root != other.Root {
 			return fmt.Errorf("%w: %w", ErrFork, newError("is no prefix of"))
 		}
 	}
-	if mirrored.Timestamp > local.Timestamp {
+	if other.Timestamp > local.Timestamp {
 		return newError("is ahead of")
 	}
 	return nil
