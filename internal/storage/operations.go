@@ -150,7 +150,20 @@ type CopyReport struct {
 // that it finds damaged. The caller compares the number of reports with the number
 // of copies that it expects. It needs an operator's or a storage node's certificate.
 func (s *Store) VerifyCopies(ctx context.Context, id segment.ID, root ct.Hash) []CopyReport {
-	found := s.client.FindCopies(ctx, id)
+	reports := s.verifyCopiesOn(ctx, id, root, nil)
+	table := s.client.GetTable()
+	isIncomplete := len(reports) < table.CountHosts() || slices.ContainsFunc(reports, func(report CopyReport) bool { return report.Err != nil })
+	// A holder sets a damaged copy aside, so a second pass would not report it.
+	if !isIncomplete || slices.ContainsFunc(reports, func(report CopyReport) bool { return errors.Is(report.Err, segment.ErrCorrupt) }) {
+		return reports
+	}
+	// The catalog may be unreachable or out of date, or a copy may have just moved.
+	return s.verifyCopiesOn(ctx, id, root, table.Names())
+}
+
+// verifyCopiesOn asks the likely holders and extraNodes.
+func (s *Store) verifyCopiesOn(ctx context.Context, id segment.ID, root ct.Hash, extraNodes []topology.NodeName) []CopyReport {
+	found := s.client.FindCopies(ctx, id, extraNodes...)
 	verified := s.client.VerifyCopies(ctx, id, remote.ListHolders(found), true)
 	failed := slices.DeleteFunc(found, func(reply remote.Copy) bool { return reply.Err == nil })
 	var reports []CopyReport

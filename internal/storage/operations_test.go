@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
@@ -116,4 +118,23 @@ func TestDeleteLogRequiresItsRemovalFromTheConfiguration(t *testing.T) {
 	if len(view) > 0 || len(cluster.listHolders(0)) > 0 {
 		t.Fatalf("%d catalog records and %d copies remain", len(view), len(cluster.listHolders(0)))
 	}
+}
+
+func TestVerifyCopiesFindsUncatalogedCopiesOnAnyNode(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 13)
+	lastRanked := placement.NewTable(cluster.Nodes()).Rank(getID(0))[10:]
+	cluster.etcd.isDown.Store(true)
+	for _, node := range cluster.nodes {
+		if slices.Contains(lastRanked, node.Name) {
+			writeCopies(0, node)
+		}
+		node.start()
+	}
+	var holders []topology.NodeName
+	for _, report := range cluster.openClient(pki.RoleOperator).VerifyCopies(t.Context(), getID(0), getRoot(t, 0)) {
+		require.NoError(t, report.Err)
+		holders = append(holders, report.Node)
+	}
+	require.ElementsMatch(t, lastRanked, holders)
 }
