@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,8 @@ type components struct {
 	submissions  *submit.Handler
 	publicServer *http.Server
 
+	publicListener net.Listener
+
 	tasks      map[string]func(context.Context) error
 	waitLists  []func() []string
 	isStopping atomic.Bool
@@ -96,6 +99,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
+		n.bindPublicListener,
 		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openPublicTLS, n.openOperatorService, n.openActivityService,
 	} {
