@@ -87,6 +87,16 @@ func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
 			_, err := cluster.RunCommand(t.Context(), "recover", "--operator", cluster.GetBundles().OperatorDirectory())
 			require.ErrorContains(t, err, reason)
 
+			// Only the mirror's answer is signed, so only it binds the shard without its source.
+			if name == "mirror" {
+				configuration, err := config.Load(cluster.Nodes[0].GetConfigFile())
+				require.NoError(t, err)
+				cluster.configureEvidence(config.OutsideEvidence{IsNone: true})
+				cluster.restartNodes(cluster.Nodes...)
+				cluster.requireNoSignatures(reason)
+				cluster.configureEvidence(configuration.OutsideEvidence)
+			}
+
 			// With the latest disks it is a plain cold start.
 			cluster.killNodes(cluster.Nodes...)
 			cluster.restoreSnapshots(disk.BlockLevel, latest...)
@@ -115,7 +125,7 @@ func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
 	cluster.startNodes(cluster.Nodes...)
 	cluster.waitForWrites(cluster.Nodes...)
 
-	// Only detector reads the mirror, so the other nodes halt on its command.
+	// Only detector reads the mirror, so the other nodes halt on the lock's record.
 	cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
 	_, detector, _ := cluster.findRoles()
 	cluster.restartNodes(detector)
@@ -133,6 +143,7 @@ func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
 	last := cluster.readCheckpoint(detector)
 	cluster.submitRefusedChains(3, cluster.Nodes...)
 	require.Equal(t, last.Text, cluster.readCheckpoint(detector).Text)
+	cluster.requireDurableHalt("the log has forked")
 }
 
 func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {

@@ -66,7 +66,7 @@ func TestWitnessHaltsOnlyWithTheLogsSignature(t *testing.T) {
 	})
 	witness := httptest.NewServer(routes)
 	defer witness.Close()
-	_, verifierKey, err := generateEd25519Key("witness.test")
+	_, verifierKey, err := harness.GenerateEd25519Key("witness.test")
 	require.NoError(t, err)
 
 	// The witness is added after the cold start, so the fork gets signed.
@@ -136,4 +136,20 @@ func TestRecoverRefusesASurvivorThatWasRolledBackAtBlockLevel(t *testing.T) {
 
 	cluster.startNodes(absent)
 	cluster.requireRecovery()
+}
+
+func TestMonitorComparesWithItsEarlierRunsByDefault(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	runMonitor := func() error {
+		cluster.startNodes(cluster.Nodes...)
+		cluster.waitForWrites(cluster.Nodes...)
+		defer cluster.killNodes(cluster.Nodes...)
+		_, err := cluster.RunCommand(t.Context(), "monitor", "--once", "--url", cluster.Nodes[0].URL)
+		return err
+	}
+	cluster.killNodes(cluster.Nodes...)
+	older := cluster.takeSnapshots(cluster.Nodes...)
+	require.NoError(t, runMonitor())
+	cluster.restoreSnapshots(disk.BlockLevel, older...)
+	require.ErrorContains(t, runMonitor(), "conflicting checkpoints")
 }

@@ -22,5 +22,8 @@ func TestMain(m *testing.M) {
 	if err := binaries.Build(context.Background(), directory, harness.Tilelog, harness.FaultNode, harness.Etcd); err != nil {
 		log.Panic(err)
 	}
+	if err := os.Setenv("XDG_STATE_HOME", directory+"/state"); err != nil {
+		log.Panic(err)
+	}
 	m.Run()
 }

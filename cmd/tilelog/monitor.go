@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +34,17 @@ type monitorSet struct {
 	origins map[string]bool
 }
 
+// getDefaultStateDirectory returns "" for a user without a home directory.
+func getDefaultStateDirectory() string {
+	if stateHome := os.Getenv("XDG_STATE_HOME"); stateHome != "" {
+		return filepath.Join(stateHome, "tilelog", "monitor")
+	}
+	if home, err := os.UserHomeDir(); err == nil {
+		return filepath.Join(home, ".local", "state", "tilelog", "monitor")
+	}
+	return ""
+}
+
 func newMonitorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "monitor",
@@ -43,13 +56,17 @@ func newMonitorCommand() *cobra.Command {
 	set := &monitorSet{logs: addCatalogFlags(command), options: client.MonitorOptions{Registerer: registry, Logger: slog.Default()}, origins: map[string]bool{}}
 	flags := command.Flags()
 	flags.DurationVar(&set.options.MaxAge, "max-age", time.Minute, "age above which a checkpoint is stale")
-	flags.StringVar(&set.options.StateDirectory, "state-directory", "", "`directory` that keeps verified checkpoints and conflicts across runs")
+	flags.StringVar(&set.options.StateDirectory, "state-directory", getDefaultStateDirectory(),
+		"`directory` that keeps verified checkpoints and conflicts across runs; \"\" keeps none")
 	interval := flags.Duration("interval", 10*time.Second, "time between rounds")
 	address := flags.String("listen", "127.0.0.1:8399", "`host:port` that serves /metrics")
 	runsOnce := flags.Bool("once", false, "run one round; the exit status is 1 if a check fails")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *interval <= 0 || set.options.MaxAge <= 0 {
 			return errors.New("--interval and --max-age must be positive")
+		}
+		if set.options.StateDirectory == "" && !flags.Changed("state-directory") {
+			return errors.New("--state-directory is required, because neither $HOME nor $XDG_STATE_HOME is set")
 		}
 		if *runsOnce {
 			set.options.Logger = slog.New(slog.DiscardHandler)

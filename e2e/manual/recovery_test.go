@@ -87,4 +87,12 @@ func TestMonitorCheckpointRevealsRollbackOfEveryMachine(t *testing.T) {
 		submissionCount += s.submitChains("2027h2", "n1").Submissions
 	}
 	s.requireRefusal(s.readBlocks("Every machine was rolled back", "sh")[0], "does not extend the supplied checkpoint")
+
+	procedure := s.readBlocks("The log has forked", "sh")
+	s.requireRefusal(procedure[0], "Shard 2027h2 is halted for good")
+	s.waitForProblem("the log has forked")
+	s.replaceLine("name: 2027h2", s.readBlocks("The log has forked", "yaml")[0])
+	s.runScript(procedure[1])
+	s.runScript("tilelog status --wait 1m")
+	require.DirExists(t, s.join("hosts", "n1", "data", "wal", "2027h2"))
 }

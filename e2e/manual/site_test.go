@@ -78,7 +78,8 @@ func newSite(t *testing.T) *site {
 	s := &site{t: t, directory: t.ArtifactDir(), group: group, basePorts: map[string]int{}, publicAddresses: map[string]string{}}
 	t.Cleanup(s.close)
 	s.workstation = s.join("workstation")
-	s.environment = append(os.Environ(), "HOSTS="+s.join("hosts"), "PATH="+filepath.Dir(binaries[harness.Tilelog])+":"+os.Getenv("PATH"))
+	s.environment = append(os.Environ(), "HOSTS="+s.join("hosts"), "XDG_STATE_HOME="+s.join("state"),
+		"PATH="+filepath.Dir(binaries[harness.Tilelog])+":"+os.Getenv("PATH"))
 	require.NoError(t, testca.Create(s.join("test-ca")))
 	s.writeFile("roots.pem", s.readFile(s.join("test-ca", testca.RootsFile)))
 	s.issuePublicCertificate("public-ca")

@@ -63,7 +63,9 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 var invalidTime = time.Time{}.Add(time.Second)
 
 func decodeTime(destination *time.Time, text []byte) error {
-	if yaml.Unmarshal(text, destination) != nil || destination.IsZero() {
+	if parsed, err := time.Parse("2006-01-02 15:04:05Z07:00", string(bytes.TrimSpace(text))); err == nil {
+		*destination = parsed // The YAML library lacks this form.
+	} else if yaml.Unmarshal(text, destination) != nil || destination.IsZero() {
 		*destination = invalidTime
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,5 +21,13 @@ func TestReadCheckpointFileRestoresWhiteSpace(t *testing.T) {
 		actual, err := ReadCheckpointFile(path)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(actual), "content %q", content)
+	}
+}
+
+func TestTimeMayHaveASpaceAfterTheDate(t *testing.T) {
+	for _, text := range []string{"2027-07-08T00:00:00Z", "2027-07-08 00:00:00Z", "2027-07-08 05:30:00+05:30\n"} {
+		var actual time.Time
+		require.NoError(t, decodeTime(&actual, []byte(text)))
+		require.Equal(t, time.Date(2027, 7, 8, 0, 0, 0, 0, time.UTC), actual.UTC(), text)
 	}
 }

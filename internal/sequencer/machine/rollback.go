@@ -35,6 +35,11 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		return fmt.Errorf("%w: %s. Members: %s. Bring back the members' latest data directories, then run `tilelog recover`",
 			ErrHalted, evidence, describeMembers(reports, adopted.Membership))
 	}
+	// haltUntilCovered stores signed, with a new epoch, so that its source need not answer again.
+	haltUntilCovered := func(signed ct.TreeHead, evidence string) error {
+		t.restriction = t.restriction.Merge(protocol.Restriction{RequiredHead: signed})
+		return errors.Join(halt(evidence), t.claimEpoch())
+	}
 	// While the lock holds the genesis head, nothing was ever committed.
 	isNew := t.record.Head.Epoch.Counter == 0 && (adopted.Size == 0 || !t.record.Head.IsCreated() && adopted.CommittedSize == 0)
 	if stored := reports.FindLatestHead(protocol.Head{}); !isNew && (t.record.Head.IsAfter(stored) || !stored.Covers(t.record.Head.TreeHead)) {
@@ -45,7 +50,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 			continue
 		}
 		if checkpoint, err := t.signer.VerifyCheckpoint(report.Checkpoint.Note); err == nil && !adopted.Covers(checkpoint.TreeHead) {
-			return halt(fmt.Sprintf("%s holds a checkpoint of size %d that is ahead of every tail", report.Member, checkpoint.Size))
+			return haltUntilCovered(checkpoint.TreeHead, fmt.Sprintf("%s holds a checkpoint of size %d that is ahead of every tail", report.Member, checkpoint.Size))
 		}
 	}
 	if required := t.restriction.RequiredHead; !adopted.Covers(required) {
@@ -72,14 +77,8 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		// A witness's size is unsigned, so it must not restrict the shard for good.
 		signed.Size, evidence.Root = 0, adopted.Root
 	}
-	if !adopted.Covers(signed) {
-		t.restriction = t.restriction.Merge(protocol.Restriction{RequiredHead: signed})
-		if err := t.claimEpoch(); err != nil { // Its record stores the restriction.
-			return err
-		}
-	}
 	if !adopted.Covers(evidence) {
-		return halt(fmt.Sprintf("outside evidence has a checkpoint of size %d that is ahead of every tail", evidence.Size))
+		return haltUntilCovered(signed, fmt.Sprintf("outside evidence has a checkpoint of size %d that is ahead of every tail", evidence.Size))
 	}
 	if !isSufficient {
 		return fmt.Errorf("waiting for a witness or the mirror to answer: %w", err)
