@@ -34,7 +34,7 @@ type fixtureManifest struct {
 	Exchanges []exchange `json:"exchanges"`
 	// TreeHead is the checkpoint without its signatures.
 	TreeHead string `json:"tree_head"`
-	// NewRequest submits a chain that is not in the log.
+	// NewRequest submits a chain that is not in the log. It is nil if the shard is frozen.
 	NewRequest []byte `json:"new_request"`
 }
 

@@ -53,13 +53,33 @@ func TestEveryFixtureOpens(t *testing.T) {
 			}
 			require.Equal(t, manifest.TreeHead, node.readTreeHead())
 			node.runOperatorCommand("fsck", string(fixtureShard.Name))
-			node.fetchPath(harness.AddChainPath, manifest.NewRequest)
-			require.NotEqual(t, manifest.TreeHead, node.readTreeHead())
+			if manifest.NewRequest == nil {
+				require.Contains(t, string(node.fetchPath("log.v3.json", nil)), "final_tree_head")
+			} else {
+				node.fetchPath(harness.AddChainPath, manifest.NewRequest)
+				require.NotEqual(t, manifest.TreeHead, node.readTreeHead())
+			}
 			require.NotRegexp(t, `(?i)ignoring|damaged|corrupt|discard`, node.readLog())
 			metrics := node.fetchURL("http://"+node.listen.Admin+"/metrics", nil)
 			require.Contains(t, string(metrics), "\ntilelog_dedup_built_keys_total 0\n", "the index must be read, not rebuilt")
 		})
 	}
+}
+
+func TestFilesOfOperatorsAndMonitorsOpen(t *testing.T) {
+	const archive = "testdata/format-1-frozen.tar.xz"
+	node := extractFixture(t, archive)
+	runProgram(t, node.directory, node.command[0], "config", "check", "cluster.yaml")
+	node.startProcess()
+	node.waitUntilReady()
+	runProgram(t, node.directory, node.command[0], "monitor", "--once", "--url", "http://"+node.listen.Public, "--state-directory", "monitor")
+	require.Len(t, hashFiles(t, filepath.Join(node.directory, "monitor")), 1, "the monitor must use the stored file")
+
+	// extractFixture has generated the operator directory again.
+	runProgram(t, "", "tar", "--extract", "--no-same-owner", "--file", archive, "--directory", node.directory, "config/operator")
+	_, logs, err := config.LoadOperator(node.bundles.OperatorDirectory())
+	require.NoError(t, err)
+	require.Equal(t, fixtureShard.Origin, logs[0].Origin)
 }
 
 // hashFiles returns the hash of root, or of each file below it.
