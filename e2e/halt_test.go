@@ -73,7 +73,11 @@ func TestWitnessHaltsOnlyWithTheLogsSignature(t *testing.T) {
 	cluster.startNodes(cluster.Nodes...)
 	cluster.waitUntilReady(cluster.Nodes...)
 	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{{URL: witness.URL, VerifierKey: verifierKey}}})
-	for _, node := range cluster.Nodes {
+	for index, node := range cluster.Nodes {
+		if index > 0 {
+			_, err := cluster.RunCommand(t.Context(), "status", "--operator", cluster.GetBundles().OperatorDirectory())
+			require.ErrorContains(t, err, node.Name+" has 0 sources of outside evidence, expected 1")
+		}
 		cluster.restartNodes(node)
 		cluster.waitUntilReady(cluster.Nodes...)
 	}

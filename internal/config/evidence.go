@@ -46,7 +46,15 @@ type Mirror struct {
 func (e OutsideEvidence) HasMirror() bool { return e.Mirror != Mirror{} }
 
 // HasSources reports whether a witness or a mirror is configured.
-func (e OutsideEvidence) HasSources() bool { return len(e.Witnesses) > 0 || e.HasMirror() }
+func (e OutsideEvidence) HasSources() bool { return e.CountSources() > 0 }
+
+// CountSources counts the witnesses and the mirror.
+func (e OutsideEvidence) CountSources() int {
+	if e.HasMirror() {
+		return len(e.Witnesses) + 1
+	}
+	return len(e.Witnesses)
+}
 
 // IsZero reports whether the section is absent: it has no source and does not say "none".
 func (e OutsideEvidence) IsZero() bool { return !e.IsNone && !e.HasSources() }

@@ -31,6 +31,9 @@ func (n *node) describeNode(c *components) operator.NodeDescription {
 	for _, log := range n.keys.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])
 	}
+	if c.sequencer != nil {
+		description.EvidenceSourceCount = new(n.config.OutsideEvidence.CountSources())
+	}
 	if c.evidence != nil {
 		description.LaggingEvidence = c.evidence.ListLaggingSources()
 	}

@@ -41,6 +41,8 @@ type NodeDescription struct {
 	// LogIDs and WriteSetSize are from the configuration that the node started with.
 	LogIDs       [][]byte `json:"log_ids,omitempty"`
 	WriteSetSize int      `json:"write_set_size,omitempty"`
+	// EvidenceSourceCount counts the witnesses and the mirror. Only a sequencer node sets it.
+	EvidenceSourceCount *int `json:"evidence_source_count,omitempty"`
 	// LaggingEvidence describes the witnesses and mirrors that the node fails to keep current.
 	LaggingEvidence []string `json:"lagging_evidence,omitempty"`
 }
@@ -206,6 +208,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		status.Problems = append(status.Problems, c.listNodeProblems(node)...)
 		status.Problems = append(status.Problems, node.LaggingEvidence...)
 	}
+	status.Problems = append(status.Problems, listMissingEvidence(status.Nodes)...)
 	for i := range status.Shards {
 		shard := &status.Shards[i]
 		shard.Segments, shard.hasSegmentCounts = segments[shard.Name]
@@ -231,6 +234,21 @@ func (node NodeStatus) listWaits() (problems problemList) {
 	problems.addIf(node.State == topology.StateDown, "node %s does not answer at %s", node.Name, node.Address)
 	for _, reason := range node.Waiting {
 		problems = append(problems, fmt.Sprintf("node %s is waiting: %s", node.Name, reason))
+	}
+	return problems
+}
+
+// listMissingEvidence names the sequencer nodes that would neither ask nor update a
+// source that another node has.
+func listMissingEvidence(nodes []NodeStatus) (problems problemList) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.EvidenceSourceCount == nil })
+	expected := 0
+	for _, node := range nodes {
+		expected = max(expected, *node.EvidenceSourceCount)
+	}
+	for _, node := range nodes {
+		problems.addIf(*node.EvidenceSourceCount < expected,
+			"node %s has %d sources of outside evidence, expected %d; install its current bundle and restart it", node.Name, *node.EvidenceSourceCount, expected)
 	}
 	return problems
 }
