@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
@@ -44,14 +46,23 @@ func (m *Member) checkColdStart(views []peerView, majority int) error {
 // foundCluster starts a cluster of one member with the latest records of all nodes
 // that answer. Those nodes then join it as they would any other.
 func (m *Member) foundCluster(ctx context.Context, views []peerView, majority int) error {
+	views = slices.DeleteFunc(slices.Clone(views), func(view peerView) bool { return view.status == nil })
+	responses, errs := make([]*lockpb.Records, len(views)), make([]error, len(views))
+	var calls sync.WaitGroup
+	for i, view := range views {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
+			defer cancel()
+			responses[i], errs[i] = m.peers.newClient(view.name).Collect(ctx, &lockpb.CollectRequest{})
+		})
+	}
 	records, diskCount := recordSet{}, 1
-	for _, view := range views {
-		if view.status == nil {
-			continue
-		}
-		collectCtx, cancel := context.WithTimeout(ctx, absenceTimeout)
-		collected, err := m.peers.newClient(view.name).Collect(collectCtx, &lockpb.CollectRequest{})
-		cancel()
+	if m.current.Load() == nil {
+		m.readRecords(records, "") // This overlaps the other nodes' reads.
+	}
+	calls.Wait()
+	for i, view := range views {
+		collected, err := responses[i], errs[i]
 		if status.Code(err) == codes.DeadlineExceeded {
 			continue // A node with a stalled disk counts as absent.
 		} else if err != nil {

@@ -70,6 +70,7 @@ func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster
 	started.voterTime, m.coldStartTime = time.Now(), time.Time{}
 	started.lastLeaderTime.Store(&started.voterTime)
 	m.current.Store(started)
+	clear(m.recordsByFile)
 	for _, old := range m.listOldDirectories(directory) {
 		err = errors.Join(err, os.RemoveAll(old))
 	}

@@ -68,6 +68,9 @@ type Member struct {
 	lifecycleMutex sync.Mutex
 	// coldStartTime is when this node began to wait for another founder, or zero.
 	coldStartTime time.Time
+	// recordsByFile caches the old WAL files. Reading them takes up to a second of CPU,
+	// so on a busy node only a repeated Collect may answer in time.
+	recordsByFile map[string]recordSet
 	// hasYielded is set from the time that no majority joined this node's cluster until it serves again.
 	hasYielded bool
 	// joinDelay doubles with each admission after which etcd did not start, and gives nextJoinTime.
@@ -83,7 +86,7 @@ type Member struct {
 
 // New registers the member's services. Run starts etcd.
 func New(options Options) *Member {
-	m := &Member{options: options, bootID: rand.Uint64(), peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
+	m := &Member{options: options, bootID: rand.Uint64(), recordsByFile: map[string]recordSet{}, peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
 	m.problem.Store(new(errors.New("contacting the other lock nodes")))
 	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})
 	etcdserverpb.RegisterKVServer(options.Server, &kvServer{member: m})

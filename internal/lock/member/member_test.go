@@ -256,3 +256,17 @@ func TestByteOrderMarkInTLSFileIsReported(t *testing.T) {
 	c.startNode(node)
 	c.waitForProblem(node, "byte order mark")
 }
+
+// A node that needs longer than the timeout of Collect must succeed at the next call.
+func TestOldWALIsReadOnce(t *testing.T) {
+	c := startCluster(t)
+	node, records := c.nodes[0], recordSet{}
+	c.checkError(node.member.current.Load().installRecords(t.Context(), recordSet{lock.RecordPrefix + "key": c.record.Encoded}))
+	node.stop()
+	node.member.readRecords(recordSet{}, "")
+	files, err := filepath.Glob(filepath.Join(node.directory, "*", "member", "wal", "*.wal"))
+	c.checkError(errors.Join(err, os.Truncate(files[0], 0)))
+	if node.member.readRecords(records, ""); len(records) == 0 {
+		t.Fatal("the second call read the file again")
+	}
+}

@@ -41,17 +41,32 @@ func (s recordSet) add(key string, value []byte) {
 }
 
 // readRecords adds the records proposed in etcd's WAL files, which are
-// checksummed. It skips activeDirectory, in which etcd is running.
+// checksummed. It skips activeDirectory, in which etcd is running. It needs lifecycleMutex.
 func (m *Member) readRecords(records recordSet, activeDirectory string) {
 	for _, directory := range m.listOldDirectories(activeDirectory) {
 		walDirectory := datadir.ToWALDir(directory)
 		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
 		for _, name := range names {
-			if err := readWALFile(filepath.Join(walDirectory, name), records); !errors.Is(err, io.EOF) {
+			if err := m.readOldFile(filepath.Join(walDirectory, name), records); !errors.Is(err, io.EOF) {
 				m.options.Logger.Warn("ignoring the rest of a lock WAL file", "directory", walDirectory, "file", name, "error", err)
 			}
 		}
 	}
+}
+
+// readOldFile is readWALFile, but reads an intact file only once.
+func (m *Member) readOldFile(path string, records recordSet) error {
+	found, err := m.recordsByFile[path], io.EOF
+	if found == nil {
+		found = recordSet{}
+		if err = readWALFile(path, found); errors.Is(err, io.EOF) {
+			m.recordsByFile[path] = found
+		}
+	}
+	for key, value := range found {
+		records.add(key, value)
+	}
+	return err
 }
 
 func readWALFile(path string, records recordSet) error {
