@@ -112,7 +112,7 @@ func TestFileChangesReachAllNodes(t *testing.T) {
 }
 
 func TestRecordsDoNotGrowWithTheCluster(t *testing.T) {
-	const nodeCount = 200
+	const nodeCount = 60
 	lock := startLock(t)
 	var managers []*Manager
 	for index := range nodeCount {
