@@ -18,7 +18,7 @@ Each has a regression test. Those of 1 to 4 and 7 to 10 were run against the old
 | 2 | A learner starts, or goes away. | etcd `embed.StartEtcd` | With its Raft port in use, a node was admitted again every 25 ms and excluded all other learners. One faulty node kept the lock down. | The delay between failed joins doubles to 3 s. |
 | 3 | Other nodes can reach the founder. | etcd's bootstrap | A founder with an unreachable Raft port led a cluster of one indefinitely. | After 15 s it stops, and takes the last turn. |
 | 4 | An external etcd is compacted. | etcd's defaults | Nothing compacted it, and no document asked for it. At an estimated 400 bytes a revision, 500 commits/s reach the 2 GiB quota in 3 hours, and 8 idle shards in 8 days. | The swap that creates a multiple of revision 1,000 compacts all but 10,000. |
-| 5 | etcd's WAL is read quickly. | etcd `purgeFile`; measured | After a minute of load it has 5 to 11 files, which take 0.5 to 2 s. Nodes read in turn, and again when joining. A node that needs over 3 s counted as absent at every attempt. | Reads are concurrent, and cached. With 6 files, a cold start of the lock took 3.9, 4.8 and 4.3 s before, and 1.3, 2.0 and 2.5 s after (not alternated). |
+| 5 | etcd's WAL is read quickly. | etcd `purgeFile`; measured | At 1,200 swaps/s it has 5 to 11 files, which take 0.5 to 2 s. Nodes read in turn, and again when joining. A node that needs over 3 s counted as absent at every attempt. | Reads are concurrent, and cached. With 6 files, a cold start of the lock took 3.9, 4.8 and 4.3 s before, and 1.3, 2.0 and 2.5 s after (not alternated). |
 | 6 | The roots' records fit one gRPC message. | The 16 MiB limit; computed | Each submit node wrote 33 bytes per root. With 600 roots, about 800 nodes exceed the limit, and no further node becomes ready. All nodes also filled an empty lock at once. | A node writes no record while nine others equal it. Nodes other than seeds defer writes by up to 5 s at random. |
 | 7 | Rotated certificates apply without a restart. | `crypto/tls` | The client of an external lock kept its first certificate until that expired. | `GetClientCertificate`. |
 | 8 | A stored ACME certificate is from the configured CA. | | After a change from a staging directory, its untrusted certificate stayed for two thirds of its validity. | The file and the peers' answer name the directory, in a PEM block that the previous release skips. |
