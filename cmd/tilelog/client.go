@@ -19,34 +19,12 @@ import (
 	"navarretrust.example/tilelog/internal/roots"
 )
 
-// catalogFlags tell a client command where the logs are.
-type catalogFlags struct {
-	location string
-	nodeURLs []string
-}
-
-func addCatalogFlags(command *cobra.Command) *catalogFlags {
-	f := new(catalogFlags)
-	command.Flags().StringVar(&f.location, "logs", "", "URL or `file` of an operator list or a log.v3.json, whose keys are trusted (default the list at --url)")
-	command.Flags().StringArrayVar(&f.nodeURLs, "url", nil, "`URL` of a tilelog node or load balancer, without a shard name; replaces the addresses in --logs")
+func addCatalogFlags(command *cobra.Command) *client.CatalogSource {
+	source := new(client.CatalogSource)
+	command.Flags().StringVar(&source.Location, "logs", "", "URL or `file` of an operator list or a log.v3.json, whose keys are trusted (default the list at --url)")
+	command.Flags().StringArrayVar(&source.NodeURLs, "url", nil, "`URL` of a tilelog node or load balancer, without a shard name; replaces the addresses in --logs")
 	command.MarkFlagsOneRequired("logs", "url")
-	return f
-}
-
-// readCatalog uses the first node that answers.
-func (f *catalogFlags) readCatalog(ctx context.Context) (client.Catalog, error) {
-	if len(f.nodeURLs) == 0 {
-		return client.ReadCatalog(ctx, f.location, "")
-	}
-	var errs []error
-	for _, nodeURL := range f.nodeURLs {
-		catalog, err := client.ReadCatalog(ctx, f.location, nodeURL)
-		if err == nil {
-			return catalog, nil
-		}
-		errs = append(errs, err)
-	}
-	return client.Catalog{}, errors.Join(errs...)
+	return source
 }
 
 func writeIndentedJSON[Value any](output io.Writer, value Value) error {
@@ -83,7 +61,7 @@ func newSubmitCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		catalog, err := logs.readCatalog(ctx)
+		catalog, err := logs.ReadCatalog(ctx)
 		if err != nil {
 			return err
 		}
@@ -134,7 +112,7 @@ func newGetEntryCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("INDEX is %q, expected an integer from 0 to 2^40-1", arguments[1])
 		}
-		catalog, err := logs.readCatalog(command.Context())
+		catalog, err := logs.ReadCatalog(command.Context())
 		if err != nil {
 			return err
 		}

@@ -104,6 +104,28 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	return catalog, nil
 }
 
+// CatalogSource holds the arguments of ReadCatalog, with any number of nodes.
+type CatalogSource struct {
+	Location string
+	NodeURLs []string
+}
+
+// ReadCatalog uses the first node that answers.
+func (s CatalogSource) ReadCatalog(ctx context.Context) (Catalog, error) {
+	if len(s.NodeURLs) == 0 {
+		return ReadCatalog(ctx, s.Location, "")
+	}
+	var errs []error
+	for _, nodeURL := range s.NodeURLs {
+		catalog, err := ReadCatalog(ctx, s.Location, nodeURL)
+		if err == nil {
+			return catalog, nil
+		}
+		errs = append(errs, err)
+	}
+	return Catalog{}, errors.Join(errs...)
+}
+
 // addLog skips a log that is shut down or has another API.
 func (c *Catalog) addLog(content []byte, nodeURL string) error {
 	var file metadata.Log

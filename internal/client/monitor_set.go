@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/wait"
+)
+
+// catalogInterval is how soon the monitor notices a new shard.
+const catalogInterval = time.Minute
+
+// MonitorSet has one Monitor for each origin that a catalog has ever listed.
+type MonitorSet struct {
+	source  CatalogSource
+	options MonitorOptions
+	origins map[string]bool
+}
+
+// NewMonitorSet performs no I/O.
+func NewMonitorSet(source CatalogSource, options MonitorOptions) *MonitorSet {
+	return &MonitorSet{source: source, options: options, origins: map[string]bool{}}
+}
+
+// addLogs returns the endpoints of the new origins. A known origin keeps its first key.
+func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
+	for _, log := range catalog.Logs {
+		if s.origins[log.Origin] {
+			continue
+		}
+		s.origins[log.Origin] = true
+		monitor, err := NewMonitor(log.Log, s.options)
+		if err != nil {
+			return nil, err
+		}
+		for i := range max(1, len(s.source.NodeURLs)) {
+			if len(s.source.NodeURLs) > 0 {
+				log = log.ViaNode(s.source.NodeURLs[i])
+			}
+			endpoint, err := monitor.AddEndpoint(log)
+			if err != nil {
+				return nil, err
+			}
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	return endpoints, nil
+}
+
+// RunOnce runs one round, writes a line for each endpoint that passes, and returns the failures.
+func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
+	catalog, err := s.source.ReadCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	endpoints, err := s.addLogs(catalog)
+	if err != nil {
+		return err
+	}
+	lines, errs := make([]string, len(endpoints)), make([]error, len(endpoints))
+	var rounds sync.WaitGroup
+	for i, endpoint := range endpoints {
+		rounds.Go(func() {
+			checkpoint, err := endpoint.RunChecks(ctx)
+			if errs[i] = err; err == nil {
+				lines[i] = fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
+			}
+		})
+	}
+	rounds.Wait()
+	_, err = io.WriteString(output, strings.Join(lines, ""))
+	return errors.Join(errors.Join(errs...), catalog.Unreadable, err)
+}
+
+// Run starts a round every interval, and adds new logs, until ctx ends.
+func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
+	isComplete := promauto.With(s.options.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "tilelog_monitor_metadata_up", Help: "1 if the metadata of every listed log was readable at the latest attempt.",
+	})
+	for ctx.Err() == nil {
+		catalog, err := s.source.ReadCatalog(ctx)
+		delay := catalogInterval
+		if err := errors.Join(err, catalog.Unreadable); err != nil {
+			s.options.Logger.Warn("metadata is unreadable", "error", err)
+			isComplete.Set(0)
+			delay = min(delay, interval)
+		} else {
+			isComplete.Set(1)
+		}
+		endpoints, err := s.addLogs(catalog)
+		if err != nil {
+			return err
+		}
+		for _, endpoint := range endpoints {
+			go endpoint.Run(ctx, interval)
+		}
+		wait.Sleep(ctx, delay)
+	}
+	return nil
+}
