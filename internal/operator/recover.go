@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer"
@@ -62,7 +63,7 @@ func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protoco
 	defer cancel()
 	nodes := slices.DeleteFunc(slices.Clone(c.Table.Nodes()), func(node topology.Node) bool { return !node.HasRole(topology.RoleStorage) })
 	request := &protocolpb.Request{Shard: string(log.Name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}}
-	reports := mapConcurrently(nodes, func(_ int, node topology.Node) protocol.Report {
+	reports := parallel.Map(maxConcurrentCalls, nodes, func(_ int, node topology.Node) protocol.Report {
 		// Either error gives the zero Report.
 		response, _ := writeset.Transport{Pool: c.Pool}.Call(ctx, node.Name, request)
 		report, _ := protocol.ParseReport(node.Name, response, 0)

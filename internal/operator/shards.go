@@ -9,6 +9,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/topology"
@@ -121,7 +122,7 @@ func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
 	if index := slices.IndexFunc(nodes, func(node NodeStatus) bool { return node.hasLog(log) }); index >= 0 {
 		return fmt.Errorf("node %s still serves it, so nothing is deleted; install the node's current bundle and restart it", nodes[index].Name)
 	}
-	errs := mapConcurrently(nodes, func(_ int, node NodeStatus) error {
+	errs := parallel.Map(maxConcurrentCalls, nodes, func(_ int, node NodeStatus) error {
 		_, err := connectNode(c.Pool, node.Name).RetireShard(ctx, &operatorpb.RetireShardRequest{Shard: string(log.Name), LogId: log.ID[:]})
 		return describeCallError(node.Name, err)
 	})

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/placement"
@@ -101,21 +101,6 @@ type Status struct {
 	Problems []string `json:"problems"`
 }
 
-// mapConcurrently returns the result of convert for each input, in order.
-func mapConcurrently[Input, Output any](inputs []Input, convert func(int, Input) Output) []Output {
-	outputs := make([]Output, len(inputs))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCalls)
-	for i, input := range inputs {
-		group.Go(func() error {
-			outputs[i] = convert(i, input)
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
-	return outputs
-}
-
 func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeStatus {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -135,7 +120,7 @@ func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeS
 }
 
 func (c *Connection) describeNodes(ctx context.Context) []NodeStatus {
-	return mapConcurrently(c.Table.Nodes(), func(_ int, node topology.Node) NodeStatus { return c.describeNode(ctx, node) })
+	return parallel.Map(maxConcurrentCalls, c.Table.Nodes(), func(_ int, node topology.Node) NodeStatus { return c.describeNode(ctx, node) })
 }
 
 func newShardStatus(shard config.Shard, log *ct.Log) ShardStatus {
@@ -143,7 +128,7 @@ func newShardStatus(shard config.Shard, log *ct.Log) ShardStatus {
 }
 
 func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
-	return mapConcurrently(c.Logs, func(i int, log *ct.Log) ShardStatus {
+	return parallel.Map(maxConcurrentCalls, c.Logs, func(i int, log *ct.Log) ShardStatus {
 		description, err := c.WriteSets.Describe(ctx, log.Name)
 		status := newShardStatus(c.Config.Shards[i], log)
 		status.WriteSet = description.WriteSet.Union(description.NextWriteSet)
@@ -195,7 +180,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	group.Go(func() { segments, segmentErr = c.Segments.ReadRedundancy(ctx) })
 	group.Go(func() { _, lockErr = c.readLockRecord(ctx, c.Logs[0]) })
 	group.Go(func() {
-		partitions = mapConcurrently(c.Logs, func(_ int, log *ct.Log) dedup.Redundancy {
+		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) dedup.Redundancy {
 			redundancy, _ := c.Index.ReadRedundancy(ctx, log.Name) // It fails only for an unknown shard.
 			return redundancy
 		})
