@@ -199,7 +199,7 @@ func (n *node) openSegments(c *components) (err error) {
 		Etcd:               c.lock.Etcd(),
 		WriteSet:           c.writeSets,
 		LockNeverRollsBack: len(n.config.ExternalLock.Endpoints) == 0,
-		WriteSetSize:       func() int { return n.config.WriteSetSize },
+		WriteSetSize:       n.config.WriteSetSize,
 		GetReplica:         func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
 		ReadWriteSet: func(ctx context.Context, shard ct.ShardName) ([]topology.NodeName, error) {
 			description, err := c.writeSets.Describe(ctx, shard)

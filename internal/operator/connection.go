@@ -72,7 +72,7 @@ func (c *Connection) openClients(clusterTLS pki.Files) (err error) {
 	c.WriteSets = writeset.NewClient(writeset.Options{Transport: writeset.Transport{Pool: c.Pool}, Logs: c.Logs, Lock: c.Lock, Nodes: c.Table.Nodes})
 	c.Sequencer = sequencer.NewClient(sequencer.ClientOptions{Pool: c.Pool, Nodes: c.Table.Nodes, Shards: c.ListShardNames(), WriteSets: c.WriteSets})
 	c.Segments, err = storage.Open(storage.Options{
-		Logs: c.Logs, Registry: c.Table, Pool: c.Pool, Etcd: c.Lock.Etcd(), WriteSetSize: func() int { return c.Config.WriteSetSize },
+		Logs: c.Logs, Registry: c.Table, Pool: c.Pool, Etcd: c.Lock.Etcd(), WriteSetSize: c.Config.WriteSetSize,
 	})
 	if err == nil {
 		c.Index, err = dedup.New(dedup.Options{Logs: c.Logs, Registry: c.Table, Pool: c.Pool})

@@ -130,7 +130,7 @@ func (c *testCluster) startAll() {
 }
 
 func (c *testCluster) getClientOptions(pool *peer.Pool) storage.Options {
-	return storage.Options{Logs: []*ct.Log{testLog}, Registry: c, Pool: pool, WriteSetSize: func() int { return 3 }, Etcd: c.etcd}
+	return storage.Options{Logs: []*ct.Log{testLog}, Registry: c, Pool: pool, WriteSetSize: 3, Etcd: c.etcd}
 }
 
 // openClient returns the store of a peer that has only role, and no disk.

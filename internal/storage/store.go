@@ -70,8 +70,8 @@ type Options struct {
 	Logs     []*ct.Log
 	Registry Registry
 	Pool     remote.Pool
-	// WriteSetSize returns 2f+1.
-	WriteSetSize func() int
+	// WriteSetSize is 2f+1.
+	WriteSetSize int
 	// Etcd is needed by storage nodes, InspectNode, DeleteNodeRecords and DeleteLog.
 	Etcd clientv3.KV
 
@@ -212,7 +212,7 @@ func (s *Store) ReadKeys(ctx context.Context, shard ct.ShardName, index ct.Segme
 
 // GetRequiredCopies returns f+1, the number of hosts on which a segment is durable.
 func (s *Store) GetRequiredCopies() int {
-	return min(s.options.WriteSetSize()/2+1, placement.CopyCount)
+	return min(s.options.WriteSetSize/2+1, placement.CopyCount)
 }
 
 func (s *Store) findLogID(shard ct.ShardName) (ct.LogID, error) {
