@@ -79,11 +79,8 @@ func (x *Index) Build(ctx context.Context, shard ct.ShardName, sealedSize ct.Tre
 	return total / max(replicaCount, 1), err
 }
 
-// Redundancy counts partitions by their number of current replicas.
-type Redundancy [assignment.ReplicaCount + 1]int
-
 // ReadRedundancy asks the replicas of a shard for their state. One that does not answer is not current.
-func (x *Index) ReadRedundancy(ctx context.Context, shard ct.ShardName) (redundancy Redundancy, err error) {
+func (x *Index) ReadRedundancy(ctx context.Context, shard ct.ShardName) (redundancy topology.Redundancy, err error) {
 	logID, err := x.findLogID(shard)
 	if err == nil {
 		x.addRedundancy(ctx, &redundancy, logID, keystore.AllPartitions, "")
@@ -93,8 +90,8 @@ func (x *Index) ReadRedundancy(ctx context.Context, shard ct.ShardName) (redunda
 
 // InspectNode returns the redundancy that the partitions on node name, over all
 // shards, would have without it. A drain is complete when the result is the zero
-// Redundancy. A node that does not answer is presumed to hold its usual partitions.
-func (x *Index) InspectNode(ctx context.Context, name topology.NodeName) (redundancy Redundancy) {
+// topology.Redundancy. A node that does not answer is presumed to hold its usual partitions.
+func (x *Index) InspectNode(ctx context.Context, name topology.NodeName) (redundancy topology.Redundancy) {
 	for _, log := range x.options.Logs {
 		own, hasAnswered := x.readStatuses(ctx, log.ID, partitionsByNode{name: 0})[name]
 		held := keystore.PartitionSet(own.GetHeldPartitions())
@@ -106,7 +103,7 @@ func (x *Index) InspectNode(ctx context.Context, name topology.NodeName) (redund
 	return redundancy
 }
 
-func (x *Index) addRedundancy(ctx context.Context, redundancy *Redundancy, logID ct.LogID, partitions keystore.PartitionSet, excluded topology.NodeName) {
+func (x *Index) addRedundancy(ctx context.Context, redundancy *topology.Redundancy, logID ct.LogID, partitions keystore.PartitionSet, excluded topology.NodeName) {
 	shard := x.assignments.Get(logID)
 	targets := shard.GroupByTarget(partitions)
 	delete(targets, excluded)

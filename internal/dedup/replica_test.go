@@ -87,7 +87,7 @@ func TestFormerHoldersServeUntilEveryNewTargetIsCurrent(t *testing.T) {
 	c.updateTable(func(_ int, node *topology.Node) { node.Roles = []topology.Role{topology.RoleStorage} })
 	c.log.appendEntries(100)
 	c.waitUntilFound(c.client)
-	if actual := c.client.InspectNode(t.Context(), "n1"); actual != (Redundancy{0: keystore.PartitionCount}) {
+	if actual := c.client.InspectNode(t.Context(), "n1"); actual != (topology.Redundancy{0: keystore.PartitionCount}) {
 		t.Fatalf("redundancy without n1 is %v, expected no other copy of any partition", actual)
 	}
 
@@ -113,12 +113,12 @@ func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
 			node.State = topology.StateDown
 		}
 	})
-	testutil.WaitUntil(t, waitTimeout, "n1 is drained", func() bool { return c.client.InspectNode(t.Context(), "n1") == Redundancy{} })
+	testutil.WaitUntil(t, waitTimeout, "n1 is drained", func() bool { return c.client.InspectNode(t.Context(), "n1") == topology.Redundancy{} })
 	if entries, err := os.ReadDir(c.nodes[0].directory); err != nil || len(entries) != 0 {
 		t.Errorf("drained directory has %v, error %v", entries, err)
 	}
 	c.waitUntilIndexed(c.nodes[2:]...)
-	if actual, err := c.client.ReadRedundancy(t.Context(), testShard); err != nil || actual != (Redundancy{3: keystore.PartitionCount}) {
+	if actual, err := c.client.ReadRedundancy(t.Context(), testShard); err != nil || actual != (topology.Redundancy{3: keystore.PartitionCount}) {
 		t.Errorf("redundancy is %v, error %v", actual, err)
 	}
 	require.NoError(t, c.verifyReplicas(1000))

@@ -7,7 +7,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/admin"
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/dedup"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/storage/placement"
@@ -103,7 +102,7 @@ func (n *node) computeWriteSetRedundancy(status admin.Status) (redundancy []admi
 func (n *node) readStorageRedundancy(ctx context.Context, c *components) (redundancy []admin.Redundancy) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	partitions := make([]dedup.Redundancy, len(n.config.Shards))
+	partitions := make([]topology.Redundancy, len(n.config.Shards))
 	var group sync.WaitGroup
 	for i, shard := range n.config.Shards {
 		group.Go(func() { partitions[i], _ = c.index.ReadRedundancy(ctx, shard.Name) }) // It fails only for an unknown shard.
@@ -112,7 +111,7 @@ func (n *node) readStorageRedundancy(ctx context.Context, c *components) (redund
 	group.Wait()
 	for i, shard := range n.config.Shards {
 		segments := segmentsByShard[shard.Name]
-		for data, copies := range map[admin.DataKind]int{admin.SegmentData: findFewestCopies(segments[:]), admin.IndexData: findFewestCopies(partitions[i][:])} {
+		for data, copies := range map[admin.DataKind]int{admin.SegmentData: segments.FindFewestCopies(), admin.IndexData: partitions[i].FindFewestCopies()} {
 			if copies >= 0 {
 				redundancy = append(redundancy, admin.Redundancy{
 					Shard: shard.Name, Data: data, Copies: copies, ExpectedCopies: min(n.config.WriteSetSize, placement.CopyCount),
@@ -121,9 +120,4 @@ func (n *node) readStorageRedundancy(ctx context.Context, c *components) (redund
 		}
 	}
 	return redundancy
-}
-
-// findFewestCopies returns -1 if every count is zero.
-func findFewestCopies[Count int | uint64](countsByCopies []Count) int {
-	return slices.IndexFunc(countsByCopies, func(count Count) bool { return count > 0 })
 }

@@ -93,7 +93,7 @@ func (s ShardStatus) formatSegmentCount() string {
 	if !s.hasSegmentCounts {
 		return ""
 	}
-	return fmt.Sprint(s.Segments.CountSegments())
+	return fmt.Sprint(s.Segments.CountAll())
 }
 
 // formatList starts a new, indented line for each item.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -106,7 +105,7 @@ func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name
 
 // checkRemainingCopies takes the redundancy of a node's segments without that node.
 // Repair can add the pending copies, but not a first one.
-func checkRemainingCopies(segments storage.Redundancy, required int) (pending problemList, _ error) {
+func checkRemainingCopies(segments topology.Redundancy, required int) (pending problemList, _ error) {
 	if count := segments.CountBelow(1); count > 0 {
 		return nil, fmt.Errorf("no other running node has a copy of %d of its segments; start it, or the other nodes that are down", count)
 	}

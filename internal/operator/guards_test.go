@@ -8,7 +8,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -81,12 +80,12 @@ func TestRemovalKeepsEveryQuorum(t *testing.T) {
 }
 
 func TestRemovalKeepsTheLastCopies(t *testing.T) {
-	_, err := checkRemainingCopies(storage.Redundancy{1, 0, 9, 0}, 2)
+	_, err := checkRemainingCopies(topology.Redundancy{1, 0, 9, 0}, 2)
 	require.ErrorContains(t, err, "a copy of 1 of its segments")
-	pending, err := checkRemainingCopies(storage.Redundancy{0, 4, 9, 0}, 2)
+	pending, err := checkRemainingCopies(topology.Redundancy{0, 4, 9, 0}, 2)
 	require.NoError(t, err)
 	require.Equal(t, problemList{"4 segments have fewer than 2 other copies"}, pending)
-	pending, err = checkRemainingCopies(storage.Redundancy{0, 0, 9, 1}, 2)
+	pending, err = checkRemainingCopies(topology.Redundancy{0, 0, 9, 1}, 2)
 	require.NoError(t, err)
 	require.Empty(t, pending)
 }

@@ -71,8 +71,8 @@ func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name top
 		segments, err := c.Segments.InspectNode(inspectCtx, name)
 		partitions := c.Index.InspectNode(inspectCtx, name)
 		pending.addIf(err != nil, "the segment catalog is unreadable: %v", err)
-		pending.addIf(segments.CountSegments() > 0, "%d segments remain on the node", segments.CountSegments())
-		pending.addIf(sumCounts(partitions[:]) > 0, "%d index partitions remain on the node", sumCounts(partitions[:]))
+		pending.addIf(segments.CountAll() > 0, "%d segments remain on the node", segments.CountAll())
+		pending.addIf(partitions.CountAll() > 0, "%d index partitions remain on the node", partitions.CountAll())
 		return pending, nil
 	})
 }

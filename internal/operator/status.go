@@ -13,11 +13,9 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/dedup"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
@@ -87,8 +85,8 @@ type ShardStatus struct {
 	TreeSize       ct.TreeSize       `json:"tree_size"`
 	CheckpointTime time.Time         `json:"checkpoint_time,omitzero"`
 	// Element i of Segments and of Partitions counts those with i copies. Only ReadStatus sets them.
-	Segments   storage.Redundancy `json:"segments_by_copy_count,omitzero"`
-	Partitions dedup.Redundancy   `json:"index_partitions_by_copy_count,omitzero"`
+	Segments   topology.Redundancy `json:"segments_by_copy_count,omitzero"`
+	Partitions topology.Redundancy `json:"index_partitions_by_copy_count,omitzero"`
 	// hasSegmentCounts is false if the repair coordinator did not answer.
 	hasSegmentCounts bool
 }
@@ -169,8 +167,8 @@ func (c *Connection) readLockRecord(ctx context.Context, log *ct.Log) (protocol.
 func (c *Connection) ReadStatus(ctx context.Context) Status {
 	var (
 		status              = Status{Problems: []string{}}
-		segments            map[ct.ShardName]storage.Redundancy
-		partitions          []dedup.Redundancy
+		segments            map[ct.ShardName]topology.Redundancy
+		partitions          []topology.Redundancy
 		segmentErr, lockErr error
 		group               sync.WaitGroup
 	)
@@ -180,7 +178,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	group.Go(func() { segments, segmentErr = c.Segments.ReadRedundancy(ctx) })
 	group.Go(func() { _, lockErr = c.readLockRecord(ctx, c.Logs[0]) })
 	group.Go(func() {
-		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) dedup.Redundancy {
+		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) topology.Redundancy {
 			redundancy, _ := c.Index.ReadRedundancy(ctx, log.Name) // It fails only for an unknown shard.
 			return redundancy
 		})
@@ -268,15 +266,8 @@ func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) (proble
 	problems.addIf(age > maxCheckpointAge, "the checkpoint of shard %s is %s old", shard.Name, age.Round(time.Second))
 	problems.addIf(len(shard.WriteSet) < c.Config.WriteSetSize,
 		"the write set of shard %s has %d members, expected %d", shard.Name, len(shard.WriteSet), c.Config.WriteSetSize)
-	segmentCount, partitionCount := shard.Segments.CountBelow(copyCount), sumCounts(shard.Partitions[:copyCount])
+	segmentCount, partitionCount := shard.Segments.CountBelow(copyCount), shard.Partitions.CountBelow(copyCount)
 	problems.addIf(segmentCount > 0, "%d segments of shard %s have fewer than %d copies", segmentCount, shard.Name, copyCount)
 	problems.addIf(partitionCount > 0, "%d index partitions of shard %s have fewer than %d current copies", partitionCount, shard.Name, copyCount)
 	return problems
-}
-
-func sumCounts(counts []int) (sum int) {
-	for _, count := range counts {
-		sum += count
-	}
-	return sum
 }

@@ -118,7 +118,7 @@ func BenchmarkRepair(b *testing.B) {
 				getRoot(b, segmentCount-1) // Fills the cache of roots.
 				b.StartTimer()
 				cluster.startAll()
-				cluster.waitForRedundancy(cluster.nodes[0].store, storage.Redundancy{3: segmentCount})
+				cluster.waitForRedundancy(cluster.nodes[0].store, topology.Redundancy{3: segmentCount})
 			}
 		})
 	}

@@ -21,26 +21,23 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// Redundancy counts segments by the number of live hosts that hold a copy.
-type Redundancy = repair.Redundancy
-
 // ReadRedundancy returns each shard's figures from its repair coordinator, a few
 // seconds old, without using the lock. A shard whose coordinator has no answer
 // within 500 ms is absent from the result and named in the error.
-func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]Redundancy, error) {
+func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]topology.Redundancy, error) {
 	responses, errs := make([]*storagepb.Redundancy, len(s.options.Logs)), make([]error, len(s.options.Logs))
 	var group sync.WaitGroup
 	for i, log := range s.options.Logs {
 		group.Go(func() { responses[i], errs[i] = s.client.ReadRedundancy(ctx, log.ID) })
 	}
 	group.Wait()
-	result := make(map[ct.ShardName]Redundancy)
+	result := make(map[ct.ShardName]topology.Redundancy)
 	for i, log := range s.options.Logs {
 		if errs[i] != nil {
 			errs[i] = fmt.Errorf("read redundancy of shard %s: %w", log.Name, errs[i])
 			continue
 		}
-		var redundancy Redundancy
+		var redundancy topology.Redundancy
 		copy(redundancy[:], responses[i].GetSegmentsByCopyCount())
 		result[log.Name] = redundancy
 	}
@@ -48,14 +45,14 @@ func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]Redundancy
 }
 
 // InspectNode returns the redundancy that the segments on node name, over all
-// shards, would have without it. A drain is complete when CountSegments is zero.
+// shards, would have without it. A drain is complete when CountAll is zero.
 // Removing the node would lose the last reachable copy of CountBelow(1) segments,
 // and is safe when CountBelow(GetRequiredCopies()) is zero.
 //
 // The catalog only says whom to ask: a copy elsewhere counts if its holder lists
 // it now. The cost grows with the cluster, so this is for operators.
-func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (Redundancy, error) {
-	var total Redundancy
+func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (topology.Redundancy, error) {
+	var total topology.Redundancy
 	others := s.client.GetTable().Filter(func(node topology.Node) bool { return placement.IsLive(node) && node.Name != name })
 	for _, log := range s.options.Logs {
 		view, err := catalog.ReadView(ctx, s.options.Etcd, log.ID)
@@ -73,11 +70,11 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (Redund
 				continue
 			}
 		}
-		partners := others.Filter(func(node topology.Node) bool {
+		overlapping := others.Filter(func(node topology.Node) bool {
 			inventory, found := view[node.Name]
 			return found && inventory.Held.Intersects(own.Held)
 		})
-		current := s.client.ReadInventories(ctx, log.ID, partners.Names())
+		current := s.client.ReadInventories(ctx, log.ID, overlapping.Names())
 		current[name] = own
 		for index, holders := range current.ListHolders() {
 			if own.Held.Contains(uint32(index)) {

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/testutil"
+	"navarretrust.example/tilelog/internal/topology"
 )
 
 // disableRepair leaves the work to recovery: the coordinator acts at its second
@@ -92,7 +93,7 @@ func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
 	// Segment 0 has no known copy and segment 1 has one, so n3 may hold the others.
 	testutil.WaitUntil(t, waitTimeout, "removing a silent node is reported as unsafe", func() bool {
 		remaining, err := first.store.InspectNode(t.Context(), "n3")
-		return err == nil && remaining == storage.Redundancy{1, 1}
+		return err == nil && remaining == topology.Redundancy{1, 1}
 	})
 	cluster.nodes[2].start()
 	first.waitUntilReady()

@@ -18,7 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-func (c *testCluster) waitForRedundancy(store *storage.Store, expected storage.Redundancy) {
+func (c *testCluster) waitForRedundancy(store *storage.Store, expected topology.Redundancy) {
 	c.t.Helper()
 	testutil.WaitUntil(c.t, waitTimeout, "the coordinator reports the expected redundancy", func() bool {
 		actual, err := store.ReadRedundancy(c.t.Context())
@@ -38,9 +38,9 @@ func TestCopiesOfDestroyedNodeAreReplacedAfterCatalogIsWiped(t *testing.T) {
 		view, err := catalog.ReadView(t.Context(), cluster.etcd, testLog.ID)
 		return err == nil && slices.Equal(slices.Sorted(slices.Values(view.FindHolders(0))), []topology.NodeName{"n2", "n3", "n4"})
 	})
-	cluster.waitForRedundancy(cluster.nodes[1].store, storage.Redundancy{3: 1})
+	cluster.waitForRedundancy(cluster.nodes[1].store, topology.Redundancy{3: 1})
 	cluster.nodes[3].stop()
-	cluster.waitForRedundancy(cluster.nodes[1].store, storage.Redundancy{2: 1})
+	cluster.waitForRedundancy(cluster.nodes[1].store, topology.Redundancy{2: 1})
 
 	var exported []float64
 	for _, node := range cluster.nodes[1:3] {
@@ -65,7 +65,7 @@ func TestDrainMovesCopiesAway(t *testing.T) {
 	draining, observer, spare := cluster.nodes[0], cluster.nodes[1], cluster.nodes[3]
 	writeCopies(0, cluster.nodes[:3]...)
 	cluster.startAll()
-	inspect := func() storage.Redundancy {
+	inspect := func() topology.Redundancy {
 		remaining, err := observer.store.InspectNode(t.Context(), draining.Name)
 		require.NoError(t, err)
 		return remaining
@@ -73,11 +73,11 @@ func TestDrainMovesCopiesAway(t *testing.T) {
 	spare.stop()
 	cluster.nodes[2].stop()
 	draining.updateRow(func(row *topology.Node) { row.Draining = true })
-	testutil.WaitUntil(t, waitTimeout, "removal is reported to leave one copy", func() bool { return inspect() == storage.Redundancy{1: 1} })
+	testutil.WaitUntil(t, waitTimeout, "removal is reported to leave one copy", func() bool { return inspect() == topology.Redundancy{1: 1} })
 
 	cluster.nodes[2].start()
 	spare.start()
-	testutil.WaitUntil(t, waitTimeout, "the drain is complete", func() bool { return inspect().CountSegments() == 0 && !draining.holds(0) })
+	testutil.WaitUntil(t, waitTimeout, "the drain is complete", func() bool { return inspect().CountAll() == 0 && !draining.holds(0) })
 	if holders := cluster.listHolders(0); !slices.Equal(holders, cluster.nodes[1:]) {
 		t.Fatalf("segment has %d holders after the drain, expected the three other nodes", len(holders))
 	}

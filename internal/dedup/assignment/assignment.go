@@ -17,7 +17,7 @@ import (
 )
 
 // ReplicaCount is the number of hosts that store each partition.
-const ReplicaCount = 3
+const ReplicaCount = topology.CopyCount
 
 // Reasons not to choose a node. Each outweighs all of those before it.
 const (

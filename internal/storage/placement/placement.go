@@ -16,7 +16,7 @@ import (
 )
 
 // CopyCount is the number of hosts that store each segment.
-const CopyCount = 3
+const CopyCount = topology.CopyCount
 
 // Table is an immutable list of storage nodes, sorted by name.
 type Table []topology.Node

@@ -45,7 +45,7 @@ type snapshot struct {
 	view           catalog.View
 	holders        holderMap
 	live, eligible []topology.NodeName
-	redundancy     Redundancy
+	redundancy     topology.Redundancy
 	createdAt      time.Time
 }
 

@@ -31,14 +31,10 @@ type task struct {
 	copyCount int
 }
 
-// Redundancy counts segments by the number of live hosts that hold a copy. The
-// last element includes segments with surplus copies.
-type Redundancy [placement.CopyCount + 1]uint64
-
 // MeasureRedundancy counts the segments in holders, with live as the only nodes.
 // An index that is absent below the highest one is a segment without copies.
-func MeasureRedundancy(holders holderMap, live placement.Table) Redundancy {
-	var redundancy Redundancy
+func MeasureRedundancy(holders holderMap, live placement.Table) topology.Redundancy {
+	var redundancy topology.Redundancy
 	var segmentCount uint64
 	for index, names := range holders {
 		redundancy[live.Select(names).CountHosts()]++
@@ -47,18 +43,6 @@ func MeasureRedundancy(holders holderMap, live placement.Table) Redundancy {
 	redundancy[0] += segmentCount - uint64(len(holders))
 	return redundancy
 }
-
-// CountBelow returns the number of segments with fewer than copyCount copies.
-func (r Redundancy) CountBelow(copyCount int) uint64 {
-	var total uint64
-	for _, segmentCount := range r[:min(copyCount, len(r))] {
-		total += segmentCount
-	}
-	return total
-}
-
-// CountSegments returns the number of all segments.
-func (r Redundancy) CountSegments() uint64 { return r.CountBelow(len(r)) }
 
 // planRepairs returns a task for each segment that is on fewer hosts or zones
 // than eligible allows, or has a copy to remove; fewest live copies first.

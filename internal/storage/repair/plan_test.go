@@ -39,7 +39,7 @@ func TestRepairsAreOrderedByFewestCopies(t *testing.T) {
 	checkPlan(t, planRepairs(holders, live, live), 1, 2, 3)
 	// While e and f may be restarting, their copies are not replaced.
 	checkPlan(t, planRepairs(holders, live, table), 3)
-	if actual, expected := MeasureRedundancy(holders, live), (Redundancy{1, 1, 1, 2}); actual != expected {
+	if actual, expected := MeasureRedundancy(holders, live), (topology.Redundancy{1, 1, 1, 2}); actual != expected {
 		t.Errorf("redundancy is %v, expected %v", actual, expected)
 	}
 }

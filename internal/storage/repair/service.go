@@ -72,10 +72,10 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 // GetRedundancy returns a log's latest figures, if this node coordinates it.
-func (s *Service) GetRedundancy(logID ct.LogID) (Redundancy, error) {
+func (s *Service) GetRedundancy(logID ct.LogID) (topology.Redundancy, error) {
 	latest, err := s.getSnapshot(logID)
 	if err != nil {
-		return Redundancy{}, err
+		return topology.Redundancy{}, err
 	}
 	return latest.redundancy, nil
 }
