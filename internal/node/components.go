@@ -22,7 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/lock"
 	"navarretrust.example/tilelog/internal/lock/member"
 	"navarretrust.example/tilelog/internal/marker"
-	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/operator/operatorserver"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/public"
 	"navarretrust.example/tilelog/internal/read"
@@ -90,7 +90,7 @@ func (n *node) joinDataPath(name string) string { return filepath.Join(n.config.
 func (n *node) openComponents(ctx context.Context) (*components, error) {
 	c := &components{
 		pool:       peer.NewPool(n.credentials),
-		peerServer: peer.NewServer(n.credentials, operator.NewAuditOptions(slog.Default())...),
+		peerServer: peer.NewServer(n.credentials, operatorserver.NewAuditOptions(slog.Default())...),
 		tasks:      map[string]func(context.Context) error{},
 	}
 	n.setStartupStep("the check that this node is not running elsewhere")

@@ -9,24 +9,25 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/operator/operatorserver"
 )
 
 // tombstoneDirectory has one empty file for each log ID whose storage was deleted.
 const tombstoneDirectory = "retired"
 
 func (n *node) openOperatorService(c *components) error {
-	operator.RegisterServer(c.peerServer, operator.ServerOptions{
+	operatorserver.RegisterServer(c.peerServer, operatorserver.ServerOptions{
 		Registry:     c.registry,
 		Roots:        c.roots,
 		RetireShard:  n.retireShard,
-		DescribeNode: func() operator.NodeDescription { return n.describeNode(c) },
+		DescribeNode: func() operatorpb.NodeDescription { return n.describeNode(c) },
 	})
 	return nil
 }
 
-func (n *node) describeNode(c *components) operator.NodeDescription {
-	description := operator.NodeDescription{WriteSetSize: n.config.WriteSetSize, CertificateExpiry: n.credentials.Certificate().NotAfter}
+func (n *node) describeNode(c *components) operatorpb.NodeDescription {
+	description := operatorpb.NodeDescription{WriteSetSize: n.config.WriteSetSize, CertificateExpiry: n.credentials.Certificate().NotAfter}
 	_, description.Waiting = c.refreshState()
 	for _, log := range n.keys.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])

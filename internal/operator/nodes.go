@@ -61,7 +61,7 @@ func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name top
 		return err
 	}
 	return waitUntilDone(ctx, progress, func() ([]string, error) {
-		pending := listDuties(c.describeShards(ctx), name)
+		pending := listDependentShards(c.describeShards(ctx), name)
 		// Another node may have failed, or begun to drain, since the first check.
 		if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {
 			pending = append(pending, err.Error())
@@ -90,7 +90,7 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 		pending, err := c.listMissingCopies(ctx, name)
 		row, _ := c.Table.FindNode(name) // checkRemoval reports an unknown node.
 		pending.addIf(row.State != topology.StateDown, "the cluster has not yet marked the node down")
-		return append(pending, listDuties(shards, name)...), err
+		return append(pending, listDependentShards(shards, name)...), err
 	})
 	if err != nil {
 		return fmt.Errorf("node %s is not removed: %w", name, err)
@@ -159,12 +159,12 @@ func (c *Connection) callAnyNode(ctx context.Context, nodes []NodeStatus, call f
 	return errors.Join(errs...)
 }
 
-// listDuties lists the shards that depend on the named node, or may do so.
-func listDuties(shards []ShardStatus, name topology.NodeName) (duties problemList) {
+// listDependentShards lists the shards that depend on the named node, or may do so.
+func listDependentShards(shards []ShardStatus, name topology.NodeName) (dependencies problemList) {
 	for _, shard := range shards {
-		duties.addIf(shard.State == ShardUnavailable, "%s", shard.Error)
-		duties.addIf(shard.Sequencer == name, "the node is the sequencer of shard %s", shard.Name)
-		duties.addIf(slices.Contains(shard.WriteSet, name), "the node is in the write set of shard %s", shard.Name)
+		dependencies.addIf(shard.State == ShardUnavailable, "%s", shard.Error)
+		dependencies.addIf(shard.Sequencer == name, "the node is the sequencer of shard %s", shard.Name)
+		dependencies.addIf(slices.Contains(shard.WriteSet, name), "the node is in the write set of shard %s", shard.Name)
 	}
-	return duties
+	return dependencies
 }

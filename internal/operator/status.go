@@ -16,7 +16,6 @@ import (
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -29,32 +28,16 @@ const (
 	minCertificateLifetime = 30 * 24 * time.Hour
 )
 
-// NodeDescription is what a node says about itself.
-type NodeDescription struct {
-	// Version is the release of the running process.
-	Version string `json:"version,omitempty"`
-	// Waiting is empty exactly when the node is ready.
-	Waiting           []string  `json:"waiting,omitempty"`
-	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
-	// LogIDs and WriteSetSize are from the configuration that the node started with.
-	LogIDs       [][]byte `json:"log_ids,omitempty"`
-	WriteSetSize int      `json:"write_set_size,omitempty"`
-	// EvidenceSourceCount counts the witnesses and the mirror. Only a sequencer node sets it.
-	EvidenceSourceCount *int `json:"evidence_source_count,omitempty"`
-	// LaggingEvidence describes the witnesses and mirrors that the node fails to keep current.
-	LaggingEvidence []string `json:"lagging_evidence,omitempty"`
-}
-
-func (d NodeDescription) hasLog(log *ct.Log) bool {
-	return slices.ContainsFunc(d.LogIDs, func(id []byte) bool { return bytes.Equal(id, log.ID[:]) })
-}
-
 // NodeStatus is a row of the membership table, with the State that the node itself
 // reports. A node that does not answer is down, and has no description.
 type NodeStatus struct {
 	topology.Node
-	NodeDescription
+	operatorpb.NodeDescription
 	Error string `json:"error,omitempty"`
+}
+
+func (node NodeStatus) hasLog(log *ct.Log) bool {
+	return slices.ContainsFunc(node.LogIDs, func(id []byte) bool { return bytes.Equal(id, log.ID[:]) })
 }
 
 // ShardState is a shard's stage in its lifecycle.
@@ -106,7 +89,7 @@ func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeS
 	retriesConnection := node.State != topology.StateDown && len(c.Table.Nodes()) > maxConcurrentCalls
 	document, err := connectNode(c.Pool, node.Name).DescribeNode(ctx, &operatorpb.Empty{}, grpc.WaitForReady(retriesConnection))
 	status := NodeStatus{Node: node}
-	switch status.NodeDescription, err = decodeDocument[NodeDescription](node.Name, document, err); {
+	switch status.NodeDescription, err = decodeDocument[operatorpb.NodeDescription](node.Name, document, err); {
 	case err != nil:
 		status.State, status.Error = topology.StateDown, err.Error()
 	case len(status.Waiting) > 0:
@@ -204,23 +187,6 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	return status
 }
 
-// problemList collects the messages of the conditions that hold.
-type problemList []string
-
-func (p *problemList) addIf(condition bool, format string, arguments ...any) {
-	if condition {
-		*p = append(*p, fmt.Sprintf(format, arguments...))
-	}
-}
-
-func (node NodeStatus) listWaits() (problems problemList) {
-	problems.addIf(node.State == topology.StateDown, "node %s does not answer at %s", node.Name, node.Address)
-	for _, reason := range node.Waiting {
-		problems = append(problems, fmt.Sprintf("node %s is waiting: %s", node.Name, reason))
-	}
-	return problems
-}
-
 // listMissingEvidence names the sequencer nodes that would neither ask nor update a
 // source that another node has.
 func listMissingEvidence(nodes []NodeStatus) (problems problemList) {
@@ -233,41 +199,5 @@ func listMissingEvidence(nodes []NodeStatus) (problems problemList) {
 		problems.addIf(*node.EvidenceSourceCount < expected,
 			"node %s has %d sources of outside evidence, expected %d; install its current bundle and restart it", node.Name, *node.EvidenceSourceCount, expected)
 	}
-	return problems
-}
-
-func (c *Connection) listNodeProblems(node NodeStatus) []string {
-	problems := node.listWaits()
-	if node.State == topology.StateDown {
-		return problems
-	}
-	problems.addIf(time.Until(node.CertificateExpiry) < minCertificateLifetime,
-		"the certificate of node %s expires on %s", node.Name, node.CertificateExpiry.Format(time.DateOnly))
-	problems.addIf(node.WriteSetSize != c.Config.WriteSetSize,
-		"node %s has write_set_size %d, expected %d; install its current bundle and restart it", node.Name, node.WriteSetSize, c.Config.WriteSetSize)
-	for _, log := range c.Logs {
-		problems.addIf(!node.hasLog(log), "node %s lacks shard %s; install its current bundle and restart it", node.Name, log.Name)
-	}
-	return problems
-}
-
-func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) (problems problemList) {
-	switch shard.State {
-	case ShardNotCreated:
-		if slices.Contains(c.Config.ImportedShards, shard.Name) {
-			return problemList{fmt.Sprintf("shard %s is not created until `tilelog import cutover`", shard.Name)}
-		}
-		return problemList{fmt.Sprintf("shard %s is not created", shard.Name)}
-	case ShardUnavailable:
-		return problemList{shard.Error}
-	default:
-	}
-	age, copyCount := now.Sub(shard.CheckpointTime), min(c.Config.WriteSetSize, placement.CopyCount)
-	problems.addIf(age > maxCheckpointAge, "the checkpoint of shard %s is %s old", shard.Name, age.Round(time.Second))
-	problems.addIf(len(shard.WriteSet) < c.Config.WriteSetSize,
-		"the write set of shard %s has %d members, expected %d", shard.Name, len(shard.WriteSet), c.Config.WriteSetSize)
-	segmentCount, partitionCount := shard.Segments.CountBelow(copyCount), shard.Partitions.CountBelow(copyCount)
-	problems.addIf(segmentCount > 0, "%d segments of shard %s have fewer than %d copies", segmentCount, shard.Name, copyCount)
-	problems.addIf(partitionCount > 0, "%d index partitions of shard %s have fewer than %d current copies", partitionCount, shard.Name, copyCount)
 	return problems
 }

@@ -1,4 +1,6 @@
-package operator
+// Package operatorserver is a node's side of package operator: it answers and
+// logs the calls of operators.
+package operatorserver
 
 import (
 	"context"
@@ -21,7 +23,7 @@ import (
 // ServerOptions configures a node's side of the operator's calls.
 type ServerOptions struct {
 	Registry     *cluster.Registry
-	DescribeNode func() NodeDescription
+	DescribeNode func() operatorpb.NodeDescription
 	RetireShard  func(ct.ShardName, ct.LogID) error
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
@@ -50,7 +52,7 @@ func (s *server) ListNodes(ctx context.Context, _ *operatorpb.Empty) (*operatorp
 }
 
 func (s *server) DescribeNode(ctx context.Context, _ *operatorpb.Empty) (*operatorpb.Document, error) {
-	return encodeDocument(ctx, func() NodeDescription {
+	return encodeDocument(ctx, func() operatorpb.NodeDescription {
 		description := s.options.DescribeNode()
 		description.Version = version.Get()
 		return description
