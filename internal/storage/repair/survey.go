@@ -22,6 +22,9 @@ import (
 // node, so that a cluster's start costs the lock a bounded number of records a second.
 const surveyIntervalPerNode = 500 * time.Microsecond
 
+// maxPrecautionaryCalls bounds the nodes that a survey asks while no segment lacks copies.
+const maxPrecautionaryCalls = 16
+
 // surveyor finds the segments of one log that a starting node may have lost
 // without knowing it, because the lock lost the record of its copies.
 type surveyor struct {
@@ -87,7 +90,10 @@ func (s *surveyor) runSurvey(ctx context.Context) (*storagepb.SurveyResult, erro
 		// After a cold start, running nodes may be marked down.
 		return isSilent(node) && !deficient.IsEmpty()
 	})
-	if len(asked) > 0 {
+	// While a large cluster starts, most nodes have no record yet. If every sealed segment has its
+	// copies, they could report only a segment that a WAL still has.
+	isUnnecessary := s.options.LockNeverRollsBack && deficient.IsEmpty() && len(asked) > maxPrecautionaryCalls
+	if len(asked) > 0 && !isUnnecessary {
 		maps.Copy(view, s.options.Client.ReadInventories(ctx, s.log.ID, asked.Names()))
 		deficient = listDeficient(view, table, sealedSize, requiredCopies)
 	}
