@@ -34,7 +34,12 @@ func (r *run) newClient(ctx context.Context) *client {
 			ConnPoolStrategy:          fasthttp.LIFO,
 			DisablePathNormalizing:    true,
 			DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-				return dialScoped(ctx, address, timeout)
+				connection, err := dialScoped(ctx, address, timeout)
+				if err != nil {
+					return nil, err
+				}
+				// The TLS handshake runs within the first write, before fasthttp sets a read deadline.
+				return connection, connection.SetReadDeadline(time.Now().Add(timeout))
 			},
 		})
 	}

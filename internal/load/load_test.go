@@ -160,3 +160,17 @@ func TestKeyMixShares(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptTimeoutCoversTLSHandshake(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addEndpoint(f.log.ServeHTTP)
+	// The kernel accepts connections for a server that has not started, as for a paused one.
+	silent := httptest.NewUnstartedServer(nil)
+	silent.URL = "https://" + silent.Listener.Addr().String()
+	f.addServer(silent)
+	f.options.AttemptTimeout, f.options.DrainTimeout = time.Second, 20*time.Second
+	if report := f.runLoad(); report.Unanswered > 0 || report.TransportErrors == 0 {
+		t.Errorf("expected timeouts, and a receipt for every submission:\n%s", report)
+	}
+}
