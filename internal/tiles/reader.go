@@ -25,7 +25,7 @@ const (
 	recentCacheBytes        = 64 << 20
 	sealedCacheBytes        = 16 << 20
 	partialCacheBytes       = 16 << 20
-	authenticatedCacheBytes = 64 << 20
+	authenticatedCacheBytes = 16 << 20
 	issuerCacheBytes        = 4 << 20
 	edgeCacheBytes          = 16 << 20
 
