@@ -20,20 +20,33 @@ type precomputeFunc func(publicKey []byte) (verifyFunc, error)
 // table. On P-256 it has a mixed addition in assembly that nistec does not export.
 const useScalarBaseMult = 0
 
-// The window sizes are compared in journal/signature-verification.md.
-var precomputeByCurve = map[elliptic.Curve]precomputeFunc{
-	elliptic.P256(): newPrecomputeFunc(nistec.NewP256Point, elliptic.P256().Params().N, useScalarBaseMult, 11),
-	elliptic.P384(): newPrecomputeFunc(nistec.NewP384Point, elliptic.P384().Params().N, 12, 9),
+// tableOptions are compared in journal/signature-verification.md.
+type tableOptions struct {
+	generatorWindowBits, keyWindowBits int
+	// isPaced spreads the build over time, so that it delays no request.
+	isPaced bool
+}
+
+var precomputeByCurve = map[elliptic.Curve][]precomputeFunc{
+	elliptic.P256(): {
+		narrowTier: newPrecomputeFunc(nistec.NewP256Point, elliptic.P256(), tableOptions{useScalarBaseMult, 6, false}),
+		wideTier:   newPrecomputeFunc(nistec.NewP256Point, elliptic.P256(), tableOptions{useScalarBaseMult, 11, true}),
+	},
+	elliptic.P384(): {
+		narrowTier: newPrecomputeFunc(nistec.NewP384Point, elliptic.P384(), tableOptions{7, 6, false}),
+		wideTier:   newPrecomputeFunc(nistec.NewP384Point, elliptic.P384(), tableOptions{12, 9, true}),
+	},
 }
 
 // newPrecomputeFunc serves a curve whose order fills a whole number of bytes.
 // The generator's table is shared by all keys, and built with the first one.
-func newPrecomputeFunc[T any, P point[T]](newPoint func() P, order *big.Int, generatorWindowBits, keyWindowBits int) precomputeFunc {
+func newPrecomputeFunc[T any, P point[T]](newPoint func() P, curve elliptic.Curve, options tableOptions) precomputeFunc {
+	order := curve.Params().N
 	getGeneratorTable := sync.OnceValue(func() *table[T, P] {
-		if generatorWindowBits == useScalarBaseMult {
+		if options.generatorWindowBits == useScalarBaseMult {
 			return nil
 		}
-		return newTable(newPoint, P(newPoint().SetGenerator()), order.BitLen(), generatorWindowBits)
+		return newTable(newPoint, P(newPoint().SetGenerator()), order.BitLen(), options.generatorWindowBits, options.isPaced)
 	})
 	return func(publicKey []byte) (verifyFunc, error) {
 		keyPoint, err := newPoint().SetBytes(publicKey)
@@ -44,7 +57,7 @@ func newPrecomputeFunc[T any, P point[T]](newPoint func() P, order *big.Int, gen
 			newPoint:       newPoint,
 			order:          order,
 			generatorTable: getGeneratorTable(),
-			keyTable:       newTable(newPoint, P(keyPoint), order.BitLen(), keyWindowBits),
+			keyTable:       newTable(newPoint, P(keyPoint), order.BitLen(), options.keyWindowBits, options.isPaced),
 		}
 		return key.verify, nil
 	}

@@ -39,8 +39,8 @@ func checkTable[T any, P interface {
 	Equal(q *T) int
 }](t *testing.T, newPoint func() P, order *big.Int) {
 	var tables []*table[T, P]
-	for _, windowBits := range []int{2, 5, 8, 9, 11, 12} {
-		tables = append(tables, newTable(newPoint, P(newPoint().SetGenerator()), order.BitLen(), windowBits))
+	for _, windowBits := range []int{2, 6, 7, 8, 9, 11, 12} {
+		tables = append(tables, newTable(newPoint, P(newPoint().SetGenerator()), order.BitLen(), windowBits, false))
 	}
 	for _, scalar := range listEdgeScalars(order) {
 		expected := testutil.Must(newPoint().ScalarBaseMult(encodeScalar(order, scalar)))
@@ -60,11 +60,16 @@ func TestTableAgreesWithScalarBaseMult(t *testing.T) {
 
 type testKey struct {
 	*ecdsa.PrivateKey
-	verify verifyFunc
+	// verifiers has one element per tier.
+	verifiers []verifyFunc
 }
 
 func newTestKey(key *ecdsa.PrivateKey) testKey {
-	return testKey{key, testutil.Must(precomputeByCurve[key.Curve](testutil.Must(key.PublicKey.Bytes())))}
+	result := testKey{PrivateKey: key}
+	for _, precompute := range precomputeByCurve[key.Curve] {
+		result.verifiers = append(result.verifiers, testutil.Must(precompute(testutil.Must(key.PublicKey.Bytes()))))
+	}
+	return result
 }
 
 func derivePrivateKey(curve elliptic.Curve, secret *big.Int) *ecdsa.PrivateKey {
@@ -75,8 +80,10 @@ func derivePrivateKey(curve elliptic.Curve, secret *big.Int) *ecdsa.PrivateKey {
 func (k testKey) compareVerifiers(t *testing.T, digest, signature []byte) bool {
 	t.Helper()
 	expected := ecdsa.VerifyASN1(&k.PublicKey, digest, signature)
-	if k.verify(digest, signature) != expected {
-		t.Fatalf("key %x, digest %x, signature %x: expected %t", testutil.Must(k.PublicKey.Bytes()), digest, signature, expected)
+	for tier, verify := range k.verifiers {
+		if verify(digest, signature) != expected {
+			t.Fatalf("tier %d, key %x, digest %x, signature %x: expected %t", tier, testutil.Must(k.PublicKey.Bytes()), digest, signature, expected)
+		}
 	}
 	return expected
 }

@@ -3,6 +3,13 @@ package sigverify
 import (
 	"math/big"
 	"math/bits"
+	"time"
+)
+
+// A paced build uses about a tenth of a processor on P-384.
+const (
+	pointsPerPause = 256
+	buildPause     = 5 * time.Millisecond
 )
 
 // point is a pointer to a filippo.io/nistec point. Add is complete: it is
@@ -27,7 +34,7 @@ type table[T any, P point[T]] struct {
 	rows [][]T
 }
 
-func newTable[T any, P point[T]](newPoint func() P, base P, scalarBits, windowBits int) *table[T, P] {
+func newTable[T any, P point[T]](newPoint func() P, base P, scalarBits, windowBits int, isPaced bool) *table[T, P] {
 	// The last window has fewer than windowBits bits, so it absorbs a carry.
 	rows := make([][]T, scalarBits/windowBits+1)
 	step := P(newPoint().Set(base))
@@ -37,6 +44,9 @@ func newTable[T any, P point[T]](newPoint func() P, base P, scalarBits, windowBi
 		for j := range rows[i] {
 			rows[i][j] = *newPoint().Add(previous, step)
 			previous = &rows[i][j]
+			if isPaced && j%pointsPerPause == 0 {
+				time.Sleep(buildPause)
+			}
 		}
 		step.Double(previous)
 	}

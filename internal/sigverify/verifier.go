@@ -12,13 +12,29 @@ import (
 const (
 	// maxTableCount bounds memory: a key's table takes at most 2.3 MiB.
 	maxTableCount = 16
-	// minUseCount is the use count at which a key qualifies for a table. Building
-	// one costs up to 180 ordinary verifications.
-	minUseCount = 256
 	// Use counts are halved every decayInterval verifications, so at most twice
 	// that many keys are tracked.
 	decayInterval = 1 << 14
 )
+
+// tier is a size of table. A key gets each in turn.
+type tier int
+
+const (
+	narrowTier tier = iota
+	wideTier
+	tierCount
+)
+
+// minUseCounts are the use counts at which a key qualifies for each tier. Building
+// its table costs about 10 ordinary verifications, and up to 180.
+var minUseCounts = [tierCount]int{narrowTier: 8, wideTier: 256}
+
+// keyState is zero for a key without a table.
+type keyState struct {
+	verify   verifyFunc
+	nextTier tier
+}
 
 // ECDSAKey is an ECDSA public key on any curve.
 type ECDSAKey struct {
@@ -37,14 +53,14 @@ func NewECDSAKey(key *ecdsa.PublicKey) (*ECDSAKey, error) {
 }
 
 // Verifier keeps tables for the most frequently used P-256 and P-384 keys. They
-// are built in the background, one at a time; until then a key uses crypto/ecdsa.
-// The zero value is ready for concurrent use.
+// are built in the background, one per tier at a time; until then a key uses
+// crypto/ecdsa. The zero value is ready for concurrent use.
 type Verifier struct {
 	mutex             sync.Mutex
 	useCounts         map[string]int
-	tables            map[string]verifyFunc
+	tables            map[string]keyState
 	verificationCount uint64
-	isBuilding        bool
+	isBuilding        [tierCount]bool
 }
 
 // VerifyECDSA is equivalent to ecdsa.VerifyASN1.
@@ -64,19 +80,20 @@ func (v *Verifier) recordUse(key *ECDSAKey) verifyFunc {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.useCounts == nil {
-		v.useCounts, v.tables = map[string]int{}, map[string]verifyFunc{}
+		v.useCounts, v.tables = map[string]int{}, map[string]keyState{}
 	}
 	if v.verificationCount++; v.verificationCount%decayInterval == 0 {
 		v.halveUseCounts()
 	}
 	useCount := v.useCounts[key.encoded] + 1
 	v.useCounts[key.encoded] = useCount
-	verify := v.tables[key.encoded]
-	if verify == nil && useCount >= minUseCount && !v.isBuilding && v.reserveTable(useCount) {
-		v.isBuilding = true
-		go v.buildTable(precompute, key.encoded)
+	state := v.tables[key.encoded]
+	if next := state.nextTier; next < tierCount && useCount >= minUseCounts[next] && !v.isBuilding[next] &&
+		(state.verify != nil || v.reserveTable(useCount)) {
+		v.isBuilding[next] = true
+		go v.buildTable(precompute[next], key.encoded, next)
 	}
-	return verify
+	return state.verify
 }
 
 func (v *Verifier) halveUseCounts() {
@@ -102,12 +119,13 @@ func (v *Verifier) reserveTable(useCount int) bool {
 	return len(v.tables) < maxTableCount
 }
 
-func (v *Verifier) buildTable(precompute precomputeFunc, key string) {
+func (v *Verifier) buildTable(precompute precomputeFunc, key string, built tier) {
 	verify, err := precompute([]byte(key))
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.isBuilding = false
-	if err == nil {
-		v.tables[key] = verify
+	v.isBuilding[built] = false
+	// The key's narrow table may have been evicted meanwhile.
+	if err == nil && v.tables[key].nextTier == built {
+		v.tables[key] = keyState{verify, built + 1}
 	}
 }

@@ -9,9 +9,14 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"navarretrust.example/tilelog/internal/testutil"
 )
+
+const maxBuildDuration = time.Minute
+
+var minUseCount = minUseCounts[wideTier]
 
 type signedDigest struct {
 	key               *ECDSAKey
@@ -34,7 +39,7 @@ func TestResultsDoNotDependOnTables(t *testing.T) {
 		for _, curve := range []elliptic.Curve{elliptic.P256(), elliptic.P256(), elliptic.P224()} {
 			samples = append(samples, signRandomDigest(generateKey(curve)))
 		}
-		for _, repeatCount := range []int{minUseCount / 2, 1} {
+		for _, repeatCount := range []int{minUseCounts[narrowTier], minUseCount / 2, 1} {
 			var group sync.WaitGroup
 			for _, sample := range samples {
 				for _, other := range samples {
@@ -49,12 +54,13 @@ func TestResultsDoNotDependOnTables(t *testing.T) {
 			}
 			group.Wait()
 			for _, sample := range samples {
-				synctest.Wait()
+				time.Sleep(maxBuildDuration)
 				verifier.recordUse(sample.key)
 			}
+			time.Sleep(maxBuildDuration)
 		}
-		if len(verifier.tables) != 2 {
-			t.Errorf("%d tables, expected one for each P-256 key", len(verifier.tables))
+		if len(verifier.tables) != 2 || verifier.tables[samples[1].key.encoded].nextTier != tierCount {
+			t.Errorf("%d tables, expected a wide one for each P-256 key", len(verifier.tables))
 		}
 	})
 }
@@ -68,20 +74,20 @@ func TestTablesFollowUseCounts(t *testing.T) {
 			for range useCount {
 				verifier.recordUse(key)
 			}
-			synctest.Wait()
-			if hasTable := verifier.tables[key.encoded] != nil; hasTable != expectsTable || len(verifier.tables) > maxTableCount {
+			time.Sleep(maxBuildDuration)
+			if hasTable := verifier.tables[key.encoded].verify != nil; hasTable != expectsTable || len(verifier.tables) > maxTableCount {
 				t.Fatalf("after %d uses: has a table is %t, expected %t; %d tables", useCount, hasTable, expectsTable, len(verifier.tables))
 			}
 			return key
 		}
-		useNewKey(minUseCount-1, false)
+		useNewKey(minUseCounts[narrowTier]-1, false)
 		leastUsed := useNewKey(minUseCount, true)
 		for range maxTableCount - 1 {
 			useNewKey(3*minUseCount, true)
 		}
 		useNewKey(2*minUseCount, false)
 		useNewKey(12*decayInterval, true)
-		if verifier.tables[leastUsed.encoded] != nil || len(verifier.useCounts) != 1 {
+		if verifier.tables[leastUsed.encoded].verify != nil || len(verifier.useCounts) != 1 {
 			t.Fatalf("the least used key kept its table, or idle keys are among the %d tracked", len(verifier.useCounts))
 		}
 		useNewKey(minUseCount, true)
@@ -107,8 +113,10 @@ func BenchmarkECDSA(b *testing.B) {
 		var keys [8]*ecdsa.PrivateKey
 		for index := range keys {
 			keys[index] = generateKey(curve)
-			for s := signRandomDigest(keys[index]); verifier.recordUse(s.key) == nil; {
-				verifier.VerifyECDSA(s.key, s.digest, s.signature)
+			key := signRandomDigest(keys[index]).key
+			verifier.recordUse(key)
+			for built := range tierCount {
+				verifier.buildTable(precomputeByCurve[curve][built], key.encoded, built)
 			}
 		}
 		zipf := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 2)), 1.1, 1, uint64(len(keys)-1))
