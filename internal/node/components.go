@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -64,7 +63,7 @@ type components struct {
 	index        *dedup.Index
 	roots        *roots.Manager
 	submissions  *submit.Handler
-	publicServer *http.Server
+	publicServer *public.Server
 
 	publicListener net.Listener
 

@@ -90,7 +90,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	if c.publicServer != nil {
-		go n.serveListener("listen.public", c.publicListener, c.servePublic)
+		go n.serveListener("listen.public", c.publicListener, c.publicServer.Serve)
 	}
 
 	// The components outlive ctx, because the handover needs them.

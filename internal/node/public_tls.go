@@ -2,13 +2,11 @@ package node
 
 import (
 	"fmt"
-	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/public"
 	"navarretrust.example/tilelog/internal/publictls"
 )
 
@@ -36,12 +34,4 @@ func (n *node) openPublicTLS(c *components) (err error) {
 		Name: "tilelog_public_certificate_expiry_timestamp_seconds", Help: "NotAfter of the public listener's certificate, or 0 until ACME has issued one.",
 	}, func() float64 { return float64(source.GetExpiry().Unix()) })
 	return nil
-}
-
-func (c *components) servePublic(listener net.Listener) error {
-	listener = public.WrapListener(listener)
-	if c.publicServer.TLSConfig != nil {
-		return c.publicServer.ServeTLS(listener, "", "")
-	}
-	return c.publicServer.Serve(listener)
 }

@@ -31,7 +31,7 @@ func BenchmarkReceipt(b *testing.B) {
 		b.RunParallel(func(iterations *testing.PB) {
 			for iterations.Next() {
 				response := deadlineRecorder{httptest.NewRecorder()}
-				f.server.Config.Handler.ServeHTTP(response, must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))))
+				f.server.router.ServeHTTP(response, must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))))
 				if response.Code != http.StatusOK {
 					b.Error(response.Body)
 				}

@@ -3,6 +3,7 @@ package public
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"time"
 
@@ -27,7 +28,7 @@ type Document struct {
 // NewHandler returns a value for Options.Routes.
 func (d Document) NewHandler(refusals *refusal.Writer) http.Handler {
 	type result struct {
-		body   []byte
+		body   string
 		err    error
 		expiry time.Time
 	}
@@ -36,7 +37,7 @@ func (d Document) NewHandler(refusals *refusal.Writer) http.Handler {
 		ctx, cancel := context.WithTimeout(context.Background(), documentTimeout)
 		defer cancel()
 		body, err := d.Build(ctx)
-		return result{body, err, time.Now().Add(documentLifetime)}, nil
+		return result{string(body), err, time.Now().Add(documentLifetime)}, nil
 	}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if err := refusal.RequireMethod(response, request, http.MethodGet); err != nil {
@@ -52,6 +53,6 @@ func (d Document) NewHandler(refusals *refusal.Writer) http.Handler {
 		response.Header().Set("Content-Type", d.ContentType)
 		response.Header().Set("Cache-Control", "no-store")
 		response.Header().Set("X-Content-Type-Options", "nosniff")
-		_, _ = response.Write(current.body)
+		_, _ = io.WriteString(response, current.body)
 	})
 }

@@ -3,6 +3,7 @@ package public
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
@@ -128,18 +129,30 @@ func (b *backend) describeShard(ctx context.Context, name ct.ShardName) (descrip
 // fixture is the public server of one node, on loopback.
 type fixture struct {
 	*backend
-	test    testing.TB
-	server  *httptest.Server
-	roots   *roots.Store
-	metrics *prometheus.Registry
-	submit  *submit.Handler
+	test         testing.TB
+	server       *Server
+	address, url string
+	client       *http.Client
+	// tlsConfig is the client's, and nil without TLS.
+	tlsConfig *tls.Config
+	roots     *roots.Store
+	metrics   *prometheus.Registry
+	submit    *submit.Handler
 }
 
-func newFixture(test testing.TB) *fixture {
+// The protocols over TLS are named as in ALPN.
+const (
+	plainHTTP1 = "plain"
+	tlsHTTP1   = "http/1.1"
+	tlsHTTP2   = "h2"
+)
+
+func newFixture(test testing.TB) *fixture { return newProtocolFixture(test, plainHTTP1, nil) }
+
+func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler) *fixture {
 	f := &fixture{
 		backend: &backend{Log: tilestest.NewLog(test), keys: map[ct.DedupKey]dedup.Result{}},
 		test:    test,
-		server:  httptest.NewUnstartedServer(nil),
 		roots:   roots.NewStore(must(roots.NewSet([][]byte{getIssuer(testca.P256).Chain[1]}, nil))),
 		metrics: prometheus.NewRegistry(),
 	}
@@ -150,15 +163,31 @@ func newFixture(test testing.TB) *fixture {
 		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
 		Congestion: congestion, DescribeShard: f.describeShard,
 	})
-	f.server.Config = NewServer(Options{
+	f.server = NewServer(Options{
 		Submit:   f.submit,
 		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
 		Refusals: refusals,
+		Routes:   routes,
 	})
-	f.server.Listener = WrapListener(f.server.Listener)
-	f.server.Start()
-	f.server.Client().CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	test.Cleanup(f.server.Close)
+	listener := must(new(net.ListenConfig).Listen(test.Context(), "tcp", "127.0.0.1:0"))
+	f.address = listener.Addr().String()
+	f.url = "http://" + f.address
+	if protocol != plainHTTP1 {
+		// This server only supplies a certificate.
+		source := httptest.NewTLSServer(nil)
+		source.Close()
+		f.server.TLSConfig = &tls.Config{Certificates: source.TLS.Certificates, NextProtos: []string{tlsHTTP2, tlsHTTP1}}
+		f.url, f.tlsConfig = "https://"+f.address, source.Client().Transport.(*http.Transport).TLSClientConfig
+	}
+	f.client = &http.Client{
+		Transport:     &http.Transport{TLSClientConfig: f.tlsConfig.Clone(), ForceAttemptHTTP2: protocol == tlsHTTP2},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	go func() { must(0, f.server.Serve(listener)) }()
+	test.Cleanup(func() {
+		f.client.CloseIdleConnections()
+		listener.Close()
+	})
 	return f
 }
 
@@ -185,8 +214,8 @@ type reply struct {
 }
 
 func (f *fixture) sendRequest(method, path, body string) reply {
-	request := must(http.NewRequestWithContext(f.test.Context(), method, f.server.URL+path, strings.NewReader(body)))
-	response, err := f.server.Client().Do(request)
+	request := must(http.NewRequestWithContext(f.test.Context(), method, f.url+path, strings.NewReader(body)))
+	response, err := f.client.Do(request)
 	if err != nil {
 		panic(err)
 	}
@@ -236,7 +265,10 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 // sendRaw writes text to a new connection, which stays open until the test ends.
 func (f *fixture) sendRaw(text string) net.Conn {
-	connection := must(new(net.Dialer).DialContext(f.test.Context(), "tcp", f.server.Listener.Addr().String()))
+	connection := must(new(net.Dialer).DialContext(f.test.Context(), "tcp", f.address))
+	if f.tlsConfig != nil {
+		connection = tls.Client(connection, &tls.Config{RootCAs: f.tlsConfig.RootCAs, ServerName: "127.0.0.1"})
+	}
 	f.test.Cleanup(func() { connection.Close() })
 	must(io.WriteString(connection, text))
 	return connection

@@ -1,51 +1,68 @@
 package public
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
+	"io"
+	"log/slog"
 	"net"
-	"os"
-	"sync/atomic"
+	"net/http"
+	"strings"
 	"time"
 )
 
-// WrapListener lets a server from NewServer answer 408 to a late header after a
-// connection's first request, which net/http does not tell from an idle timeout.
-func WrapListener(inner net.Listener) net.Listener { return listener{inner} }
+const acceptRetryDelay = 100 * time.Millisecond
 
-type listener struct{ net.Listener }
+// listener accepts TCP connections as *socket values, or with tlsConfig as tlsConnection values.
+type listener struct {
+	net.Listener
+	tlsConfig *tls.Config
+}
 
+// Accept retries errors such as EMFILE, on which fasthttp would stop serving.
 func (l listener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
-	if socket, ok := connection.(*net.TCPConn); ok {
-		return &watchedConnection{TCPConn: socket}, err
+	for {
+		connection, err := l.Listener.Accept()
+		if err == nil {
+			if connection = newSocket(connection.(*net.TCPConn)); l.tlsConfig != nil {
+				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}
+			}
+			return connection, nil
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		}
+		slog.Debug("accepting a public connection failed", "error", err)
+		time.Sleep(acceptRetryDelay)
 	}
-	return connection, err
 }
 
-// watchedConnection embeds the concrete type, whose other methods sendfile needs.
-type watchedConnection struct {
-	*net.TCPConn
-	// idle is nil while a request is in progress.
-	idle atomic.Pointer[idlePeriod]
+type tlsConnection struct{ *tls.Conn }
+
+// Handshake answers a plain HTTP request, where fasthttp would only close the connection.
+func (c tlsConnection) Handshake() error {
+	err := c.HandshakeContext(context.Background())
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		response := http.Response{StatusCode: http.StatusBadRequest, ProtoMajor: 1, Body: io.NopCloser(strings.NewReader("this port requires HTTPS\n"))}
+		_ = response.Write(notTLS.Conn) // An error means that the client has gone.
+	}
+	return err
 }
 
-type idlePeriod struct {
-	tracker *connectionTracker
-	// connection is the one that net/http uses, with TLS if any.
+// acceptedListener returns one connection, and then net.ErrClosed.
+type acceptedListener struct {
 	connection net.Conn
-	// headerDeadline is zero until a byte arrives. Only Read uses it.
-	headerDeadline time.Time
+	isAccepted bool
 }
 
-func (c *watchedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.TCPConn.Read(buffer)
-	switch idle := c.idle.Load(); {
-	case idle == nil:
-	case count > 0 && idle.headerDeadline.IsZero():
-		idle.headerDeadline = time.Now().Add(readTimeout)
-	case errors.Is(err, os.ErrDeadlineExceeded) && !idle.headerDeadline.IsZero():
-		_ = c.SetWriteDeadline(time.Now().Add(time.Second)) // An error means that the connection is closed.
-		idle.tracker.refuseLateHeader(idle.connection, idle.headerDeadline)
+func (l *acceptedListener) Accept() (net.Conn, error) {
+	if l.isAccepted {
+		return nil, net.ErrClosed
 	}
-	return count, err
+	l.isAccepted = true
+	return l.connection, nil
 }
+
+func (l *acceptedListener) Addr() net.Addr { return l.connection.LocalAddr() }
+func (*acceptedListener) Close() error     { return nil }

@@ -34,7 +34,7 @@ func readRealData(t testing.TB, path string) []byte {
 // newLogClient returns a client that verifies the signature of every SCT and STH.
 func (f *fixture) newLogClient() *client.LogClient {
 	options := jsonclient.Options{PublicKeyDER: must(x509.MarshalPKIXPublicKey(f.Signer.PublicKey))}
-	return must(client.New(f.server.URL+"/2027h1", f.server.Client(), options))
+	return must(client.New(f.url+"/2027h1", f.client, options))
 }
 
 func (f *fixture) submitWithClient(certificates [][]byte, isPrecertificate bool) {

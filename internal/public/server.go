@@ -4,11 +4,17 @@ package public
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/read"
@@ -17,7 +23,7 @@ import (
 )
 
 const (
-	// readTimeout covers a TLS handshake, and a request's header and body.
+	// readTimeout covers a TLS handshake, and a request's header.
 	readTimeout = 5 * time.Second
 	// writeTimeout disconnects stalled readers.
 	writeTimeout = 30 * time.Second
@@ -46,19 +52,62 @@ type Options struct {
 	Routes map[string]http.Handler
 }
 
+// Server serves the same handlers with net/http for HTTP/2 and with fasthttp, which
+// costs less CPU, for HTTP/1. See journal/http-server.md.
+type Server struct {
+	// TLSConfig, if set before Serve, enables TLS and HTTP/2.
+	TLSConfig *tls.Config
+
+	router      router
+	connections *connectionTracker
+	http1       *fasthttp.Server
+	http2       *http.Server
+}
+
 // NewServer returns a server that is not yet listening.
-func NewServer(options Options) *http.Server {
-	return &http.Server{
-		Handler:        &router{options},
-		ConnState:      newConnectionTracker(options.Refusals, maxConnections).observeState,
+func NewServer(options Options) *Server {
+	s := &Server{router: router{options}, connections: newConnectionTracker(options.Refusals, maxConnections)}
+	// Failed TLS handshakes are routine on a public listener.
+	logger := slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
+	s.http1 = s.newHTTP1Server(logger)
+	s.http2 = &http.Server{
+		Handler:        &s.router,
+		ConnState:      s.observeState,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
-		// Failed TLS handshakes are routine on a public listener.
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ErrorLog:       logger,
 	}
+	return s
+}
+
+func (s *Server) observeState(connection net.Conn, state http.ConnState) {
+	s.connections.observeState(getSocket(connection), state)
+}
+
+// Serve accepts TCP connections until Shutdown, and then returns nil.
+func (s *Server) Serve(tcp net.Listener) error {
+	s.http1.NextProto("h2", s.serveHTTP2)
+	return s.http1.Serve(listener{tcp, s.TLSConfig})
+}
+
+// serveHTTP2 returns once connection is closed.
+func (s *Server) serveHTTP2(connection net.Conn) error {
+	if err := s.http2.Serve(&acceptedListener{connection: connection.(tlsConnection).Conn}); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	<-getSocket(connection).clientContext.Done()
+	return nil
+}
+
+// Shutdown closes the listener and idle connections, and waits for the others.
+func (s *Server) Shutdown(ctx context.Context) error {
+	var group errgroup.Group
+	group.Go(func() error { return s.http2.Shutdown(ctx) })
+	group.Go(func() error { return s.http1.ShutdownWithContext(ctx) })
+	return group.Wait()
 }
 
 // router replaces http.ServeMux, which redirects non-canonical paths. Some

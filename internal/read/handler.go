@@ -195,12 +195,17 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	maps.Copy(response.Header(), result.header)
 	response.Header().Set("Content-Length", strconv.Itoa(length))
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
-	if request.Method != http.MethodHead {
-		h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-		h.writes.writeBody(response, segment.Extent{Content: result.body, File: result.file, Offset: result.offset})
+	if request.Method == http.MethodHead {
+		result.releaseBuffer()
+		return
 	}
-	if result.buffer != nil {
-		tileBuffers.Put(result.buffer)
+	h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
+	h.writes.writeBody(response, segment.Extent{Content: result.body, File: result.file, Offset: result.offset}, result.releaseBuffer)
+}
+
+func (r resource) releaseBuffer() {
+	if r.buffer != nil {
+		tileBuffers.Put(r.buffer)
 	}
 }
 

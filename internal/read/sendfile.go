@@ -12,9 +12,18 @@ import (
 // minSendfileBytes excludes hash tiles. See journal/read-path.md.
 const minSendfileBytes = 16 << 10
 
-// extentReader is the unsent part of a tile. net/http passes the TCP connection to
-// its WriteTo, or under TLS another writer.
-type extentReader struct{ segment.Extent }
+// extentReader is the unsent part of a response body.
+type extentReader struct {
+	segment.Extent
+	// socket is nil unless the body may be sent from File.
+	socket  syscall.RawConn
+	release func()
+}
+
+func (r *extentReader) Close() error {
+	r.release()
+	return nil
+}
 
 func (r *extentReader) skipBytes(count int) int {
 	r.Content, r.Offset = r.Content[count:], r.Offset+int64(count)
@@ -33,8 +42,8 @@ func (r *extentReader) Read(buffer []byte) (int, error) {
 // slow client causes no second, unverified read of the disk.
 func (r *extentReader) WriteTo(output io.Writer) (int64, error) {
 	sent := 0
-	if socket := getSocket(output); socket != nil {
-		_ = socket.Control(func(destination uintptr) {
+	if r.socket != nil {
+		_ = r.socket.Control(func(destination uintptr) {
 			_ = r.File.Control(func(source uintptr) {
 				sent, _ = unix.Sendfile(int(destination), int(source), new(r.Offset), len(r.Content))
 			})
@@ -45,12 +54,4 @@ func (r *extentReader) WriteTo(output io.Writer) (int64, error) {
 	}
 	written, err := output.Write(r.Content)
 	return int64(sent + r.skipBytes(written)), err
-}
-
-// getSocket returns nil unless output has a file descriptor.
-func getSocket(output io.Writer) (socket syscall.RawConn) {
-	if connection, ok := output.(syscall.Conn); ok {
-		socket, _ = connection.SyscallConn()
-	}
-	return socket
 }

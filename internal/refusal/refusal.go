@@ -44,6 +44,7 @@ var (
 	RequestTimeout   = Kind{http.StatusRequestTimeout, "request_timeout"}
 	BodyTooLarge     = Kind{http.StatusRequestEntityTooLarge, "body_too_large"}
 	ClientLimit      = Kind{http.StatusTooManyRequests, "client_limit"}
+	HeaderTooLarge   = Kind{http.StatusRequestHeaderFieldsTooLarge, "header_too_large"}
 
 	MemoryLimit          = Kind{http.StatusServiceUnavailable, "memory_limit"}
 	ConnectionLimit      = Kind{http.StatusServiceUnavailable, "connection_limit"}

@@ -29,6 +29,15 @@ import (
 // a CA has chosen another log.
 const holdTimeout = 1500 * time.Millisecond
 
+// BodyTimeout is the time after a request's header within which its body must arrive.
+const BodyTimeout = holdTimeout
+
+// HeaderTimer is the http.ResponseWriter of a server that may wait for the body
+// before it calls the handler.
+type HeaderTimer interface {
+	GetHeaderTime() time.Time
+}
+
 const (
 	endpointPrefix  = "ct/v1/"
 	addChainPath    = endpointPrefix + "add-chain"
@@ -159,8 +168,11 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	start := time.Now()
+	if timer, ok := response.(HeaderTimer); ok {
+		start = timer.GetHeaderTime()
+	}
 	deadline := start.Add(holdTimeout)
-	// The deadline also bounds net/http's draining of a refused request's body.
+	// The deadline also bounds the server's draining of a refused request's body.
 	if err := http.NewResponseController(response).SetReadDeadline(deadline); err != nil {
 		return err
 	}

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	maxBodyBytes      = 256 << 10
-	maxDiscardedBytes = 4 << 20
+	// MaxBodyBytes is the limit of a request body.
+	MaxBodyBytes = 256 << 10
 	// pooledBufferBytes holds a typical body of 3 to 8 KB.
 	pooledBufferBytes = 16 << 10
 	// requestBytes is what a typical request retains: the connection's buffers and
@@ -30,16 +30,12 @@ const (
 var (
 	buffers = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 
-	errBodyTooLarge = refusal.BodyTooLarge.Errorf("the request body exceeds %d bytes", maxBodyBytes)
+	errBodyTooLarge = refusal.BodyTooLarge.Errorf("the request body exceeds %d bytes", MaxBodyBytes)
 )
 
 // readChain returns the DER certificates of an add-chain or add-pre-chain request.
 func readChain(request *http.Request, deadline time.Time, reservation *admission.Reservation) ([][]byte, error) {
-	if request.ContentLength > maxBodyBytes {
-		// Closing with unread bytes resets the connection, which can destroy the response.
-		if request.ContentLength <= maxDiscardedBytes && request.Header.Get("Expect") == "" {
-			_, _ = io.Copy(io.Discard, request.Body)
-		}
+	if request.ContentLength > MaxBodyBytes {
 		return nil, errBodyTooLarge
 	}
 	if err := reservation.Grow(requestBytes, memoryLimitPercents[priorityPrecertificate]); err != nil {
@@ -64,7 +60,7 @@ func readBody(source io.Reader, body []byte, reservation *admission.Reservation)
 		count, err := source.Read(body[len(body):cap(body)])
 		body = body[:len(body)+count]
 		switch {
-		case len(body) > maxBodyBytes:
+		case len(body) > MaxBodyBytes:
 			return nil, errBodyTooLarge
 		case errors.Is(err, io.EOF):
 			return body, nil
@@ -73,7 +69,7 @@ func readBody(source io.Reader, body []byte, reservation *admission.Reservation)
 		case len(body) == cap(body):
 			// The decoded chain and a precertificate's entry take 2.25 times the body.
 			const expansion = 3
-			capacity := min(2*cap(body), maxBodyBytes+1)
+			capacity := min(2*cap(body), MaxBodyBytes+1)
 			if err := reservation.Grow(expansion*(capacity-cap(body)), memoryLimitPercents[priorityCertificate]); err != nil {
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"encoding/base64"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -22,19 +23,15 @@ func writeReceipt(response http.ResponseWriter, logID ct.LogID, signed receipt) 
 	body = strconv.AppendUint(append(body, `","timestamp":`...), uint64(signed.leaf.Timestamp()), 10)
 	body = base64.StdEncoding.AppendEncode(append(body, `,"extensions":"`...), signed.leaf.Extensions())
 	body = base64.StdEncoding.AppendEncode(append(body, `","signature":"`...), signed.signature)
-	writeJSON(response, append(body, `"}`...))
-}
-
-// writeJSON ignores write errors, which mean that the client has gone.
-func writeJSON(response http.ResponseWriter, body []byte) {
 	response.Header()["Content-Type"] = jsonContentType
-	_, _ = response.Write(body)
+	_, _ = response.Write(append(body, `"}`...)) // An error means that the client has gone.
 }
 
 // rootsResponse is the get-roots body of one root set.
 type rootsResponse struct {
-	set  *roots.Set
-	body []byte
+	set *roots.Set
+	// body is a string so that responses can share it.
+	body string
 }
 
 func (h *Handler) serveRoots(response http.ResponseWriter, request *http.Request) error {
@@ -47,11 +44,12 @@ func (h *Handler) serveRoots(response http.ResponseWriter, request *http.Request
 		if err != nil {
 			return err
 		}
-		cached = &rootsResponse{set, body}
+		cached = &rootsResponse{set, string(body)}
 		h.rootsResponse.Store(cached)
 	}
 	response.Header().Set("Cache-Control", "no-cache")
 	response.Header().Set("Content-Length", strconv.Itoa(len(cached.body)))
-	writeJSON(response, cached.body)
+	response.Header()["Content-Type"] = jsonContentType
+	_, _ = io.WriteString(response, cached.body)
 	return nil
 }

@@ -1,0 +1,100 @@
+package public
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	lingerDuration    = 1500 * time.Millisecond
+	maxDiscardedBytes = 4 << 20
+	// disconnectPollInterval exceeds the duration of a healthy request, which
+	// therefore costs no poll.
+	disconnectPollInterval = 400 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// socket is a client's connection, below TLS.
+type socket struct {
+	*net.TCPConn
+	remoteAddress string
+	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
+	readDeadline atomic.Int64
+	// hasUnreadInput delays Close, whose reset could destroy the last response.
+	hasUnreadInput atomic.Bool
+
+	// clientContext ends on Close, or once disconnectTimer finds that the client is gone.
+	clientContext   context.Context
+	cancel          context.CancelFunc
+	disconnectTimer *time.Timer
+	isWatched       atomic.Bool
+}
+
+func newSocket(connection *net.TCPConn) *socket {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &socket{TCPConn: connection, remoteAddress: connection.RemoteAddr().String(), clientContext: ctx, cancel: cancel}
+	s.disconnectTimer = time.AfterFunc(disconnectPollInterval, func() {
+		switch {
+		case !s.isWatched.Load():
+		case s.isDisconnected():
+			cancel()
+		default:
+			s.disconnectTimer.Reset(disconnectPollInterval)
+		}
+	})
+	return s
+}
+
+func getSocket(connection net.Conn) *socket {
+	if encrypted, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		connection = encrypted.NetConn()
+	}
+	return connection.(*socket)
+}
+
+func (s *socket) Close() error {
+	s.cancel()
+	if s.hasUnreadInput.Swap(false) && s.CloseWrite() == nil {
+		// Some clients read the response only after they have sent the whole request.
+		deadline := time.Now().Add(lingerDuration)
+		_ = s.SetReadDeadline(deadline) // If it fails, so does the read.
+		if _, err := io.CopyN(io.Discard, s, maxDiscardedBytes); err == nil {
+			time.Sleep(time.Until(deadline))
+		}
+	}
+	return s.TCPConn.Close()
+}
+
+func (s *socket) getReadDeadline() time.Time {
+	return processStart.Add(time.Duration(s.readDeadline.Load()))
+}
+
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	s.readDeadline.Store(int64(deadline.Sub(processStart)))
+	return s.TCPConn.SetReadDeadline(deadline)
+}
+
+func (s *socket) startDisconnectPolling() {
+	s.isWatched.Store(true)
+	s.disconnectTimer.Reset(disconnectPollInterval)
+}
+
+func (s *socket) stopDisconnectPolling() {
+	s.isWatched.Store(false)
+	s.disconnectTimer.Stop()
+}
+
+func (s *socket) isDisconnected() bool {
+	raw, _ := s.SyscallConn() // It fails only for a nil connection.
+	readyCount := 0
+	err := raw.Control(func(descriptor uintptr) {
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+	})
+	return err != nil || readyCount > 0
+}
