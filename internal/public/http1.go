@@ -77,6 +77,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	response, client := acquireResponse(exchange), getSocket(exchange.Conn())
 	client.startDisconnectPolling()
 	defer client.stopDisconnectPolling()
+	defer releaseRequest(&exchange.Request)
 	defer response.release()
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -108,6 +109,13 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 		request.Header = http.Header{fasthttp.HeaderXForwardedFor: hops}
 	}
 	s.router.ServeHTTP(response, request.WithContext(client.clientContext))
+}
+
+// releaseRequest drops the buffers that fasthttp would keep for the connection, which
+// grow to many times maxHeaderBytes.
+func releaseRequest(request *fasthttp.Request) {
+	*request.URI() = fasthttp.URI{}
+	request.Header = fasthttp.RequestHeader{}
 }
 
 // refuseUnreadable answers a request that fasthttp could not read.

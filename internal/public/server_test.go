@@ -207,3 +207,21 @@ func (l *failingListener) Accept() (net.Conn, error) {
 func TestAcceptErrorDoesNotStopTheServer(t *testing.T) {
 	require.NoError(t, NewServer(Options{}).Serve(new(failingListener)))
 }
+
+func TestIdleConnectionsDoNotRetainLargeHeaders(t *testing.T) {
+	const connectionCount, maxConnectionBytes = 100, 40 << 10
+	measureHeap := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second collection empties each sync.Pool.
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	f := newFixture(t)
+	text := "OPTIONS /" + strings.Repeat("x", 8000) + " HTTP/1.1\r\nHost: log\r\n" + strings.Repeat("a:b\r\n", 1600) + "\r\n"
+	before := measureHeap()
+	for range connectionCount {
+		require.Equal(t, http.StatusNoContent, readStatus(bufio.NewReader(f.sendRaw(text))))
+	}
+	require.Less(t, (measureHeap()-before)/connectionCount, maxConnectionBytes)
+}
