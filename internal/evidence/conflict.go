@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/tree"
@@ -22,7 +23,7 @@ type conflictDetector struct {
 	// firstRefusedTimestamp is that of the first checkpoint that a witness refused
 	// since the last success, or zero.
 	firstRefusedTimestamp ct.Timestamp
-	logTime               time.Time
+	errorLogs             rate.Sometimes
 }
 
 func (d *conflictDetector) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
@@ -47,8 +48,7 @@ func (d *conflictDetector) Publish(ctx context.Context, checkpoint ct.Checkpoint
 
 func (d *conflictDetector) reportConflict(err error) {
 	d.service.metrics.conflict.WithLabelValues(string(d.shardName), d.sourceName).Set(1)
-	if time.Since(d.logTime) > warningInterval {
-		d.logTime = time.Now()
+	d.errorLogs.Do(func() {
 		d.service.options.Logger.Error("outside evidence conflicts with the shard's tree", "shard", d.shardName, "source", d.sourceName, "error", err)
-	}
+	})
 }

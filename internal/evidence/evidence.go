@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
@@ -90,7 +91,9 @@ func NewService(options Options) (*Service, error) {
 	}
 	for shardName, state := range s.shards {
 		for sourceName, target := range state.sources {
-			state.sources[sourceName] = &conflictDetector{source: target, service: s, shardName: shardName, sourceName: sourceName}
+			state.sources[sourceName] = &conflictDetector{
+				source: target, service: s, shardName: shardName, sourceName: sourceName, errorLogs: rate.Sometimes{Interval: warningInterval},
+			}
 		}
 	}
 	return s, nil

@@ -12,8 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -53,7 +55,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var shards sync.WaitGroup
 	for name := range s.shards {
 		shards.Go(func() {
-			for ticks := time.Tick(publishInterval); waitForTick(ctx, ticks) && !s.shards[name].hasForked.Load(); {
+			for ticks := time.Tick(publishInterval); wait.Receive(ctx, ticks) && !s.shards[name].hasForked.Load(); {
 				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 				if s.options.IsSequencer(name) {
 					s.publishShard(ctx, name, ticks)
@@ -63,14 +65,6 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	shards.Wait()
 	return nil
-}
-
-func waitForTick(ctx context.Context, ticks <-chan time.Time) bool {
-	select {
-	case <-ticks:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // publishShard offers all sources the same checkpoints, so that their cosignatures
@@ -90,11 +84,12 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-c
 			failures: s.metrics.failures.WithLabelValues(string(name), sourceName),
 			logger:   s.options.Logger.With("shard", name, "source", sourceName),
 			readTime: time.Now(),
+			warnings: rate.Sometimes{Interval: warningInterval},
 		})
 	}
 	s.shards[name].publishers.Store(&publishers)
 	defer s.shards[name].publishers.Store(nil)
-	for isActive := true; isActive; isActive = waitForTick(ctx, ticks) && s.options.IsSequencer(name) {
+	for isActive := true; isActive; isActive = wait.Receive(ctx, ticks) && s.options.IsSequencer(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
 		for _, p := range publishers {
@@ -138,9 +133,9 @@ type publisher struct {
 	// The source holds every entry whose receipt preceded readTime.
 	readTime time.Time
 	// peakLag is the lag just before this interval's success, if there was one.
-	peakLag     time.Duration
-	lastError   error
-	warningTime time.Time
+	peakLag   time.Duration
+	lastError error
+	warnings  rate.Sometimes
 }
 
 // beginAttempt reports the lag, and whether the caller must call runAttempt.
@@ -150,9 +145,10 @@ func (p *publisher) beginAttempt(readError error) bool {
 	lag := time.Since(p.readTime)
 	p.lag.Set(max(lag, p.peakLag).Seconds())
 	p.peakLag = 0
-	if lag > warningLag && time.Since(p.warningTime) > warningInterval {
-		p.warningTime = time.Now()
-		p.logger.Warn("outside evidence is lagging", "lag", lag.Round(time.Second), "error", cmp.Or(readError, p.lastError, errStillPublishing))
+	if lag > warningLag {
+		p.warnings.Do(func() {
+			p.logger.Warn("outside evidence is lagging", "lag", lag.Round(time.Second), "error", cmp.Or(readError, p.lastError, errStillPublishing))
+		})
 	}
 	if p.isBusy || readError != nil {
 		return false

@@ -154,7 +154,7 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 
 func (m *Importer) createShard(ctx context.Context, imported sequencer.ImportedTree) error {
 	return retryOperation(ctx, func() error {
-		if record, err := m.readLockRecord(ctx); err != nil || record.Head.IsCreated() {
+		if record, err := m.Cluster.ReadLockRecord(ctx, m.Log); err != nil || record.Head.IsCreated() {
 			return err
 		}
 		err := m.Cluster.Sequencer.Import(ctx, m.Log.Name, imported)

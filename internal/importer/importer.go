@@ -18,7 +18,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/staticlog"
 )
 
@@ -70,23 +69,13 @@ func retryOperation(ctx context.Context, operation func() error) error {
 	return err
 }
 
-func (m *Importer) readLockRecord(ctx context.Context) (protocol.LockRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
-	defer cancel()
-	encoded, err := m.Cluster.Lock.Get(ctx, m.Log.ID)
-	if err != nil {
-		return protocol.LockRecord{}, fmt.Errorf("read the lock: %w", err)
-	}
-	return protocol.ParseLockRecord(encoded)
-}
-
 // reserveShard keeps the cluster from signing an empty tree with the source's key.
 func (m *Importer) reserveShard(ctx context.Context) error {
 	if _, err := m.Source.ReadCheckpoint(ctx, m.Log); err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
 	return retryOperation(ctx, func() error {
-		record, err := m.readLockRecord(ctx)
+		record, err := m.Cluster.ReadLockRecord(ctx, m.Log)
 		if record.Head.IsCreated() {
 			return ErrCreated
 		}

@@ -34,7 +34,7 @@ func (c *Connection) WriteEvidence(ctx context.Context, output io.Writer, log *c
 	describeHead := func(head protocol.Head) string {
 		return fmt.Sprintf("root %x, written %s, write set %s", head.Root[:8], formatTime(convertTimestamp(head.Timestamp), time.RFC3339), joinNames(head.Membership.Members()))
 	}
-	record, err := c.readLockRecord(ctx, log)
+	record, err := c.ReadLockRecord(ctx, log)
 	var lines problemList
 	lines.addIf(err != nil, "%v", err)
 	lines.addIf(err == nil && !record.Exists(), "the lock has no record")
@@ -61,7 +61,7 @@ func (c *Connection) WriteEvidence(ctx context.Context, output io.Writer, log *c
 func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protocol.Reports {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	nodes := slices.DeleteFunc(slices.Clone(c.Table.Nodes()), func(node topology.Node) bool { return !node.HasRole(topology.RoleStorage) })
+	nodes := topology.SelectByRole(c.Table.Nodes(), topology.RoleStorage)
 	request := &protocolpb.Request{Shard: string(log.Name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}}
 	reports := parallel.Map(maxConcurrentCalls, nodes, func(_ int, node topology.Node) protocol.Report {
 		// Either error gives the zero Report.
@@ -90,7 +90,7 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 			return err
 		}
 		// A sequencer that has not yet noticed the loss of its record reports success.
-		record, err := c.readLockRecord(ctx, log)
+		record, err := c.ReadLockRecord(ctx, log)
 		if err == nil && !record.Exists() {
 			return errors.New("the lock has no record")
 		}
@@ -112,7 +112,7 @@ func (c *Connection) haltShard(ctx context.Context, output io.Writer, log *ct.Lo
 		if err := c.Sequencer.Halt(ctx, log.Name, reason); err != nil {
 			return err
 		}
-		record, err := c.readLockRecord(ctx, log)
+		record, err := c.ReadLockRecord(ctx, log)
 		if err == nil && record.ForkReason == "" {
 			return errors.New("the lock does not hold the halt yet")
 		}

@@ -111,7 +111,7 @@ func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *c
 // DeleteShard frees the storage of a retired shard that no running node has in its
 // configuration. It can be repeated for the nodes that were down.
 func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
-	record, err := c.readLockRecord(ctx, log)
+	record, err := c.ReadLockRecord(ctx, log)
 	if err != nil {
 		return err
 	}

@@ -135,8 +135,8 @@ func convertTimestamp(timestamp ct.Timestamp) time.Time {
 	return time.UnixMilli(int64(timestamp)).UTC()
 }
 
-// readLockRecord returns the record unauthenticated, because an operator has no log key.
-func (c *Connection) readLockRecord(ctx context.Context, log *ct.Log) (protocol.LockRecord, error) {
+// ReadLockRecord returns the record unauthenticated, because an operator has no log key.
+func (c *Connection) ReadLockRecord(ctx context.Context, log *ct.Log) (protocol.LockRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	encoded, err := c.Lock.Get(ctx, log.ID)
@@ -159,7 +159,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	group.Go(func() { status.Nodes = c.describeNodes(ctx) })
 	group.Go(func() { status.Shards = c.describeShards(ctx) })
 	group.Go(func() { segments, segmentErr = c.Segments.ReadRedundancy(ctx) })
-	group.Go(func() { _, lockErr = c.readLockRecord(ctx, c.Logs[0]) })
+	group.Go(func() { _, lockErr = c.ReadLockRecord(ctx, c.Logs[0]) })
 	group.Go(func() {
 		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) topology.Redundancy {
 			redundancy, _ := c.Index.ReadRedundancy(ctx, log.Name) // It fails only for an unknown shard.
