@@ -59,7 +59,8 @@ func (node *singleNode) startProcess() {
 	group, err := process.NewGroup()
 	require.NoError(node.t, err)
 	node.t.Cleanup(func() {
-		if group.Close(); node.t.Failed() {
+		group.Close()
+		if node.t.Failed() {
 			node.t.Log(node.readLog())
 		}
 	})
@@ -101,7 +102,8 @@ func (node *singleNode) fetchURL(url string, body []byte) (content []byte) {
 			return err
 		}
 		defer response.Body.Close()
-		if content, err = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		content, err = io.ReadAll(response.Body)
+		if response.StatusCode != http.StatusOK {
 			return fmt.Errorf("%s has status %d, expected 200: %s", url, response.StatusCode, content)
 		}
 		return err

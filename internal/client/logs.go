@@ -98,7 +98,8 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 			errs = append(errs, fmt.Errorf("%q: %w", logURL, err))
 		}
 	}
-	if catalog.Unreadable = errors.Join(errs...); len(catalog.Logs) == 0 {
+	catalog.Unreadable = errors.Join(errs...)
+	if len(catalog.Logs) == 0 {
 		return catalog, errors.Join(fmt.Errorf("%s gives no usable static-ct-api log", location), catalog.Unreadable)
 	}
 	return catalog, nil

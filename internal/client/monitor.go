@@ -126,7 +126,8 @@ func (e *Endpoint) runCheck(ctx context.Context, name string, check func(context
 	}
 	m, url := e.monitor, e.log.MonitoringURL
 	wasFailing := e.isFailing[name]
-	if e.isFailing[name] = err != nil; err == nil {
+	e.isFailing[name] = err != nil
+	if err == nil {
 		m.checks.WithLabelValues(url, name, "success").Inc()
 		m.up.WithLabelValues(url, name).Set(1)
 		if wasFailing {

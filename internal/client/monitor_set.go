@@ -70,7 +70,8 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 	for i, endpoint := range endpoints {
 		rounds.Go(func() {
 			checkpoint, err := endpoint.RunChecks(ctx)
-			if errs[i] = err; err == nil {
+			errs[i] = err
+			if err == nil {
 				lines[i] = fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
 			}
 		})

@@ -40,7 +40,8 @@ func TestOutsideEvidenceMistakes(t *testing.T) {
 		if err := yaml.UnmarshalWithOptions([]byte("outside_evidence: "+text), &node, yaml.Strict()); err != nil {
 			found = Problems{{Field: err.Error()}}
 		}
-		if node.OutsideEvidence.validate(&found); len(found) == 0 || !strings.Contains(found[0].Field, expected) {
+		node.OutsideEvidence.validate(&found)
+		if len(found) == 0 || !strings.Contains(found[0].Field, expected) {
 			t.Errorf("%s gives %v, expected %q", text, found, expected)
 		}
 	}

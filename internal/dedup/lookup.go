@@ -75,7 +75,8 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 			l.demoteOvertaken()
 			break
 		}
-		if l.startAttempts(ctx, unresolved&^l.listPending()); unresolved&l.listPending() == 0 {
+		l.startAttempts(ctx, unresolved&^l.listPending())
+		if unresolved&l.listPending() == 0 {
 			break
 		}
 		select {

@@ -87,7 +87,8 @@ func (r *replica) updateState(update func(*replicaState)) replicaState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.state
-	if update(&r.state); r.state != previous {
+	update(&r.state)
+	if r.state != previous {
 		r.signalChange()
 		r.changed, r.signalChange = context.WithCancel(context.Background())
 	}

@@ -109,7 +109,8 @@ func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
 	c.waitUntilIndexed(c.nodes...)
 	c.nodes[1].stop()
 	c.updateTable(func(i int, node *topology.Node) {
-		if node.Draining = i == 0; i == 1 {
+		node.Draining = i == 0
+		if i == 1 {
 			node.State = topology.StateDown
 		}
 	})

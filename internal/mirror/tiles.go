@@ -27,7 +27,8 @@ const (
 
 // appendTile appends a hash tile, and on level 0 its data tile too.
 func appendTile(list []ct.Tile, tile ct.Tile) []ct.Tile {
-	if list = append(list, tile); tile.Level == 0 {
+	list = append(list, tile)
+	if tile.Level == 0 {
 		tile.Kind = ct.DataTile
 		list = append(list, tile)
 	}

@@ -91,7 +91,8 @@ func TestFileChangesReachAllNodes(t *testing.T) {
 	writeFile(t, second.options.Files.Roots[0], chaintest.EncodePEM(rootA, rootB, rootC))
 	checkConvergence(t, both, rootA, rootB, rootC)
 	writeFile(t, second.options.Files.Roots[0], chaintest.EncodePEM(rootB))
-	if second.pollSources(t.Context()); !second.Store().Current().Contains(rootC.DER) {
+	second.pollSources(t.Context())
+	if !second.Store().Current().Contains(rootC.DER) {
 		t.Fatal("content seen by only one poll removed a root")
 	}
 	checkConvergence(t, both, rootA, rootB)
@@ -188,7 +189,8 @@ func TestConflictingChangesCanBeCorrected(t *testing.T) {
 		t.Fatal("blocking every root was not reported")
 	}
 	writeFile(t, both[1].options.Files.Roots[0], chaintest.EncodePEM(rootC))
-	if checkConvergence(t, both, rootC); isFailing(both[0], stepMerge) || isFailing(both[1], stepMerge) {
+	checkConvergence(t, both, rootC)
+	if isFailing(both[0], stepMerge) || isFailing(both[1], stepMerge) {
 		t.Fatal("the corrected conflict is still reported")
 	}
 }
@@ -207,12 +209,14 @@ func TestRestartWhileLockIsDownAndThenEmpty(t *testing.T) {
 	restarted := testutil.Must(NewManager(first.options))
 	restarted.options.Lock = unavailableLock{}
 	writeFile(t, first.options.Files.Roots[0], chaintest.EncodePEM(rootC))
-	if checkConvergence(t, []*Manager{restarted}, rootB, rootC); len(restarted.Waiting()) == 0 {
+	checkConvergence(t, []*Manager{restarted}, rootB, rootC)
+	if len(restarted.Waiting()) == 0 {
 		t.Error("the node is ready although it has not reached the lock")
 	}
 
 	restarted.options.Lock = startLock(t)
-	if checkConvergence(t, []*Manager{newTestManager(t, restarted.options.Lock, "third", rootC), restarted}, rootB, rootC); len(restarted.Waiting()) > 0 {
+	checkConvergence(t, []*Manager{newTestManager(t, restarted.options.Lock, "third", rootC), restarted}, rootB, rootC)
+	if len(restarted.Waiting()) > 0 {
 		t.Errorf("the node is waiting: %q", restarted.Waiting())
 	}
 }

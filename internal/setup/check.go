@@ -73,7 +73,8 @@ func checkSharedFiles(p *config.Problems, shared config.Shared) {
 	isComplete := func(paths ...string) bool { return len(paths) > 0 && !slices.Contains(paths, "") }
 	if isComplete(shared.RootsFiles...) {
 		_, err := roots.Load(roots.Files{Roots: shared.RootsFiles})
-		if p.RequireSuccess("roots_files", err); err == nil && isComplete(shared.BlockedKeysFiles...) {
+		p.RequireSuccess("roots_files", err)
+		if err == nil && isComplete(shared.BlockedKeysFiles...) {
 			_, err := roots.Load(roots.Files{Roots: shared.RootsFiles, BlockedKeys: shared.BlockedKeysFiles})
 			p.RequireSuccess("blocked_keys_files", err)
 		}

@@ -116,7 +116,8 @@ func (f *clusterFile) validateShards(p *config.Problems, shards []config.Shard) 
 		if err == nil {
 			log, err = ct.NewLog(shard.Name, shard.Origin, &key.PublicKey)
 		}
-		if p.RequireSuccess(prefix+"private_key_file", err); err == nil {
+		p.RequireSuccess(prefix+"private_key_file", err)
+		if err == nil {
 			p.Require(owners[log.ID] == "", prefix+"private_key_file", "is also the key of shard %s", owners[log.ID])
 			owners[log.ID] = shard.Name
 		}

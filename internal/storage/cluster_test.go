@@ -306,7 +306,8 @@ func (r *fakeReplica) ReadTile(tile ct.Tile) ([]byte, error) {
 	if tile.Kind != ct.DataTile {
 		return content, err
 	}
-	if r.readCount.Add(1); r.isCorrupt {
+	r.readCount.Add(1)
+	if r.isCorrupt {
 		content[7] ^= 1
 	}
 	return content, err

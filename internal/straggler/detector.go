@@ -68,7 +68,8 @@ func (d *Detector) Run(ctx context.Context) error {
 			interval = suspectInterval
 			continue
 		}
-		if slowRoundCount, interval = 0, healthyInterval; isSlow {
+		slowRoundCount, interval = 0, healthyInterval
+		if isSlow {
 			d.options.StepAside(ctx, latency, peerLatency)
 		}
 	}

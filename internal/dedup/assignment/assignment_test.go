@@ -31,7 +31,8 @@ func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
 		countDomains := func(nodes []topology.Node) [3]int {
 			hosts, availableHosts, availableZones := map[string]bool{}, map[string]bool{}, map[string]bool{}
 			for _, node := range nodes {
-				if hosts[node.Host] = true; !node.Draining && node.State != topology.StateDown {
+				hosts[node.Host] = true
+				if !node.Draining && node.State != topology.StateDown {
 					availableHosts[node.Host], availableZones[node.Zone] = true, true
 				}
 			}

@@ -53,7 +53,8 @@ func TestOnlyCompleteAndVerifiedCopiesAreInstalled(t *testing.T) {
 	if err := os.RemoveAll(options.Directory); err != nil {
 		t.Fatal(err)
 	}
-	if checkRefused(disk, content, nil, fs.ErrNotExist); fault == nil {
+	checkRefused(disk, content, nil, fs.ErrNotExist)
+	if fault == nil {
 		t.Fatal("the missing directory was not reported as a disk fault")
 	}
 	if err := installCopy(openDisk(1), content, nil); err != nil || !openDisk(1).Holds(id) {

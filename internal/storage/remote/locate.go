@@ -73,7 +73,8 @@ func (c *Client) fetchLocations(ctx context.Context, coordinator topology.NodeNa
 	}
 	view := make(catalog.View, len(response.GetInventories()))
 	for name, encoded := range response.GetInventories() {
-		if view[topology.NodeName(name)], err = catalog.ParseInventory(encoded); err != nil {
+		view[topology.NodeName(name)], err = catalog.ParseInventory(encoded)
+		if err != nil {
 			return nil
 		}
 	}
