@@ -133,7 +133,7 @@ func TestKeyFence(t *testing.T) {
 	require.FileExists(t, keyFile+KeySuffix)
 }
 
-func TestUnchangingRefusesRunningSource(t *testing.T) {
+func TestObservationFenceRefusesRunningSource(t *testing.T) {
 	generateLog, _ := synthetictest.NewGenerator(t)
 	log := generateLog(5)
 	synctest.Test(t, func(t *testing.T) {
@@ -147,7 +147,7 @@ func TestUnchangingRefusesRunningSource(t *testing.T) {
 	})
 }
 
-func TestUnchangingWaitsForMinCheckpointAge(t *testing.T) {
+func TestObservationFenceWaitsForMinCheckpointAge(t *testing.T) {
 	generateLog, _ := synthetictest.NewGenerator(t)
 	log := generateLog(5)
 	for name, test := range map[string]struct {
