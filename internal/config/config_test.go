@@ -57,7 +57,7 @@ func TestLoadNamesEachMistake(t *testing.T) {
 		{"zone: a\n", "name: n2\n", `[4:1] mapping key "name" already defined`},
 		{"name: n1", "name: ../n1", "config.yaml:2: name:"},
 		{"zone: a\n", "roles: [storge]\n", `config.yaml:4: roles: unknown role "storge"`},
-		{"zone: a\n", "roles: [storage]\n", "config.yaml:24: shards[0].private_key_file:"},
+		{"zone: a\n", "roles: [storage]\n", "config.yaml:26: shards[0].private_key_file:"},
 		{"zone: a\n", "write_set_size: 2\n", "config.yaml:4: write_set_size: is 2"},
 		{"zone: a\n", "roles: [lock]\nexternal_lock: {endpoints: [\"http://127.0.0.1:1\"]}\n", "excludes the lock role"},
 		{"peer: 192.0.2.1", "peer: 0.0.0.0", "advertise.peer:"},
@@ -67,8 +67,8 @@ func TestLoadNamesEachMistake(t *testing.T) {
 		{"{name: n1", "{name: n4", "must list this node"},
 		{"shards:\n", "shards:\n" + strings.Repeat("  - {name: a}\n", 128), "has 129 shards"},
 		{"128/28", "128", "192.0.2.128"},
-		{"2027-07-01", "2026-07-01", "config.yaml:26: shards[0].not_after_limit:"},
-		{"2027-01-01T00:00:00Z", "January", "config.yaml:25: shards[0].not_after_start:"},
+		{"2027-07-01", "2026-07-01", "config.yaml:28: shards[0].not_after_limit:"},
+		{"2027-01-01T00:00:00Z", "January", "config.yaml:27: shards[0].not_after_start:"},
 	} {
 		_, err := loadText(t, t.TempDir(), strings.Replace(readExample(t), test.original, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
