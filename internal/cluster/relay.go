@@ -67,9 +67,12 @@ func (r *relay) waitForChange(ctx context.Context, cursor *clusterpb.Cursor, tim
 }
 
 // encodeChanges returns the latest value of each record that changed after cursor.
-func (r *relay) encodeChanges(cursor *clusterpb.Cursor) (*clusterpb.PollTableResponse, error) {
+func (r *relay) encodeChanges(ctx context.Context, cursor *clusterpb.Cursor) (*clusterpb.PollTableResponse, error) {
 	r.encodingMutex.Lock()
 	defer r.encodingMutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	var changes clusterpb.StoredRecords
 	r.mutex.Lock()
 	next := &clusterpb.Cursor{Generation: r.generation, Revision: r.revision}
@@ -96,7 +99,7 @@ func (s *service) PollTable(ctx context.Context, request *clusterpb.PollTableReq
 	if ctx.Err() != nil || !r.isFollowing.Load() {
 		return nil, status.Errorf(codes.Unavailable, "node %s cannot read the lock", r.options.Self.Name)
 	}
-	return r.relay.encodeChanges(request.GetCursor())
+	return r.relay.encodeChanges(ctx, request.GetCursor())
 }
 
 // followRelay applies the records that the node named source relays, until a call fails.
