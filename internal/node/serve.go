@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -21,9 +20,6 @@ const (
 	shutdownTimeout = 5 * time.Second
 	// minRestartInterval slows a restart loop that the disk probe does not prevent.
 	minRestartInterval = time.Second
-	// ballastBytes is never touched, so it is not resident, but it counts as live
-	// heap. A small heap is then collected at most once per this much allocation.
-	ballastBytes = 32 << 20
 )
 
 // Options configures Serve.
@@ -46,7 +42,7 @@ func Serve(ctx context.Context, options Options) error {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	go manageHeap(ctx)
 	earliestRestart := time.After(minRestartInterval)
 
 	n, err := loadNode(options)

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/wait"
+)
+
+const (
+	// ballastBytes is never touched, so it is not resident, but it counts as live
+	// heap. A small heap is then collected at most once per this much allocation.
+	ballastBytes = 32 << 20
+	// A node is idle if it allocates less than ballastBytes per idleCheckInterval.
+	idleCheckInterval = 10 * time.Second
+	// maxIdleGarbageBytes is the allocation after which an idle node collects.
+	maxIdleGarbageBytes = 8 << 20
+)
+
+// manageHeap holds the ballast, and returns the garbage that it permits to the
+// operating system while the node is idle. See journal/idle-cost.md.
+func manageHeap(ctx context.Context) {
+	ballast := make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
+	// The runtime zeroes all of it if any page was used before. A failure only leaves it resident.
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED)
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var bytesAtCheck, bytesAtRelease uint64
+	for wait.Sleep(ctx, idleCheckInterval) {
+		metrics.Read(samples)
+		allocatedBytes := samples[0].Value.Uint64()
+		if allocatedBytes-bytesAtCheck < ballastBytes && allocatedBytes-bytesAtRelease > maxIdleGarbageBytes {
+			debug.FreeOSMemory()
+			bytesAtRelease = allocatedBytes
+		}
+		bytesAtCheck = allocatedBytes
+	}
+}
