@@ -82,4 +82,5 @@ A conflict found while publishing was first reported only as lag, and signing co
 | Halt on two signed heads that no append-only log can both have | Chosen: sizes never decrease as timestamps increase, so the order of the reads is irrelevant. |
 
 Halting only the sequencer would let each standby sign in turn, so the halt is sent to all of them. It is not stored: the
-mirror keeps the proof, and a stored flag would be subject to the same rollbacks.
+mirror keeps the proof, and a stored flag would be subject to the same rollbacks. That was wrong, because a restarted
+node signs before it reads the mirror: see the [review of the caveats](caveats-review.md).

@@ -90,7 +90,10 @@ func TestMonitorCheckpointRevealsRollbackOfEveryMachine(t *testing.T) {
 
 	procedure := s.readBlocks("The log has forked", "sh")
 	s.requireRefusal(procedure[0], "Shard 2027h2 is halted for good")
+	s.controlNodes("kill", "n1 n2 n3")
+	s.controlNodes("start", "n1 n2 n3")
 	s.waitForProblem("the log has forked")
+	require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
 	s.replaceLine("name: 2027h2", s.readBlocks("The log has forked", "yaml")[0])
 	s.runScript(procedure[1])
 	s.runScript("tilelog status --wait 1m")

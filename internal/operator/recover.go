@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,14 +110,10 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 // haltShard returns once the lock holds reason.
 func (c *Connection) haltShard(ctx context.Context, output io.Writer, log *ct.Log, reason string) error {
 	err := retryCommand(ctx, output, func(ctx context.Context) error {
-		if err := c.Sequencer.Halt(ctx, log.Name, reason); err != nil {
-			return err
+		if record, _ := c.ReadLockRecord(ctx, log); record.ForkReason != "" {
+			return nil
 		}
-		record, err := c.ReadLockRecord(ctx, log)
-		if err == nil && record.ForkReason == "" {
-			return errors.New("the lock does not hold the halt yet")
-		}
-		return err
+		return cmp.Or(c.Sequencer.Halt(ctx, log.Name, reason), errors.New("the lock does not hold the halt yet"))
 	})
 	if err != nil {
 		return fmt.Errorf("shard %s is not halted, so stop every node now: %w", log.Name, err)

@@ -80,9 +80,10 @@ func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topolog
 	return err
 }
 
-// Halt calls machine.Halt on one standby, and does not wait for the lock.
+// Halt calls machine.Halt on the sequencer, because a standby's swap would compete with
+// its commits. It does not wait for the lock.
 func (c *Client) Halt(ctx context.Context, shard ct.ShardName, reason string) error {
-	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_HaltReason{HaltReason: reason}})
+	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_HaltReason{HaltReason: reason}})
 }
 
 // HaltShard calls machine.Halt on this node.
