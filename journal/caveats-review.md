@@ -9,15 +9,15 @@ limits. One that hides a wrong result, a fork, data loss or a leak under default
 | Caveat | What it hid | Fix | Test |
 |---|---|---|---|
 | "The halt is held in memory" | A restart resumed signing a proven fork | The lock record holds it | `TestForkFoundWhileServingHaltsEveryNode` |
-| A witness conflict only alerts | Signed proof at the witness's monitoring prefix was never read | A refusal makes the node fetch and verify it | `TestWitnessHaltsOnlyWithTheLogsSignature`* |
-| `recover --checkpoint` "can only cause a refusal" | The refusal lived in one process, so the shard resumed after a restart | The lock record holds the head that a tail must cover | `TestSuppliedProofOfARollbackOutlastsRestarts`* |
-| "Stop every node now" | The command had proof of a fork, and the shard kept signing | It halts the shard | `TestSuppliedProofOfAForkHalts`* |
+| A witness conflict only alerts | Signed proof at the witness's monitoring prefix was never read | A refusal makes the node fetch and verify it | `TestWitnessHaltsOnlyWithTheLogsSignature` |
+| `recover --checkpoint` "can only cause a refusal" | The refusal lived in one process, so the shard resumed after a restart | The lock record holds the head that a tail must cover | `TestSuppliedProofOfARollbackOutlastsRestarts` |
+| "Stop every node now" | The command had proof of a fork, and the shard kept signing | It halts the shard | `TestSuppliedProofOfAForkHalts` |
 | `--checkpoint` is "repeatable" | Only the newest was compared, so a conflicting pair passed | All are compared | the same |
-| "A volume that was rolled back looks intact" | `recover` dropped entries that had receipts | Heads record each member's fsyncs | `TestRecoverRefusesASurvivorThatWasRolledBackAtBlockLevel`* |
+| "A volume that was rolled back looks intact" | `recover` dropped entries that had receipts | Heads record each member's fsyncs | `TestRecoverRefusesASurvivorThatWasRolledBackAtBlockLevel` |
 | `monitor --state-directory` is off | `monitor --once` compared with nothing, and passed after a fork | On by default | `TestMonitorComparesWithItsEarlierRunsByDefault` |
-| `fsck` named three segments at 10^9 entries | Without the catalog's answer it asked only the nine highest-ranked nodes | It asks all before it reports | `TestVerifyCopiesFindsUncatalogedCopiesOnAnyNode`* |
+| `fsck` named three segments at 10^9 entries | Without the catalog's answer it asked only the nine highest-ranked nodes | It asks all before it reports | `TestVerifyCopiesFindsUncatalogedCopiesOnAnyNode` |
 
-Tests with * were run before the fix, and failed. The last one runs 13 storage nodes in one process; the others use real
+Each test failed before its fix. The last one runs 13 storage nodes in one process; the others use real
 processes. That the catalog caused the report at 10^9 is an inference: all three segments were among the first 70 checked.
 
 One more is only reported now: after a failover to a node without `outside_evidence`, the sources silently stop being
@@ -60,7 +60,7 @@ unanswered, and 75 of 856,235 means p = 0.21. The scenario itself keeps all node
 the next round as soon as they are ready. A faster recovery therefore raises p.
 
 The node's share was the time until it bound its public port, after the WAL replay. It now binds first
-(`TestPublicPortAcceptsConnectionsDuringWALReplay`*), 42 to 61 ms after its start. Writes resumed 0.5 to 0.8 s after the start.
+(`TestPublicPortAcceptsConnectionsDuringWALReplay`), 42 to 61 ms after its start. Writes resumed 0.5 to 0.8 s after the start.
 
 | Time in which all nodes refused, 8 rounds at 200/s | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
