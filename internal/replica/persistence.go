@@ -26,7 +26,10 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{options: options, log: log, wal: files, issuers: &issuerSet{}, publication: make(chan struct{}), complaints: map[complaint]time.Time{}}
+	r := &Replica{
+		options: options, log: log, wal: files, issuers: &issuerSet{}, complaints: map[complaint]time.Time{},
+		publication: make(chan struct{}), acceptance: make(chan struct{}),
+	}
 	r.state.tail = &tail{tileHeight: options.TileHeight}
 	records, err := files.Replay()
 	if len(records) > 0 {

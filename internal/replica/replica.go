@@ -49,6 +49,8 @@ type Replica struct {
 	complaints map[complaint]time.Time
 	// publication is closed and replaced when state.published grows.
 	publication chan struct{}
+	// acceptance is closed and replaced when a head is accepted.
+	acceptance chan struct{}
 }
 
 type state struct {
@@ -159,6 +161,8 @@ func (r *Replica) append(request *protocolpb.Append) error {
 		if !s.recovered || head.Timestamp < s.recoveryTimestamp {
 			s.recovered, s.recoveryTimestamp = true, head.Timestamp
 		}
+		close(r.acceptance)
+		r.acceptance = make(chan struct{})
 	})
 	if r.wal.End().Offset < r.options.MaxFileBytes {
 		return nil

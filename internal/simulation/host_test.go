@@ -17,7 +17,8 @@ import (
 
 // limits are small enough that a few dozen entries reach each of them.
 var limits = machine.Limits{
-	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, RetainedBytes: 4000, WindowKeys: 8, LoadedWindowKeys: 6,
+	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, PipelineBytes: 100, UnpublishedBytes: 4000, RetainedBytes: 3000,
+	WindowKeys: 8, LoadedWindowKeys: 6,
 }
 
 // host is a machine with a disk. Clones share a name.

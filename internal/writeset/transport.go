@@ -13,8 +13,12 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// keyWaitTimeout bounds a member's wait for further keys.
-const keyWaitTimeout = time.Second
+const (
+	// keyWaitTimeout bounds a member's wait for further keys.
+	keyWaitTimeout = time.Second
+	// reorderTimeout bounds the wait of a pipelined append for its predecessor.
+	reorderTimeout = 500 * time.Millisecond
+)
 
 // Transport delivers requests to write set members.
 type Transport struct {
@@ -44,7 +48,13 @@ func classifyRequest(request *protocolpb.Request) peer.Class {
 }
 
 func handleRequest(ctx context.Context, replicas *replica.Set, request *protocolpb.Request) (*protocolpb.Response, error) {
-	if local := replicas.Get(ct.ShardName(request.Shard)); local != nil && request.GetReadKeys().GetWait() {
+	switch local := replicas.Get(ct.ShardName(request.Shard)); {
+	case local == nil:
+	case request.GetAppend().GetIsPipelined():
+		ctx, cancel := context.WithTimeout(ctx, reorderTimeout)
+		defer cancel()
+		local.WaitForTail(ctx, ct.TreeSize(request.GetAppend().Chunk.GetStart()))
+	case request.GetReadKeys().GetWait():
 		ctx, cancel := context.WithTimeout(ctx, keyWaitTimeout)
 		defer cancel()
 		local.WaitForEntry(ctx, ct.LeafIndex(request.GetReadKeys().Start))

@@ -49,7 +49,7 @@ func (t *term) advanceCommits() {
 // isBatchDue implements group commit: submissions accumulate while the previous
 // batch is being written, and for at least BatchInterval.
 func (t *term) isBatchDue() bool {
-	if t.window == nil || !t.isDurable(t.head) || t.retainedBytes > t.machine.Limits.RetainedBytes {
+	if t.window == nil || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
 		return false
 	}
 	elapsed := t.env.Now().Sub(t.lastBatchTime)
@@ -66,6 +66,13 @@ func (t *term) isBatchDue() bool {
 		})
 	}
 	return remaining <= 0
+}
+
+// canPipelineBatch reports whether the queue is worth an fsync of its own before
+// the previous batch is durable.
+func (t *term) canPipelineBatch() bool {
+	oldest := len(t.batches) - maxPipelineDepth
+	return t.queueBytes >= t.machine.Limits.PipelineBytes && (oldest < t.publishedCount || t.isDurable(t.batches[oldest].head))
 }
 
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
@@ -100,7 +107,7 @@ func (t *term) cutBatch() {
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
-	t.batches, t.retainedBytes, t.lastBatchTime = append(t.batches, b), t.retainedBytes+b.length, t.env.Now()
+	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
 }
 
 // sequenceSubmission adds the submission to b unless the log already holds its
@@ -172,13 +179,13 @@ func (t *term) swapRecord(next protocol.LockRecord) {
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
 func (t *term) publishCheckpoint(f *follower) {
 	checkpoint := t.checkpoint
-	if f.acceptedTimestamp == 0 || f.checkpointTimestamp >= checkpoint.Timestamp || f.isPublishing {
+	if f.acceptedTimestamp == 0 || f.checkpointTimestamp >= checkpoint.Timestamp || f.publicationCount > 0 {
 		return
 	}
-	f.isPublishing = true
+	f.publicationCount++
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(checkpoint)}}
 	t.callFollower(f, request, func(_ *protocolpb.Response, err error) {
-		if t.finishCall(&f.isPublishing, err) {
+		if t.finishCall(&f.publicationCount, err) {
 			f.checkpointTimestamp = checkpoint.Timestamp
 		}
 	})
@@ -196,10 +203,20 @@ func (t *term) releasePublishedBatches() {
 		}
 		b.requests, t.published = nil, b.head
 		t.publishedCount++
+		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
 	}
-	for t.publishedCount > 0 && (t.retainedBytes > t.machine.Limits.RetainedBytes || t.isAcceptedByAll(t.batches[0].head)) {
+	for t.publishedCount > 0 && (t.machine.sumRetainedBytes() > t.machine.Limits.RetainedBytes || t.isAcceptedByAll(t.batches[0].head)) {
 		t.retainedBytes -= t.batches[0].length
 		t.batches[0] = nil
 		t.batches, t.publishedCount = t.batches[1:], t.publishedCount-1
 	}
+}
+
+func (m *Machine) sumRetainedBytes() (total int) {
+	for _, s := range m.shards {
+		if s.term != nil {
+			total += s.term.retainedBytes
+		}
+	}
+	return total
 }

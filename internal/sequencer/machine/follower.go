@@ -11,6 +11,9 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
+// maxPipelineDepth bounds the appends in flight to one follower, and the batches that are not yet durable.
+const maxPipelineDepth = 3
+
 // follower is one boot of a member, to which a term replicates. Within a term,
 // timestamps identify and order the heads.
 type follower struct {
@@ -37,9 +40,11 @@ type follower struct {
 	pendingTime time.Time
 	// mismatchCount counts the appends that it has refused since it last accepted a head.
 	mismatchCount int
-	// One call of each kind is in flight at most, so a slow follower receives
+	// These count the calls in flight. Both are bounded, so a slow follower receives
 	// larger appends and never builds a queue.
-	isReplicating, isPublishing bool
+	replicationCount, publicationCount int
+	// sentTimestamp is that of the last head sent, or zero if no append may be pipelined after it.
+	sentTimestamp ct.Timestamp
 }
 
 // findFollower returns the named follower, or nil.
@@ -100,16 +105,16 @@ func (t *term) countCopiedChunks() (count int) {
 	return count
 }
 
-// finishCall clears isInFlight, after retryDelay if err is not nil, and reports
+// finishCall decrements callCount, after retryDelay if err is not nil, and reports
 // whether the call succeeded.
-func (t *term) finishCall(isInFlight *bool, err error) bool {
+func (t *term) finishCall(callCount *int, err error) bool {
 	if err == nil {
-		*isInFlight = false
+		*callCount--
 		return true
 	}
 	t.logger.Debug("call to a member failed", "error", err)
 	t.env.After(retryDelay, func() {
-		*isInFlight = false
+		*callCount--
 		t.shard.advance()
 	})
 	return false
@@ -142,14 +147,19 @@ func (t *term) replicate(f *follower) {
 		f.pendingTime = time.Time{}
 		return
 	}
-	if f.isReplicating || f.acceptedTimestamp == t.head.Timestamp {
+	if f.acceptedTimestamp == t.head.Timestamp {
 		return
 	}
-	if f.isReplicating = true; f.pendingTime.IsZero() {
+	if f.pendingTime.IsZero() {
 		f.pendingTime = t.env.Now()
 	}
+	if f.replicationCount > 0 {
+		t.extendPipeline(f)
+		return
+	}
+	f.replicationCount, f.sentTimestamp = 1, 0
 	if !f.isBound {
-		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.isReplicating, err) })
+		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.replicationCount, err) })
 		return
 	}
 	index := len(t.batches)
@@ -167,6 +177,22 @@ func (t *term) replicate(f *follower) {
 	}
 }
 
+// extendPipeline transfers further batches while f still writes the earlier ones.
+func (t *term) extendPipeline(f *follower) {
+	if f.sentTimestamp == 0 || f.replicationCount == maxPipelineDepth {
+		return
+	}
+	index, length := len(t.batches), 0
+	for ; index > 0 && t.batches[index-1].head.Timestamp > f.sentTimestamp; index-- {
+		length += len(t.batches[index-1].entries)
+	}
+	// At index 0, batches that f lacks may have been freed.
+	if index > 0 && length >= t.machine.Limits.PipelineBytes {
+		f.replicationCount++
+		t.sendBatches(f, t.batches[index:])
+	}
+}
+
 // sendBatches sends a prefix of batches as one append.
 func (t *term) sendBatches(f *follower, batches []*batch) {
 	first := batches[0]
@@ -178,8 +204,11 @@ func (t *term) sendBatches(f *follower, batches []*batch) {
 		}
 		chunk.Entries, chunk.Issuers, head = append(chunk.Entries, b.entries...), append(chunk.Issuers, b.issuers...), b.head
 	}
+	f.sentTimestamp = head.Timestamp
 	t.sendAppend(f, chunk, head, func() {
-		f.verifiedSize, f.nextSize, f.acceptedTimestamp, f.mismatchCount = head.Size, head.Size, head.Timestamp, 0
+		if head.Timestamp > f.acceptedTimestamp { // Responses arrive in any order.
+			f.verifiedSize, f.nextSize, f.acceptedTimestamp, f.mismatchCount = head.Size, head.Size, head.Timestamp, 0
+		}
 	})
 }
 
@@ -193,7 +222,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 	if f.source == nil || !isSource(f.source.name) {
 		sources := t.filterFollowers(isSource)
 		if len(sources) == 0 {
-			t.finishCall(&f.isReplicating, errors.New("no reachable member holds the entries"))
+			t.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
 			return
 		}
 		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
@@ -208,7 +237,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		leaves, parseErr := ct.ParseLeaves(chunk.GetEntries())
 		if err := errors.Join(err, parseErr); err != nil {
 			f.source = nil
-			t.finishCall(&f.isReplicating, err)
+			t.finishCall(&f.replicationCount, err)
 			return
 		}
 		t.sendAppend(f, chunk, protocol.Head{}, func() {
@@ -222,12 +251,17 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 }
 
 func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.Head, onSuccess func()) {
-	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
+	isPipelined := f.replicationCount > 1
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded, IsPipelined: isPipelined}}
 	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
-		if t.finishCall(&f.isReplicating, err) {
+		if t.finishCall(&f.replicationCount, err) {
 			f.pendingTime = time.Time{}
 			onSuccess()
-		} else if response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
+			return
+		}
+		// The pipeline drains, and restarts from the accepted head. A pipelined append
+		// may be refused only because it arrived before its predecessor.
+		if f.sentTimestamp = 0; !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
 			// A new fence tells from where to copy again.
 			f.isBound, f.source = false, nil
 			if f.mismatchCount++; t.head.Membership.IntersectsEveryMajority(t.keepsRefusing) {

@@ -25,8 +25,11 @@ type Limits struct {
 	QueueBytes int
 	// BatchBytes is the size at which a batch or an append is cut.
 	BatchBytes int
-	// RetainedBytes bounds a shard's unpublished batches, and the published ones
-	// kept for lagging members.
+	// PipelineBytes is the size from which a batch is sent before the previous one is durable.
+	PipelineBytes int
+	// UnpublishedBytes bounds a shard's unpublished batches.
+	UnpublishedBytes int
+	// RetainedBytes bounds the published batches that all shards together keep for lagging members.
 	RetainedBytes int
 	// WindowKeys is the number of recent keys that a shard retains at least.
 	WindowKeys int
@@ -39,7 +42,9 @@ var DefaultLimits = Limits{
 	BatchInterval:    8 * time.Millisecond,
 	QueueBytes:       32 << 20,
 	BatchBytes:       4 << 20,
-	RetainedBytes:    24 << 20,
+	PipelineBytes:    256 << 10,
+	UnpublishedBytes: 24 << 20,
+	RetainedBytes:    96 << 20,
 	WindowKeys:       1 << 16,
 	LoadedWindowKeys: 1 << 14,
 }

@@ -72,9 +72,10 @@ type term struct {
 	// published, and are retained only for lagging followers.
 	batches        []*batch
 	publishedCount int
-	retainedBytes  int
-	lastBatchTime  time.Time
-	hasBatchTimer  bool
+	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
+	retainedBytes, unpublishedBytes int
+	lastBatchTime                   time.Time
+	hasBatchTimer                   bool
 	// swapStartTime is when the pending compare-and-swap was first sent, or zero.
 	swapStartTime time.Time
 	// sentIssuers are part of an earlier batch of this term.
