@@ -30,7 +30,7 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) 
 		options: options, log: log, wal: files, issuers: &issuerSet{}, complaints: map[complaint]time.Time{},
 		publication: make(chan struct{}), acceptance: make(chan struct{}),
 	}
-	r.state.tail = &tail{tileHeight: options.TileHeight}
+	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
 	records, err := files.Replay()
 	if len(records) > 0 {
 		if err != nil {
@@ -173,11 +173,10 @@ func (r *Replica) reportDiskFault(err error) error {
 // file of position, at or after it. Positions increase with the index.
 func findFirstEntryFrom(t *tail, position wal.Position) ct.TreeSize {
 	size := t.end.Size()
-	for _, entry := range slices.Backward(t.entries) {
-		if entry.position.File != position.File || entry.position.Offset < position.Offset {
+	for ; size > t.base.Size(); size-- {
+		if stored := t.entries.get(t.countEntries(size) - 1).position; stored.File != position.File || stored.Offset < position.Offset {
 			break
 		}
-		size--
 	}
 	return size
 }
@@ -214,7 +213,10 @@ func (r *Replica) writeSnapshot(next *tail, copyStart ct.TreeSize) error {
 	}
 	relocated := *next
 	if len(entries) > 0 {
-		relocated.entries = slices.Clone(next.entries)
+		relocated.entries = next.entries.truncate(next.countEntries(copyStart))
+		for entry := range next.iterateEntries(copyStart, next.end.Size()) {
+			relocated.entries.append(*entry)
+		}
 		relocated.setPositions(copyStart, position)
 	}
 	r.staged = nil

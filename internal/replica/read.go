@@ -118,9 +118,11 @@ func (r *Replica) ReadTile(tile ct.Tile) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	hashes := [][]ct.Hash{t.leafHashes, t.tileRoots}[tile.Level]
-	offset := (ct.TreeSize(tile.Start()) - t.base.Size()) >> (ct.TileHeight * tile.Level)
-	return ct.EncodeHashes(hashes[offset:][:tile.Width]), nil
+	tileOffset := t.countEntries(ct.TreeSize(tile.Start())) >> ct.TileHeight
+	if tile.Level == 0 {
+		return ct.EncodeHashes(t.leafHashes.slicePage(tileOffset, tile.Width)), nil
+	}
+	return ct.EncodeHashes(t.tileRoots[tileOffset:][:tile.Width]), nil
 }
 
 func (r *Replica) readUpperTile(tile ct.Tile) ([]byte, error) {
@@ -153,9 +155,9 @@ func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int) (ct.TreeSize, [
 	if start = max(start, current.tail.base.Size()); start >= end {
 		return start, nil
 	}
-	records := make([]ct.KeyRecord, end-start)
-	for i, entry := range current.tail.sliceEntries(start, end) {
-		records[i] = entry.KeyRecord
+	records := make([]ct.KeyRecord, 0, end-start)
+	for entry := range current.tail.iterateEntries(start, end) {
+		records = append(records, entry.KeyRecord)
 	}
 	return start, records
 }
@@ -182,7 +184,7 @@ func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, err
 		return chunk, nil
 	}
 	end := start
-	for _, entry := range t.sliceEntries(start, limit) {
+	for entry := range t.iterateEntries(start, limit) {
 		if end, length = end+1, length+int(entry.length); length >= r.options.MaxChunkBytes {
 			break
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -29,9 +30,10 @@ type tail struct {
 	base         tree.Frontier
 	baseChecksum protocol.Checksum
 	end          tree.Frontier
-	// entries, leafHashes and tileRoots start at base; segmentRoots starts at 0.
-	entries                             []entry
-	leafHashes, tileRoots, segmentRoots []ct.Hash
+	// entries, leafHashes and tileRoots start at base; segmentRoots starts at 0. A page is a tile.
+	entries                 pagedList[entry]
+	leafHashes              pagedList[ct.Hash]
+	tileRoots, segmentRoots []ct.Hash
 }
 
 func newTail(tileHeight int, base *protocolpb.Base) (*tail, error) {
@@ -40,6 +42,7 @@ func newTail(tileHeight int, base *protocolpb.Base) (*tail, error) {
 		return nil, err
 	}
 	created := &tail{tileHeight: tileHeight, baseChecksum: protocol.Checksum(base.GetChecksum()), segmentRoots: roots}
+	created.entries.pageLength, created.leafHashes.pageLength = 1<<tileHeight, 1<<tileHeight
 	created.base.Append(2*tileHeight, roots...)
 	created.end = created.base
 	return created, nil
@@ -52,9 +55,12 @@ func (t *tail) encodeBase() *protocolpb.Base {
 
 func (t *tail) contains(size ct.TreeSize) bool { return t.base.Size() <= size && size <= t.end.Size() }
 
-// sliceEntries returns the entries [start, end), which the tail must contain.
-func (t *tail) sliceEntries(start, end ct.TreeSize) []entry {
-	return t.entries[start-t.base.Size() : end-t.base.Size()]
+// countEntries returns the number of the tail's entries below size.
+func (t *tail) countEntries(size ct.TreeSize) int { return int(size - t.base.Size()) }
+
+// iterateEntries yields the entries [start, end), which the tail must contain.
+func (t *tail) iterateEntries(start, end ct.TreeSize) iter.Seq[*entry] {
+	return t.entries.iterate(t.countEntries(start), t.countEntries(end))
 }
 
 // computeFrontier returns the frontier at size, which the tail must contain.
@@ -62,10 +68,10 @@ func (t *tail) computeFrontier(size ct.TreeSize) *tree.Frontier {
 	if size == t.end.Size() {
 		return &t.end
 	}
-	frontier, count := t.base, size-t.base.Size()
+	frontier, count := t.base, t.countEntries(size)
 	tileCount := count >> t.tileHeight
 	frontier.Append(t.tileHeight, t.tileRoots[:tileCount]...)
-	frontier.Append(0, t.leafHashes[tileCount<<t.tileHeight:count]...)
+	frontier.Append(0, t.leafHashes.slicePage(tileCount, count-tileCount<<t.tileHeight)...)
 	return &frontier
 }
 
@@ -74,7 +80,7 @@ func (t *tail) getChecksum(size ct.TreeSize) protocol.Checksum {
 	if size == t.base.Size() {
 		return t.baseChecksum
 	}
-	return t.entries[size-t.base.Size()-1].checksum
+	return t.entries.get(t.countEntries(size) - 1).checksum
 }
 
 func (t *tail) matches(head protocol.Head) bool {
@@ -86,10 +92,9 @@ func (t *tail) truncate(size ct.TreeSize) *tail {
 	if size == t.end.Size() {
 		return t
 	}
-	prefix, count := *t, size-t.base.Size()
+	prefix, count := *t, t.countEntries(size)
 	prefix.end = *t.computeFrontier(size)
-	prefix.entries = slices.Clip(t.entries[:count])
-	prefix.leafHashes = slices.Clip(t.leafHashes[:count])
+	prefix.entries, prefix.leafHashes = t.entries.truncate(count), t.leafHashes.truncate(count)
 	prefix.tileRoots = slices.Clip(t.tileRoots[:count>>t.tileHeight])
 	prefix.segmentRoots = slices.Clip(t.segmentRoots[:size>>(2*t.tileHeight)])
 	return &prefix
@@ -97,11 +102,10 @@ func (t *tail) truncate(size ct.TreeSize) *tail {
 
 // trim returns the suffix from size, a segment boundary that the tail must contain.
 func (t *tail) trim(size ct.TreeSize) *tail {
-	suffix, count := *t, size-t.base.Size()
+	suffix, tileCount := *t, t.countEntries(size)>>t.tileHeight
 	suffix.base, suffix.baseChecksum = *t.computeFrontier(size), t.getChecksum(size)
-	suffix.entries = slices.Clone(t.entries[count:])
-	suffix.leafHashes = slices.Clone(t.leafHashes[count:])
-	suffix.tileRoots = slices.Clone(t.tileRoots[count>>t.tileHeight:])
+	suffix.entries, suffix.leafHashes = t.entries.dropPages(tileCount), t.leafHashes.dropPages(tileCount)
+	suffix.tileRoots = slices.Clone(t.tileRoots[tileCount:])
 	return &suffix
 }
 
@@ -125,11 +129,11 @@ func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tai
 		}
 		encoded, checksum = rest, checksum.Extend(leaf.Bytes())
 		record, hash := ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()}, leaf.Hash()
-		next.entries = append(next.entries, entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum})
-		next.leafHashes = append(next.leafHashes, hash)
+		next.entries.append(entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum})
+		next.leafHashes.append(hash)
 		next.end.Append(0, hash)
-		if len(next.leafHashes)%tileWidth == 0 {
-			next.tileRoots = append(next.tileRoots, tree.ComputeRoot(next.leafHashes[len(next.leafHashes)-tileWidth:]))
+		if next.leafHashes.length%tileWidth == 0 {
+			next.tileRoots = append(next.tileRoots, tree.ComputeRoot(next.leafHashes.slicePage(len(next.tileRoots), tileWidth)))
 			if len(next.tileRoots)%tileWidth == 0 {
 				next.segmentRoots = append(next.segmentRoots, tree.ComputeRoot(next.tileRoots[len(next.tileRoots)-tileWidth:]))
 			}
@@ -141,17 +145,16 @@ func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tai
 // setPositions records that the entries from start on are stored consecutively
 // at position.
 func (t *tail) setPositions(start ct.TreeSize, position wal.Position) {
-	entries := t.sliceEntries(start, t.end.Size())
-	for i := range entries {
-		entries[i].position = position
-		position.Offset += int64(entries[i].length)
+	for entry := range t.iterateEntries(start, t.end.Size()) {
+		entry.position = position
+		position.Offset += int64(entry.length)
 	}
 }
 
 // listExtents returns the WAL ranges that hold the entries [start, end).
 func (t *tail) listExtents(start, end ct.TreeSize) (extents []*protocolpb.Snapshot_Extent) {
 	var next wal.Position
-	for _, entry := range t.sliceEntries(start, end) {
+	for entry := range t.iterateEntries(start, end) {
 		if entry.position != next {
 			next = entry.position
 			extents = append(extents, &protocolpb.Snapshot_Extent{File: uint64(next.File), Offset: next.Offset})
