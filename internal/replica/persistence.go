@@ -26,6 +26,7 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) 
 	if err != nil {
 		return nil, err
 	}
+	defer files.CloseRemovedFiles()
 	r := &Replica{
 		options: options, log: log, wal: files, issuers: &issuerSet{}, complaints: map[complaint]time.Time{},
 		publication: make(chan struct{}), acceptance: make(chan struct{}),
@@ -236,6 +237,7 @@ func (r *Replica) writeSnapshot(next *tail, copyStart ct.TreeSize) error {
 // Trim discards the entries of the published segments below size. The caller
 // guarantees that those segments are durable on f+1 nodes.
 func (r *Replica) Trim(size ct.TreeSize) error {
+	defer r.wal.CloseRemovedFiles() // After the unlock, so that no append waits for it.
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	current, segmentHeight := r.getState(), 2*r.options.TileHeight

@@ -167,6 +167,7 @@ func (r *Replica) append(request *protocolpb.Append) error {
 	if r.wal.End().Offset < r.options.MaxFileBytes {
 		return nil
 	}
+	defer r.wal.CloseRemovedFiles()
 	return r.rotateFile(r.getState().tail)
 }
 

@@ -48,6 +48,7 @@ type Log struct {
 
 	readersMutex sync.RWMutex
 	readers      map[FileNumber]vfs.File
+	removed      []vfs.File
 }
 
 // Open opens the log in directory, which it creates if necessary.
@@ -173,16 +174,29 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 }
 
 // RemoveFiles deletes every file but the newest for which isReferenced is false.
+// They keep their space until CloseRemovedFiles.
 func (l *Log) RemoveFiles(isReferenced func(FileNumber) bool) (err error) {
 	l.readersMutex.Lock()
 	defer l.readersMutex.Unlock()
 	for number, file := range l.readers {
 		if number != l.end.File && !isReferenced(number) {
 			delete(l.readers, number)
-			err = errors.Join(err, file.Close(), l.fs.Remove(l.formatPath(number)))
+			l.removed, err = append(l.removed, file), errors.Join(err, l.fs.Remove(l.formatPath(number)))
 		}
 	}
 	return err
+}
+
+// CloseRemovedFiles frees the space of deleted files, which takes about 20 ms for
+// each. It may run concurrently with any method.
+func (l *Log) CloseRemovedFiles() {
+	l.readersMutex.Lock()
+	files := l.removed
+	l.removed = nil
+	l.readersMutex.Unlock()
+	for _, file := range files {
+		_ = file.Close() // It is read-only and deleted.
+	}
 }
 
 // Close releases the file descriptors.
