@@ -353,6 +353,174 @@ func (x *Records) GetValues() map[string][]byte {
 	return nil
 }
 
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProbeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type ProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasFailed     bool                   `protobuf:"varint,1,opt,name=has_failed,json=hasFailed,proto3" json:"has_failed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProbeResponse) GetHasFailed() bool {
+	if x != nil {
+		return x.HasFailed
+	}
+	return false
+}
+
+type CampaignRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftTerm      uint64                 `protobuf:"varint,1,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CampaignRequest) Reset() {
+	*x = CampaignRequest{}
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CampaignRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CampaignRequest) ProtoMessage() {}
+
+func (x *CampaignRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CampaignRequest.ProtoReflect.Descriptor instead.
+func (*CampaignRequest) Descriptor() ([]byte, []int) {
+	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CampaignRequest) GetRaftTerm() uint64 {
+	if x != nil {
+		return x.RaftTerm
+	}
+	return 0
+}
+
+type CampaignResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CampaignResponse) Reset() {
+	*x = CampaignResponse{}
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CampaignResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CampaignResponse) ProtoMessage() {}
+
+func (x *CampaignResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CampaignResponse.ProtoReflect.Descriptor instead.
+func (*CampaignResponse) Descriptor() ([]byte, []int) {
+	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{9}
+}
+
 var File_internal_lock_lockpb_lock_proto protoreflect.FileDescriptor
 
 const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
@@ -382,11 +550,21 @@ const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2$.tilelog.lock.v1.Records.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x012\xd9\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\"\n" +
+	"\fProbeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\".\n" +
+	"\rProbeResponse\x12\x1d\n" +
+	"\n" +
+	"has_failed\x18\x01 \x01(\bR\thasFailed\".\n" +
+	"\x0fCampaignRequest\x12\x1b\n" +
+	"\traft_term\x18\x01 \x01(\x04R\braftTerm\"\x12\n" +
+	"\x10CampaignResponse2\xf2\x02\n" +
 	"\x06Member\x12D\n" +
 	"\tGetStatus\x12\x1e.tilelog.lock.v1.StatusRequest\x1a\x17.tilelog.lock.v1.Status\x12C\n" +
 	"\x04Join\x12\x1c.tilelog.lock.v1.JoinRequest\x1a\x1d.tilelog.lock.v1.JoinResponse\x12D\n" +
-	"\aCollect\x12\x1f.tilelog.lock.v1.CollectRequest\x1a\x18.tilelog.lock.v1.RecordsB3Z1navarretrust.example/tilelog/internal/lock/lockpbb\x06proto3"
+	"\aCollect\x12\x1f.tilelog.lock.v1.CollectRequest\x1a\x18.tilelog.lock.v1.Records\x12F\n" +
+	"\x05Probe\x12\x1d.tilelog.lock.v1.ProbeRequest\x1a\x1e.tilelog.lock.v1.ProbeResponse\x12O\n" +
+	"\bCampaign\x12 .tilelog.lock.v1.CampaignRequest\x1a!.tilelog.lock.v1.CampaignResponseB3Z1navarretrust.example/tilelog/internal/lock/lockpbb\x06proto3"
 
 var (
 	file_internal_lock_lockpb_lock_proto_rawDescOnce sync.Once
@@ -400,29 +578,37 @@ func file_internal_lock_lockpb_lock_proto_rawDescGZIP() []byte {
 	return file_internal_lock_lockpb_lock_proto_rawDescData
 }
 
-var file_internal_lock_lockpb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_lock_lockpb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_lock_lockpb_lock_proto_goTypes = []any{
-	(*StatusRequest)(nil),  // 0: tilelog.lock.v1.StatusRequest
-	(*Status)(nil),         // 1: tilelog.lock.v1.Status
-	(*JoinRequest)(nil),    // 2: tilelog.lock.v1.JoinRequest
-	(*JoinResponse)(nil),   // 3: tilelog.lock.v1.JoinResponse
-	(*CollectRequest)(nil), // 4: tilelog.lock.v1.CollectRequest
-	(*Records)(nil),        // 5: tilelog.lock.v1.Records
-	nil,                    // 6: tilelog.lock.v1.Records.ValuesEntry
+	(*StatusRequest)(nil),    // 0: tilelog.lock.v1.StatusRequest
+	(*Status)(nil),           // 1: tilelog.lock.v1.Status
+	(*JoinRequest)(nil),      // 2: tilelog.lock.v1.JoinRequest
+	(*JoinResponse)(nil),     // 3: tilelog.lock.v1.JoinResponse
+	(*CollectRequest)(nil),   // 4: tilelog.lock.v1.CollectRequest
+	(*Records)(nil),          // 5: tilelog.lock.v1.Records
+	(*ProbeRequest)(nil),     // 6: tilelog.lock.v1.ProbeRequest
+	(*ProbeResponse)(nil),    // 7: tilelog.lock.v1.ProbeResponse
+	(*CampaignRequest)(nil),  // 8: tilelog.lock.v1.CampaignRequest
+	(*CampaignResponse)(nil), // 9: tilelog.lock.v1.CampaignResponse
+	nil,                      // 10: tilelog.lock.v1.Records.ValuesEntry
 }
 var file_internal_lock_lockpb_lock_proto_depIdxs = []int32{
-	6, // 0: tilelog.lock.v1.Records.values:type_name -> tilelog.lock.v1.Records.ValuesEntry
-	0, // 1: tilelog.lock.v1.Member.GetStatus:input_type -> tilelog.lock.v1.StatusRequest
-	2, // 2: tilelog.lock.v1.Member.Join:input_type -> tilelog.lock.v1.JoinRequest
-	4, // 3: tilelog.lock.v1.Member.Collect:input_type -> tilelog.lock.v1.CollectRequest
-	1, // 4: tilelog.lock.v1.Member.GetStatus:output_type -> tilelog.lock.v1.Status
-	3, // 5: tilelog.lock.v1.Member.Join:output_type -> tilelog.lock.v1.JoinResponse
-	5, // 6: tilelog.lock.v1.Member.Collect:output_type -> tilelog.lock.v1.Records
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	10, // 0: tilelog.lock.v1.Records.values:type_name -> tilelog.lock.v1.Records.ValuesEntry
+	0,  // 1: tilelog.lock.v1.Member.GetStatus:input_type -> tilelog.lock.v1.StatusRequest
+	2,  // 2: tilelog.lock.v1.Member.Join:input_type -> tilelog.lock.v1.JoinRequest
+	4,  // 3: tilelog.lock.v1.Member.Collect:input_type -> tilelog.lock.v1.CollectRequest
+	6,  // 4: tilelog.lock.v1.Member.Probe:input_type -> tilelog.lock.v1.ProbeRequest
+	8,  // 5: tilelog.lock.v1.Member.Campaign:input_type -> tilelog.lock.v1.CampaignRequest
+	1,  // 6: tilelog.lock.v1.Member.GetStatus:output_type -> tilelog.lock.v1.Status
+	3,  // 7: tilelog.lock.v1.Member.Join:output_type -> tilelog.lock.v1.JoinResponse
+	5,  // 8: tilelog.lock.v1.Member.Collect:output_type -> tilelog.lock.v1.Records
+	7,  // 9: tilelog.lock.v1.Member.Probe:output_type -> tilelog.lock.v1.ProbeResponse
+	9,  // 10: tilelog.lock.v1.Member.Campaign:output_type -> tilelog.lock.v1.CampaignResponse
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_lock_lockpb_lock_proto_init() }
@@ -436,7 +622,7 @@ func file_internal_lock_lockpb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_lock_lockpb_lock_proto_rawDesc), len(file_internal_lock_lockpb_lock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

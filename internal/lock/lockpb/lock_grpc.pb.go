@@ -22,6 +22,8 @@ const (
 	Member_GetStatus_FullMethodName = "/tilelog.lock.v1.Member/GetStatus"
 	Member_Join_FullMethodName      = "/tilelog.lock.v1.Member/Join"
 	Member_Collect_FullMethodName   = "/tilelog.lock.v1.Member/Collect"
+	Member_Probe_FullMethodName     = "/tilelog.lock.v1.Member/Probe"
+	Member_Campaign_FullMethodName  = "/tilelog.lock.v1.Member/Campaign"
 )
 
 // MemberClient is the client API for Member service.
@@ -35,6 +37,10 @@ type MemberClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*Records, error)
+	// Probe reports whether another lock node fails to answer the receiver.
+	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// Campaign makes the member start an election, unless it has passed the given term.
+	Campaign(ctx context.Context, in *CampaignRequest, opts ...grpc.CallOption) (*CampaignResponse, error)
 }
 
 type memberClient struct {
@@ -75,6 +81,26 @@ func (c *memberClient) Collect(ctx context.Context, in *CollectRequest, opts ...
 	return out, nil
 }
 
+func (c *memberClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeResponse)
+	err := c.cc.Invoke(ctx, Member_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *memberClient) Campaign(ctx context.Context, in *CampaignRequest, opts ...grpc.CallOption) (*CampaignResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CampaignResponse)
+	err := c.cc.Invoke(ctx, Member_Campaign_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MemberServer is the server API for Member service.
 // All implementations must embed UnimplementedMemberServer
 // for forward compatibility.
@@ -86,6 +112,10 @@ type MemberServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(context.Context, *CollectRequest) (*Records, error)
+	// Probe reports whether another lock node fails to answer the receiver.
+	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
+	// Campaign makes the member start an election, unless it has passed the given term.
+	Campaign(context.Context, *CampaignRequest) (*CampaignResponse, error)
 	mustEmbedUnimplementedMemberServer()
 }
 
@@ -104,6 +134,12 @@ func (UnimplementedMemberServer) Join(context.Context, *JoinRequest) (*JoinRespo
 }
 func (UnimplementedMemberServer) Collect(context.Context, *CollectRequest) (*Records, error) {
 	return nil, status.Error(codes.Unimplemented, "method Collect not implemented")
+}
+func (UnimplementedMemberServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedMemberServer) Campaign(context.Context, *CampaignRequest) (*CampaignResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Campaign not implemented")
 }
 func (UnimplementedMemberServer) mustEmbedUnimplementedMemberServer() {}
 func (UnimplementedMemberServer) testEmbeddedByValue()                {}
@@ -180,6 +216,42 @@ func _Member_Collect_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Member_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MemberServer).Probe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Member_Probe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MemberServer).Probe(ctx, req.(*ProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Member_Campaign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CampaignRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MemberServer).Campaign(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Member_Campaign_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MemberServer).Campaign(ctx, req.(*CampaignRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Member_ServiceDesc is the grpc.ServiceDesc for Member service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -198,6 +270,14 @@ var Member_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Collect",
 			Handler:    _Member_Collect_Handler,
+		},
+		{
+			MethodName: "Probe",
+			Handler:    _Member_Probe_Handler,
+		},
+		{
+			MethodName: "Campaign",
+			Handler:    _Member_Campaign_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -24,6 +24,9 @@ func (m *Member) RunTransaction(ctx context.Context, request *etcdserverpb.TxnRe
 	if current == nil {
 		return nil, errNotServing
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(stallTimeout, func() { m.replaceFailedLeader(ctx, current) }).Stop()
 	return current.runTransaction(ctx, request)
 }
 

@@ -56,3 +56,24 @@ func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*
 	m.readRecords(records, "")
 	return &lockpb.Records{Values: records}, nil
 }
+
+func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) (*lockpb.ProbeResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
+	return &lockpb.ProbeResponse{HasFailed: err != nil}, nil
+}
+
+func (s *memberServer) Campaign(ctx context.Context, request *lockpb.CampaignRequest) (*lockpb.CampaignResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	current := s.member.getServingInstance()
+	if current == nil {
+		return nil, errNotServing
+	}
+	return &lockpb.CampaignResponse{}, current.startCampaign(ctx, request.RaftTerm)
+}
