@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
+	for name, disturb := range map[string]func([]message) []message{
+		"in order":   func(held []message) []message { return held },
+		"reversed":   func(held []message) []message { slices.Reverse(held); return held },
+		"first lost": func(held []message) []message { return held[3:] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const submissionCount = 12
+			w, a, _, _ := startSchedule(t, 3)
+			w.runFor(50 * time.Millisecond)
+			epoch, expectedCount := a.getStatus().Epoch, w.checker.receiptCount+submissionCount
+			held := w.holdMessages(func(m message) bool { return m.request.GetAppend() != nil })
+			for range submissionCount {
+				a.submitNew()
+				w.runFor(5 * time.Millisecond)
+			}
+			w.expect(len(*held) == 3*3, "three appends in flight to each member")
+			*held = disturb(*held)
+			w.releaseMessages(held)
+			w.expect(w.runUntil(3*time.Second, func() bool { return a.process.pendingSubmitCount == 0 }), "an answer to every submission")
+			w.expect(w.checker.receiptCount == expectedCount || name == "first lost", "a receipt for every submission")
+			w.expectReceipts(1)
+			w.expect(a.getStatus().Epoch == epoch, "no new epoch")
+		})
+	}
+}
