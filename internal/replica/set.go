@@ -106,7 +106,8 @@ func (s *Set) Handle(request *protocolpb.Request) (*protocolpb.Response, error) 
 }
 
 func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.Response) (err error) {
-	if request.BootId != uint64(s.options.BootID) && (request.BootId != 0 || request.GetAppend() != nil) {
+	acceptsAnyBoot := request.BootId == 0 && request.GetAppend() == nil
+	if request.BootId != uint64(s.options.BootID) && !acceptsAnyBoot {
 		return errBootID
 	}
 	if poll := request.GetPoll(); poll != nil {

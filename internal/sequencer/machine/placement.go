@@ -151,7 +151,8 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) (writeSet protocol.Wri
 	}
 	slices.Sort(writeSet)
 	// A table that lacks members must not reduce the redundancy.
-	if len(writeSet) < min(len(current), s.machine.WriteSetSize) && (len(current) != 3 || len(writeSet) != 2 || current.Count(s.machine.isReachable) > 2) {
+	keepsTwoSurvivors := len(current) == 3 && len(writeSet) == 2 && current.Count(s.machine.isReachable) <= 2
+	if len(writeSet) < min(len(current), s.machine.WriteSetSize) && !keepsTwoSurvivors {
 		return current
 	}
 	return writeSet

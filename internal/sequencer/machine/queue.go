@@ -83,7 +83,7 @@ type request struct {
 func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
 	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
 		// An empty request is a probe. It waits for a commit only while commits are stalled.
-		if len(submissions) == 0 && s.isServing() && s.encodeHeartbeat() != nil {
+		if len(submissions) == 0 && s.isServing() && !s.term.isLockStalled() {
 			done(nil, nil)
 			return nil
 		}

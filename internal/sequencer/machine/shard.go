@@ -88,7 +88,7 @@ func (s *shard) observeRecord(encoded []byte) (protocol.LockRecord, error) {
 	return record, s.checkForFork()
 }
 
-func (s *shard) isServing() bool { return s.term != nil && s.term.window != nil }
+func (s *shard) isServing() bool { return s.term != nil && s.term.hasTakenOver() }
 
 // startTerm replaces any current term by a takeover, whose result goes to done.
 func (s *shard) startTerm(cause Cause, done func(error)) {
@@ -101,20 +101,6 @@ func (s *shard) endTerm(cause error) {
 		s.term = nil
 		t.close(cause)
 	}
-}
-
-// handOver stops committing at once, so that the successor's compare-and-swap does
-// not compete with this node's. If the request is lost, the heartbeats have
-// stopped and a standby takes over.
-func (s *shard) handOver(successor topology.NodeName, reason string) {
-	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
-	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
-	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, heartbeatTimeout, func(err error) {
-		if s.successor = ""; err != nil {
-			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
-		}
-	})
-	s.endTerm(ErrNotSequencer)
 }
 
 func (s *shard) setProblem(problem string) {

@@ -27,7 +27,7 @@ const (
 // encodeHeartbeat returns the term's epoch while it can reach the lock, or nil.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
 	t := s.term
-	if t == nil || t.bindings == nil || !t.swapStartTime.IsZero() && s.env.Now().Sub(t.swapStartTime) > lockStallTimeout {
+	if t == nil || t.bindings == nil || t.isLockStalled() {
 		return nil
 	}
 	return t.epoch.Encode()
@@ -120,56 +120,6 @@ func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
 func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {
 	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
 		"if one is lost for good, run `tilelog recover`", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members())
-}
-
-// reviewTerm ends, hands over or renews the term according to the polls.
-func (s *shard) reviewTerm() {
-	t := s.term
-	switch {
-	case t.err != nil:
-	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
-		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
-	case !s.isServing():
-	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
-		s.handOver(s.findSuccessor(), "node is stopping or draining")
-	case t.hasBrokenLink() && s.findSuccessor() != "":
-		s.handOver(s.findSuccessor(), "a member that is up is unreachable from this node")
-	case t.hasUnboundMember():
-		// A new boot can be written to only in a new epoch.
-		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
-			s.setProblem(err.Error())
-		} else {
-			s.startTerm(CauseNewMemberBoot, nil)
-		}
-	}
-}
-
-// hasBrokenLink reports whether a member has failed this term's polls for longer
-// than the table takes to mark a node as down.
-func (t *term) hasBrokenLink() bool {
-	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
-		duration, _ := t.machine.getFailureDuration(name)
-		return min(duration, t.env.Now().Sub(t.startTime)) > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
-	})
-}
-
-func (t *term) hasUnboundMember() bool {
-	isUnbound := func(member topology.NodeName) bool {
-		f, p := t.findFollower(member), t.machine.peers[member]
-		return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
-	}
-	return slices.ContainsFunc(t.head.Membership.Current, isUnbound) || slices.ContainsFunc(t.head.Membership.Next, isUnbound) ||
-		slices.ContainsFunc(t.plan.writeSet, isUnbound)
-}
-
-// findSuccessor returns the first other standby that seems to work, or "".
-func (s *shard) findSuccessor() topology.NodeName {
-	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
-		if _, isFailing := s.machine.getFailureDuration(name); name != s.machine.Name && !isFailing {
-			return name
-		}
-	}
-	return ""
 }
 
 // recordFailure delays the next takeover after t has failed. A fence counts as a

@@ -127,7 +127,8 @@ func (t *term) learnBootIDs() error {
 	members := membership.Members().Union(t.plan.writeSet).Union(t.requiredMembers)
 	t.probePeers(members, func() bool {
 		// A node that was not polling waits briefly for all: a latecomer costs another epoch.
-		isSettled := t.isStandby() && t.requiredMembers == nil || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
+		wasPolling := t.isStandby() && t.requiredMembers == nil
+		isSettled := wasPolling || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
 		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
 	})
 	for _, member := range members {

@@ -110,6 +110,12 @@ func (t *term) advance() {
 	}
 }
 
+func (t *term) hasTakenOver() bool { return t.window != nil }
+
+func (t *term) isLockStalled() bool {
+	return !t.swapStartTime.IsZero() && t.env.Now().Sub(t.swapStartTime) > lockStallTimeout
+}
+
 func (t *term) fail(err error) {
 	if t.err == nil {
 		t.err = err

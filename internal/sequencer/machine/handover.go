@@ -1,0 +1,72 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/topology"
+)
+
+// reviewTerm ends, hands over or renews the term according to the polls.
+func (s *shard) reviewTerm() {
+	t := s.term
+	switch {
+	case t.err != nil:
+	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
+		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
+	case !s.isServing():
+	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
+		s.handOver(s.findSuccessor(), "node is stopping or draining")
+	case t.hasBrokenLink() && s.findSuccessor() != "":
+		s.handOver(s.findSuccessor(), "a member that is up is unreachable from this node")
+	case t.hasUnboundMember():
+		// A new boot can be written to only in a new epoch.
+		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
+			s.setProblem(err.Error())
+		} else {
+			s.startTerm(CauseNewMemberBoot, nil)
+		}
+	}
+}
+
+// hasBrokenLink reports whether a member has failed this term's polls for longer
+// than the table takes to mark a node as down.
+func (t *term) hasBrokenLink() bool {
+	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
+		duration, _ := t.machine.getFailureDuration(name)
+		return min(duration, t.env.Now().Sub(t.startTime)) > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
+	})
+}
+
+func (t *term) hasUnboundMember() bool {
+	isUnbound := func(member topology.NodeName) bool {
+		f, p := t.findFollower(member), t.machine.peers[member]
+		return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
+	}
+	return slices.ContainsFunc(t.head.Membership.Current, isUnbound) || slices.ContainsFunc(t.head.Membership.Next, isUnbound) ||
+		slices.ContainsFunc(t.plan.writeSet, isUnbound)
+}
+
+// findSuccessor returns the first other standby that seems to work, or "".
+func (s *shard) findSuccessor() topology.NodeName {
+	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
+		if _, isFailing := s.machine.getFailureDuration(name); name != s.machine.Name && !isFailing {
+			return name
+		}
+	}
+	return ""
+}
+
+// handOver stops committing at once, so that the successor's compare-and-swap does
+// not compete with this node's. If the request is lost, the heartbeats have
+// stopped and a standby takes over.
+func (s *shard) handOver(successor topology.NodeName, reason string) {
+	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
+	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
+	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, heartbeatTimeout, func(err error) {
+		if s.successor = ""; err != nil {
+			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
+		}
+	})
+	s.endTerm(ErrNotSequencer)
+}
