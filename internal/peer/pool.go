@@ -99,7 +99,7 @@ func (h handle) Invoke(ctx context.Context, method string, request, response any
 	if err != nil {
 		return err
 	}
-	return connection.Invoke(ctx, method, request, response, options...)
+	return invokeCompressed(ctx, connection, method, request, response, options...)
 }
 
 func (h handle) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
