@@ -73,10 +73,7 @@ type server struct {
 }
 
 func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
-	switch request.Operation.(type) {
-	case *protocolpb.Request_Query, *protocolpb.Request_WriteBackNote, *protocolpb.Request_ReadTilePath,
-		*protocolpb.Request_ReadIssuerFingerprint, *protocolpb.Request_ReadKeys:
-	default:
+	if !request.IsPublishedRead() {
 		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
 			return nil, err
 		}

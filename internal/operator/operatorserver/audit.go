@@ -27,9 +27,7 @@ var readOnlyMethods = regexp.MustCompile(`/((Read|List|Describe|Get)[A-Z]\w*|Ran
 func isReadOnly(method string, request proto.Message) bool {
 	switch request := request.(type) {
 	case *protocolpb.Request:
-		// A write-back is part of a read.
-		return request.GetQuery() != nil || request.GetWriteBackNote() != nil ||
-			request.GetReadTilePath() != "" || request.GetReadIssuerFingerprint() != nil || request.GetReadKeys() != nil
+		return request.IsPublishedRead()
 	case *etcdserverpb.TxnRequest:
 		return !slices.ContainsFunc(slices.Concat(request.Success, request.Failure), func(operation *etcdserverpb.RequestOp) bool {
 			return operation.GetRequestRange() == nil

@@ -1,0 +1,13 @@
+// Package protocolpb defines the wire and stored formats of the commit protocol.
+package protocolpb
+
+// IsPublishedRead reports whether the request only reads what is published or a member's
+// progress. The write-back of a signed checkpoint is part of such a read.
+func (x *Request) IsPublishedRead() bool {
+	switch x.GetOperation().(type) {
+	case *Request_Query, *Request_WriteBackNote, *Request_ReadTilePath, *Request_ReadIssuerFingerprint, *Request_ReadKeys:
+		return true
+	default:
+		return false
+	}
+}
