@@ -21,7 +21,7 @@ const (
 
 func (n *node) openStragglerDetector(c *components) error {
 	c.tasks["straggler detector"] = straggler.New(straggler.Options{
-		Pool: c.pool, Server: c.peerServer, IsLeading: c.isLeading, StepAside: c.stepAside, SyncDisk: n.syncLatencyProbe,
+		Pool: c.pool, Server: c.peerServer, IsLeading: c.isLeading, TransferLeadership: c.transferLeadership, SyncDisk: n.syncLatencyProbe,
 		ListPeers: func() (peers []topology.NodeName) {
 			for _, seed := range n.config.Seeds {
 				if seed.Name != n.config.Name && len(peers) < comparedPeerCount {
@@ -48,7 +48,7 @@ func (c *components) isLeading() bool {
 		c.sequencer != nil && slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.IsServing })
 }
 
-func (c *components) stepAside(ctx context.Context, latency, peerLatency time.Duration) {
+func (c *components) transferLeadership(ctx context.Context, latency, peerLatency time.Duration) {
 	slog.Warn("this node's disk or link is slow; handing over its leading roles", "latency", latency, "peer_latency", peerLatency)
 	if c.lockMember != nil {
 		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
@@ -58,6 +58,6 @@ func (c *components) stepAside(ctx context.Context, latency, peerLatency time.Du
 		}
 	}
 	if c.sequencer != nil {
-		c.sequencer.StepAside()
+		c.sequencer.HandOverShards()
 	}
 }

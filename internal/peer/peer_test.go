@@ -66,11 +66,11 @@ func TestRolesAndMessageLimit(t *testing.T) {
 }
 
 func TestCertificateFromAnotherClusterIsRefused(t *testing.T) {
-	server, outsider := peertest.New(t, 1).Peers[0], peertest.New(t, 1).Peers[0]
+	server, foreignPeer := peertest.New(t, 1).Peers[0], peertest.New(t, 1).Peers[0]
 	startService(server)
-	copyFile(t, server.Credentials.CAFile, outsider.Credentials.CAFile) // Only the server can object.
-	outsider.Pool.SetAddress("n1", server.Address)
-	expectCode(t, outsider.Pool.Conn("n1", peer.Commit), 0, codes.Unavailable)
+	copyFile(t, server.Credentials.CAFile, foreignPeer.Credentials.CAFile) // Only the server can object.
+	foreignPeer.Pool.SetAddress("n1", server.Address)
+	expectCode(t, foreignPeer.Pool.Conn("n1", peer.Commit), 0, codes.Unavailable)
 }
 
 func TestAnotherNodeAtTheAddressIsRefused(t *testing.T) {

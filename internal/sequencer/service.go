@@ -113,7 +113,7 @@ func (s *Service) Status() []machine.ShardStatus {
 	return statuses
 }
 
-// Waiting lists the shards that this node is trying in vain to take over.
+// Waiting lists the shards whose takeover by this node is failing.
 func (s *Service) Waiting() (reasons []string) {
 	for _, status := range s.Status() {
 		if status.Problem != "" {
@@ -123,8 +123,8 @@ func (s *Service) Waiting() (reasons []string) {
 	return reasons
 }
 
-// StepAside hands every shard over. The node remains a standby.
-func (s *Service) StepAside() { s.postEvent(s.machine.StepAside) }
+// HandOverShards hands every shard over. The node remains a standby.
+func (s *Service) HandOverShards() { s.postEvent(s.machine.HandOverShards) }
 
 // Resign hands every shard over, and waits until the successors have taken
 // over or ctx ends. The node never takes over again.

@@ -42,10 +42,10 @@ func TestWALIsNotTrimmedOnTheCatalogAlone(t *testing.T) {
 		node.updateRow(func(row *topology.Node) { row.State = topology.StateReady })
 	}
 	cluster.publish(ct.SegmentSize)
-	checkNotTrimmed := func(situation string) {
+	checkNotTrimmed := func(condition string) {
 		time.Sleep(observationPeriod)
 		if base, _ := survivor.replica.Bounds(); base != 0 {
-			t.Fatalf("WAL was trimmed to %d with %s", base, situation)
+			t.Fatalf("WAL was trimmed to %d with %s", base, condition)
 		}
 	}
 	checkNotTrimmed("one reachable copy")

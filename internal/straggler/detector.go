@@ -38,8 +38,8 @@ type Options struct {
 	SyncDisk func() error
 	// IsLeading reports whether commits depend on this node.
 	IsLeading func() bool
-	// StepAside hands that work over.
-	StepAside func(ctx context.Context, latency, peerLatency time.Duration)
+	// TransferLeadership hands that work over.
+	TransferLeadership func(ctx context.Context, latency, peerLatency time.Duration)
 }
 
 // Detector measures only while its node leads, or when a peer asks.
@@ -70,7 +70,7 @@ func (d *Detector) Run(ctx context.Context) error {
 		}
 		slowRoundCount, interval = 0, healthyInterval
 		if isSlow {
-			d.options.StepAside(ctx, latency, peerLatency)
+			d.options.TransferLeadership(ctx, latency, peerLatency)
 		}
 	}
 }

@@ -214,13 +214,13 @@ func TestOnlySequencersWriteRecordsAndOnlyLockNodesJoin(t *testing.T) {
 
 func TestNodeWhoseRaftPortIsInUseDoesNotBlockOtherJoins(t *testing.T) {
 	c := startCluster(t)
-	occupant, err := net.Listen("tcp", c.reserveAddress())
+	conflictingListener, err := net.Listen("tcp", c.reserveAddress())
 	c.checkError(err)
-	defer occupant.Close()
+	defer conflictingListener.Close()
 	founder, faulty, healthy := c.nodes[0], c.nodes[1], c.nodes[2]
 	faulty.stop()
 	healthy.stop()
-	c.startNodeAt(faulty, occupant.Addr().String(), c.reserveAddress())
+	c.startNodeAt(faulty, conflictingListener.Addr().String(), c.reserveAddress())
 	c.waitForProblem(founder, "admitting members")
 	c.waitForProblem(faulty, "address already in use")
 	c.startNode(healthy)

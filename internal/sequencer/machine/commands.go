@@ -137,8 +137,8 @@ func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, done func(err
 	})
 }
 
-// StepAside hands every shard over that has a successor.
-func (m *Machine) StepAside() {
+// HandOverShards hands every shard over that has a successor.
+func (m *Machine) HandOverShards() {
 	for _, s := range m.shards {
 		if successor := s.findSuccessor(); successor != "" && s.isServing() {
 			s.handOver(successor, "node is slow")

@@ -19,7 +19,7 @@ const maxPipelineDepth = 3
 type follower struct {
 	name   topology.NodeName
 	bootID protocol.BootID
-	// hasRestarted means that another boot answered in its stead.
+	// hasRestarted means that a call was answered with another boot ID.
 	hasRestarted bool
 	// isBound means that it has promised the epoch and holds the term's bindings.
 	isBound bool

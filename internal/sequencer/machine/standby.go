@@ -101,7 +101,7 @@ func (s *shard) hasWorkingSequencer() bool {
 }
 
 // checkQuorumAvailable predicts from the polls whether a fence can succeed, so
-// that a hopeless takeover does not disturb one that can.
+// that a takeover without a quorum does not supersede one with a quorum.
 func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
 	hasAnswered := func(member topology.NodeName) bool {
 		_, isKnown := s.getReport(member)

@@ -43,7 +43,7 @@ func (t *term) takeOver() error {
 	if reports, err = t.fenceFollowers(t.filterFollowers(reports.Contains)); err != nil {
 		return err
 	}
-	// The latest tail is adopted, committed or not: the lock may have forgotten.
+	// The latest tail is adopted, committed or not: the lock may have been rolled back.
 	adopted := reports.FindLatestHead(t.record.Head)
 	if adopted.Lifecycle == protocol.Importing {
 		if adopted, err = t.adoptImportedTree(adopted); err != nil {
@@ -126,7 +126,7 @@ func (t *term) learnBootIDs() error {
 	}
 	members := membership.Members().Union(t.plan.writeSet).Union(t.requiredMembers)
 	t.probePeers(members, func() bool {
-		// A node that was not polling waits briefly for all: a latecomer costs another epoch.
+		// A node that was not polling waits briefly for all: a member that answers later costs another epoch.
 		wasPolling := t.isStandby() && t.requiredMembers == nil
 		isSettled := wasPolling || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
 		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
