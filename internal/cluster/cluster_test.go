@@ -22,6 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/lock/locktest"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/peer/peertest"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -131,11 +132,7 @@ func (c *testCluster) runNode(member *peertest.Peer, registry *Registry) *testNo
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(30 * c.downAfter); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(c.t, 30*c.downAfter, description, condition)
 }
 
 func (c *testCluster) waitForNode(observers []*testNode, name topology.NodeName, description string, matches func(topology.Node) bool) {

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/history"
 	"navarretrust.example/tilelog/internal/load/fakelog"
 	"navarretrust.example/tilelog/internal/testca"
@@ -29,13 +31,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // fixture is a fake log and the options of a run against it.
 type fixture struct {
 	t       testing.TB
@@ -45,7 +40,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	roots, err := os.ReadFile(filepath.Join(caDirectory, testca.RootsFile))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	f := &fixture{t: t, log: fakelog.New(roots), options: DefaultOptions()}
 	f.options.Target = Target{CADirectory: caDirectory, Logs: []history.Log{{
 		Name: "fake", Origin: fakelog.Origin, PublicKey: f.log.PublicKey(),
@@ -73,19 +68,19 @@ func (f *fixture) addEndpoint(handler http.HandlerFunc) *httptest.Server {
 func (f *fixture) limitLeaves(leafCount int) {
 	f.options.Connections, f.options.Duration = 2, 0
 	f.options.CorpusFile = filepath.Join(f.t.TempDir(), "corpus")
-	requireSuccess(f.t, WriteCorpus(f.t.Context(), f.options, leafCount))
+	require.NoError(f.t, WriteCorpus(f.t.Context(), f.options, leafCount))
 }
 
 func (f *fixture) runLoad() *Report {
 	report, err := Run(f.t.Context(), f.options)
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	return report
 }
 
 func (f *fixture) requireValidHistory(otherRecords ...string) *history.Result {
 	result, err := history.Verify(f.t.Context(), history.VerifyOptions{RecordFiles: append(otherRecords, f.options.RecordFile)})
-	requireSuccess(f.t, err)
-	requireSuccess(f.t, result.Err())
+	require.NoError(f.t, err)
+	require.NoError(f.t, result.Err())
 	return result
 }
 

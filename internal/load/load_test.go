@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/history"
 	"navarretrust.example/tilelog/internal/history/stream"
 	"navarretrust.example/tilelog/internal/testca"
@@ -107,14 +109,14 @@ func TestCancellationCompletesRecord(t *testing.T) {
 	})
 	f.options.Duration = 0
 	report, err := Run(ctx, f.options)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if result := f.requireValidHistory(); result.Receipts != report.Submissions {
 		t.Errorf("record has %d receipts, expected %d", result.Receipts, report.Submissions)
 	}
 
 	info, err := os.Stat(f.options.RecordFile)
-	requireSuccess(t, err)
-	requireSuccess(t, os.Truncate(f.options.RecordFile, info.Size()-1))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(f.options.RecordFile, info.Size()-1))
 	if _, err := history.Verify(t.Context(), history.VerifyOptions{RecordFiles: []string{f.options.RecordFile}}); !errors.Is(err, stream.ErrTruncated) {
 		t.Errorf("a truncated record gave error %v, expected ErrTruncated", err)
 	}
@@ -129,7 +131,7 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		"no shard named":           func(f *fixture) { f.options.Shards = []string{"other"} },
 		"no test CA":               func(f *fixture) { f.options.Target.CADirectory = "" },
 		"not an http or https URL": func(f *fixture) { f.options.Target.Logs[0].Endpoints[0].MonitoringPrefix = "/log" },
-		"file exists":              func(f *fixture) { requireSuccess(t, os.WriteFile(f.options.RecordFile, nil, 0o600)) },
+		"file exists":              func(f *fixture) { require.NoError(t, os.WriteFile(f.options.RecordFile, nil, 0o600)) },
 		"not a tilelog corpus":     func(f *fixture) { f.options.CorpusFile = caDirectory + "/" + testca.RootsFile },
 		"has NotAfter ranges": func(f *fixture) {
 			f.limitLeaves(1)

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/history"
 	"navarretrust.example/tilelog/internal/load/fakelog"
 )
@@ -169,7 +171,7 @@ func (f *fixture) requireViolation(expected history.Rule) {
 	result, err := history.Verify(f.t.Context(), history.VerifyOptions{
 		RecordFiles: []string{f.options.RecordFile}, Logs: f.options.Target.Logs, MaxWriteGap: 900 * time.Millisecond,
 	})
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	if result.Violations[expected] == nil || result.Passed {
 		f.t.Errorf("expected a violation of %s, got: %v", expected, result.Err())
 	}

@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/chain"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 type deadlineRecorder struct{ *httptest.ResponseRecorder }
@@ -31,7 +32,7 @@ func BenchmarkReceipt(b *testing.B) {
 		b.RunParallel(func(iterations *testing.PB) {
 			for iterations.Next() {
 				response := deadlineRecorder{httptest.NewRecorder()}
-				f.server.router.ServeHTTP(response, must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))))
+				f.server.router.ServeHTTP(response, testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))))
 				if response.Code != http.StatusOK {
 					b.Error(response.Body)
 				}
@@ -42,8 +43,8 @@ func BenchmarkReceipt(b *testing.B) {
 		validator, policy := chain.NewValidator(chain.Options{Roots: f.roots}), chain.Policy{NotAfterEnd: time.Now().AddDate(1, 0, 0)}
 		b.ReportAllocs()
 		for b.Loop() {
-			leaf, _, err := must(validator.Parse(certificates, true, policy)).Verify()
-			must(f.Signer.SignReceipt(must(leaf, err)))
+			leaf, _, err := testutil.Must(validator.Parse(certificates, true, policy)).Verify()
+			testutil.Must(f.Signer.SignReceipt(testutil.Must(leaf, err)))
 		}
 	})
 }

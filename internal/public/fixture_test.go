@@ -29,6 +29,7 @@ import (
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/submit"
 	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/tiles/tilestest"
 	"navarretrust.example/tilelog/internal/writeset"
 )
@@ -38,17 +39,10 @@ const (
 	addPreChainPath = "/2027h1/ct/v1/add-pre-chain"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 var openCA = sync.OnceValue(func() *testca.CA {
-	directory := must(os.MkdirTemp("", "test-ca"))
+	directory := testutil.Must(os.MkdirTemp("", "test-ca"))
 	defer os.RemoveAll(directory)
-	return must(testca.Open(must(directory, testca.Create(directory))))
+	return testutil.Must(testca.Open(testutil.Must(directory, testca.Create(directory))))
 })
 
 // backend is an index and a sequencer over an in-memory log.
@@ -153,7 +147,7 @@ func newProtocolFixture(test testing.TB, protocol string, routes map[string]http
 	f := &fixture{
 		backend: &backend{Log: tilestest.NewLog(test), keys: map[ct.DedupKey]dedup.Result{}},
 		test:    test,
-		roots:   roots.NewStore(must(roots.NewSet([][]byte{getIssuer(testca.P256).Chain[1]}, nil))),
+		roots:   roots.NewStore(testutil.Must(roots.NewSet([][]byte{getIssuer(testca.P256).Chain[1]}, nil))),
 		metrics: prometheus.NewRegistry(),
 	}
 	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
@@ -169,7 +163,7 @@ func newProtocolFixture(test testing.TB, protocol string, routes map[string]http
 		Refusals: refusals,
 		Routes:   routes,
 	})
-	listener := must(new(net.ListenConfig).Listen(test.Context(), "tcp", "127.0.0.1:0"))
+	listener := testutil.Must(new(net.ListenConfig).Listen(test.Context(), "tcp", "127.0.0.1:0"))
 	f.address = listener.Addr().String()
 	f.url = "http://" + f.address
 	if protocol != plainHTTP1 {
@@ -183,7 +177,7 @@ func newProtocolFixture(test testing.TB, protocol string, routes map[string]http
 		Transport:     &http.Transport{TLSClientConfig: f.tlsConfig.Clone(), ForceAttemptHTTP2: protocol == tlsHTTP2},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	go func() { must(0, f.server.Serve(listener)) }()
+	go func() { testutil.Must(0, f.server.Serve(listener)) }()
 	test.Cleanup(func() {
 		f.client.CloseIdleConnections()
 		listener.Close()
@@ -199,11 +193,11 @@ func getIssuer(keyType testca.KeyType) *testca.Issuer {
 func issueChain(keyType testca.KeyType, isPrecertificate bool, lifetimeDays int) [][]byte {
 	options := testca.LeafOptions{NotBefore: time.Now(), NotAfter: time.Now().AddDate(0, 0, lifetimeDays), Precertificate: isPrecertificate}
 	rand.Read(options.Seed[:])
-	return [][]byte{must(getIssuer(keyType).IssueLeaf(options)).DER, getIssuer(keyType).Chain[0]}
+	return [][]byte{testutil.Must(getIssuer(keyType).IssueLeaf(options)).DER, getIssuer(keyType).Chain[0]}
 }
 
 func encodeChain(certificates [][]byte) string {
-	return string(must(json.Marshal(map[string][][]byte{"chain": certificates})))
+	return string(testutil.Must(json.Marshal(map[string][][]byte{"chain": certificates})))
 }
 
 func newPrecertificateBody() string { return encodeChain(issueChain(testca.P256, true, 90)) }
@@ -214,13 +208,13 @@ type reply struct {
 }
 
 func (f *fixture) sendRequest(method, path, body string) reply {
-	request := must(http.NewRequestWithContext(f.test.Context(), method, f.url+path, strings.NewReader(body)))
+	request := testutil.Must(http.NewRequestWithContext(f.test.Context(), method, f.url+path, strings.NewReader(body)))
 	response, err := f.client.Do(request)
 	if err != nil {
 		panic(err)
 	}
 	defer response.Body.Close()
-	return reply{response, string(must(io.ReadAll(response.Body)))}
+	return reply{response, string(testutil.Must(io.ReadAll(response.Body)))}
 }
 
 func (f *fixture) expectSuccess(method, path, body string) reply {
@@ -244,7 +238,7 @@ func (f *fixture) expectRefusal(method, path, body string, expected refusal.Kind
 
 // sumMetric adds up the series of a counter or gauge.
 func (f *fixture) sumMetric(name string) (sum float64) {
-	for _, family := range must(f.metrics.Gather()) {
+	for _, family := range testutil.Must(f.metrics.Gather()) {
 		for _, series := range family.GetMetric() {
 			if family.GetName() == name {
 				sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
@@ -256,20 +250,16 @@ func (f *fixture) sumMetric(name string) (sum float64) {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.test.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.test.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(f.test, 20*time.Second, description, condition)
 }
 
 // sendRaw writes text to a new connection, which stays open until the test ends.
 func (f *fixture) sendRaw(text string) net.Conn {
-	connection := must(new(net.Dialer).DialContext(f.test.Context(), "tcp", f.address))
+	connection := testutil.Must(new(net.Dialer).DialContext(f.test.Context(), "tcp", f.address))
 	if f.tlsConfig != nil {
 		connection = tls.Client(connection, &tls.Config{RootCAs: f.tlsConfig.RootCAs, ServerName: "127.0.0.1"})
 	}
 	f.test.Cleanup(func() { connection.Close() })
-	must(io.WriteString(connection, text))
+	testutil.Must(io.WriteString(connection, text))
 	return connection
 }

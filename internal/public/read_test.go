@@ -9,6 +9,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/tiles/tilestest"
 )
 
@@ -22,7 +23,7 @@ func TestStaticResources(t *testing.T) {
 		fmt.Sprintf("issuer/%x", issuer.Fingerprint): {"application/pkix-cert", "issuer"},
 	}
 	for _, path := range []string{"tile/0/000", "tile/0/000.p/1", "tile/0/001.p/44", "tile/1/000.p/1", "tile/data/000", "tile/data/001.p/44"} {
-		resources[path] = expectation{"application/octet-stream", string(f.BuildTile(must(ct.ParseTilePath(path))))}
+		resources[path] = expectation{"application/octet-stream", string(f.BuildTile(testutil.Must(ct.ParseTilePath(path))))}
 	}
 	for path, expected := range resources {
 		get, head := f.expectSuccess("GET", "/2027h1/"+path, ""), f.expectSuccess("HEAD", "/2027h1/"+path, "")
@@ -49,7 +50,7 @@ func TestStaticResources(t *testing.T) {
 func TestNamesTilesEqualRealOnes(t *testing.T) {
 	f := newFixture(t)
 	dataTile, expected := readRealData(t, "navigli2025h2/tile/data/000"), string(readRealData(t, "navigli2025h2/tile/names/000"))
-	f.AppendLeaves(must(ct.ParseLeaves(dataTile)), nil)
+	f.AppendLeaves(testutil.Must(ct.ParseLeaves(dataTile)), nil)
 	f.ModifyTile = func(_ ct.Tile, content []byte) { copy(content, dataTile) } // Restores the timestamps.
 	firstLine, _, _ := strings.Cut(expected, "\n")
 	for path, expected := range map[string]string{"000": expected, "000.p/1": firstLine + "\n"} {
@@ -111,7 +112,7 @@ func TestStalledReadersAreEvictedWithoutBlockingOthers(t *testing.T) {
 	for i := range leaves {
 		incompressible := make([]byte, 8<<10)
 		rand.Read(incompressible)
-		leaves[i] = must((&ct.Entry{Certificate: incompressible}).Encode())
+		leaves[i] = testutil.Must((&ct.Entry{Certificate: incompressible}).Encode())
 	}
 	f.AppendLeaves(leaves, nil)
 	const path = "/2027h1/tile/data/000"

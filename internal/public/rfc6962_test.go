@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 const realDataDirectory = "../../../shared/testdata/"
@@ -33,8 +34,8 @@ func readRealData(t testing.TB, path string) []byte {
 
 // newLogClient returns a client that verifies the signature of every SCT and STH.
 func (f *fixture) newLogClient() *client.LogClient {
-	options := jsonclient.Options{PublicKeyDER: must(x509.MarshalPKIXPublicKey(f.Signer.PublicKey))}
-	return must(client.New(f.url+"/2027h1", f.client, options))
+	options := jsonclient.Options{PublicKeyDER: testutil.Must(x509.MarshalPKIXPublicKey(f.Signer.PublicKey))}
+	return testutil.Must(client.New(f.url+"/2027h1", f.client, options))
 }
 
 func (f *fixture) submitWithClient(certificates [][]byte, isPrecertificate bool) {
@@ -54,9 +55,9 @@ func (f *fixture) submitWithClient(certificates [][]byte, isPrecertificate bool)
 func TestClientSubmitsRealChainsAfterRootReload(t *testing.T) {
 	readRealData(t, "chains/roots.pem")
 	f := newFixture(t)
-	rootsBefore := must(f.newLogClient().GetAcceptedRoots(t.Context()))
-	f.roots.Replace(must(roots.Load(roots.Files{Roots: []string{realDataDirectory + "chains/roots.pem"}})))
-	if rootsAfter := must(f.newLogClient().GetAcceptedRoots(t.Context())); len(rootsBefore) != 1 || len(rootsAfter) != 2 {
+	rootsBefore := testutil.Must(f.newLogClient().GetAcceptedRoots(t.Context()))
+	f.roots.Replace(testutil.Must(roots.Load(roots.Files{Roots: []string{realDataDirectory + "chains/roots.pem"}})))
+	if rootsAfter := testutil.Must(f.newLogClient().GetAcceptedRoots(t.Context())); len(rootsBefore) != 1 || len(rootsAfter) != 2 {
 		t.Errorf("%d roots, then %d; expected 1, then 2", len(rootsBefore), len(rootsAfter))
 	}
 	for _, name := range []string{"lets-encrypt-precertificate", "lets-encrypt-certificate", "google-trust-services-certificate"} {
@@ -102,17 +103,17 @@ func TestProofsVerify(t *testing.T) {
 	var heads []*ctgo.SignedTreeHead
 	for _, size := range []int{0, 1, 7, 255, 256, 257, 65535, 65536, 65537, 70000} {
 		f.GrowTo(size)
-		heads = append(heads, must(logClient.GetSTH(t.Context())))
+		heads = append(heads, testutil.Must(logClient.GetSTH(t.Context())))
 	}
 	f.SealSegments()
 	for i, first := range heads {
 		for _, second := range heads[i:] {
-			hashes := must(logClient.GetSTHConsistency(t.Context(), first.TreeSize, second.TreeSize))
+			hashes := testutil.Must(logClient.GetSTHConsistency(t.Context(), first.TreeSize, second.TreeSize))
 			if err := proof.VerifyConsistency(hasher, first.TreeSize, second.TreeSize, hashes, first.SHA256RootHash[:], second.SHA256RootHash[:]); err != nil {
 				t.Errorf("sizes %d and %d: %v", first.TreeSize, second.TreeSize, err)
 			}
 			if index := first.TreeSize; index < second.TreeSize {
-				entry := must(logClient.GetEntryAndProof(t.Context(), index, second.TreeSize))
+				entry := testutil.Must(logClient.GetEntryAndProof(t.Context(), index, second.TreeSize))
 				if err := proof.VerifyInclusion(hasher, index, second.TreeSize, hasher.HashLeaf(entry.LeafInput), entry.AuditPath, second.SHA256RootHash[:]); err != nil {
 					t.Errorf("index %d, size %d: %v", index, second.TreeSize, err)
 				}

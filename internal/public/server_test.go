@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/refusal"
 	"navarretrust.example/tilelog/internal/submit"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // runOnEachProtocol serves handler at /test.
@@ -67,7 +68,7 @@ func TestDisconnectEndsRequestContext(t *testing.T) {
 			<-events
 			cancel()
 		}()
-		_, err := f.client.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, f.url+"/test", nil))) //nolint:bodyclose // It fails.
+		_, err := f.client.Do(testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, f.url+"/test", nil))) //nolint:bodyclose // It fails.
 		require.ErrorIs(t, err, context.Canceled)
 		<-events
 	})
@@ -99,7 +100,7 @@ func TestShutdownWaitsForRequestsInProgress(t *testing.T) {
 
 func TestPanicGivesNoResponse(t *testing.T) {
 	runOnEachProtocol(t, func(http.ResponseWriter, *http.Request) { panic("injected") }, func(t *testing.T, f *fixture, _ string) {
-		_, err := f.client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/test", nil))) //nolint:bodyclose // It fails.
+		_, err := f.client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/test", nil))) //nolint:bodyclose // It fails.
 		require.Error(t, err)
 		f.expectSuccess("GET", "/2027h1/checkpoint", "")
 	})
@@ -150,8 +151,8 @@ func TestHTTP1HandlerReceivesForwardedHopsAndHeaderTime(t *testing.T) {
 	responses := bufio.NewReader(connection)
 	require.Equal(t, http.StatusContinue, readStatus(responses))
 	time.Sleep(bodyDelay)
-	must(io.WriteString(connection, "x"))
-	require.Contains(t, string(must(io.ReadAll(responses))), "[a, b c] true")
+	testutil.Must(io.WriteString(connection, "x"))
+	require.Contains(t, string(testutil.Must(io.ReadAll(responses))), "[a, b c] true")
 }
 
 func TestPlainRequestToTLSPortIsExplained(t *testing.T) {
@@ -171,7 +172,7 @@ func TestContinueIsSentAfterThePreviousWriteDeadline(t *testing.T) {
 	responses := bufio.NewReader(connection)
 	require.Equal(t, http.StatusOK, readStatus(responses))
 	require.NoError(t, (<-sockets).SetWriteDeadline(time.Now()))
-	must(io.WriteString(connection, "POST /test HTTP/1.1\r\nHost: log\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"))
+	testutil.Must(io.WriteString(connection, "POST /test HTTP/1.1\r\nHost: log\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"))
 	require.Equal(t, http.StatusContinue, readStatus(responses))
 }
 
@@ -183,7 +184,7 @@ func TestStalledClientsShareAStringBody(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range 4 {
-		must(f.sendRaw("GET /test HTTP/1.1\r\nHost: log\r\n\r\n").Read(make([]byte, 1)))
+		testutil.Must(f.sendRaw("GET /test HTTP/1.1\r\nHost: log\r\n\r\n").Read(make([]byte, 1)))
 	}
 	runtime.ReadMemStats(&after)
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), len(body))

@@ -17,6 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/refusal"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 func TestDuplicatesGetIdenticalReceipts(t *testing.T) {
@@ -192,8 +193,8 @@ func TestLateHeaderOfSecondRequestIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	first.Body.Close()
-	must(io.WriteString(connection, "GET /hea"))
-	if text := string(must(io.ReadAll(responses))); !strings.HasPrefix(text, "HTTP/1.1 408 ") && !strings.Contains(text, "the node stalled") {
+	testutil.Must(io.WriteString(connection, "GET /hea"))
+	if text := string(testutil.Must(io.ReadAll(responses))); !strings.HasPrefix(text, "HTTP/1.1 408 ") && !strings.Contains(text, "the node stalled") {
 		t.Errorf("response is %q, expected status 408", text)
 	}
 }
@@ -214,7 +215,7 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 			t.Fatal(err)
 		}
 		// On a busy machine the server can notice a timeout late; see refusal.NewTimeout.
-		wasStalled := strings.Contains(string(must(io.ReadAll(response.Body))), "the node stalled")
+		wasStalled := strings.Contains(string(testutil.Must(io.ReadAll(response.Body))), "the node stalled")
 		response.Body.Close()
 		if wasStalled && expected == http.StatusRequestTimeout {
 			expected = http.StatusServiceUnavailable

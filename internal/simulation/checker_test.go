@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/replica"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/tree"
 )
 
@@ -49,7 +50,7 @@ func newChecker(w *world) checker {
 }
 
 func (c *checker) recordCommit(encodedRecord []byte) {
-	c.isCommitted[must(protocol.ParseLockRecord(encodedRecord)).Head.TreeHead] = true
+	c.isCommitted[testutil.Must(protocol.ParseLockRecord(encodedRecord)).Head.TreeHead] = true
 }
 
 func (c *checker) recordSignature(head ct.TreeHead) {
@@ -136,7 +137,7 @@ func (c *checker) checkReplica(p *process) {
 	for _, leaf := range c.entries[p.checkedSize:published] {
 		for fingerprint := range leaf.Fingerprints() {
 			read := &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}
-			if must(p.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: read})).Content == nil {
+			if testutil.Must(p.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: read})).Content == nil {
 				c.world.failf("%s lacks the issuer of entry %d", p.name, leaf.Index())
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // newLeaf returns the entry with a serial number. Issuers change over time, so
@@ -15,7 +16,7 @@ import (
 func newLeaf(serial int) (ct.Leaf, ct.Issuer) {
 	issuer := ct.NewIssuer(fmt.Appendf(nil, "issuer %100d", serial/8))
 	entry := ct.Entry{Certificate: fmt.Appendf(nil, "certificate %d", serial), Chain: []ct.Fingerprint{issuer.Fingerprint}}
-	return must(entry.Encode()), issuer
+	return testutil.Must(entry.Encode()), issuer
 }
 
 // submit acts as a submit node whose index trails the log by indexLag entries.

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 const walDirectory = "/wal"
@@ -36,7 +38,7 @@ func (f faultyFile) isFaultDue() bool {
 
 func (f faultyFile) Write(data []byte) (int, error) {
 	if f.isFaultDue() {
-		return must(f.File.Write(data[:f.host.world.random.IntN(len(data))])), errDiskFault
+		return testutil.Must(f.File.Write(data[:f.host.world.random.IntN(len(data))])), errDiskFault
 	}
 	return f.File.Write(data)
 }
@@ -65,7 +67,7 @@ func (h *host) flipBit() {
 		return // The disk is empty.
 	}
 	slices.Sort(names)
-	if content := must(h.disk.UnsafeGetFileDataBuffer(path.Join(directory, drawElement(h.world, names)))); len(content) > 0 {
+	if content := testutil.Must(h.disk.UnsafeGetFileDataBuffer(path.Join(directory, drawElement(h.world, names)))); len(content) > 0 {
 		content[h.world.random.IntN(len(content))] ^= 1 << h.world.random.IntN(8)
 	}
 }

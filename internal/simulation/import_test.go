@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/tree"
 )
 
@@ -42,7 +43,7 @@ func startImport(seed uint64) *importSource {
 	base.Base.SegmentRoots = ct.EncodeHashes([]ct.Hash{tree.ComputeRoot(hashes[:segmentSize]), tree.ComputeRoot(hashes[segmentSize:baseSize])})
 	source.imported.Head = ct.TreeHead{Size: finalSize, Root: w.checker.roots[finalSize], Timestamp: timestamp}
 	signed := ct.TreeHead{Size: signedSize, Root: w.checker.roots[signedSize], Timestamp: timestamp}
-	source.imported.SignedNote = must(getSigner().SignCheckpoint(signed)).Note
+	source.imported.SignedNote = testutil.Must(getSigner().SignCheckpoint(signed)).Note
 	w.checker.serialCount, w.checker.lastSigned = finalSize, signed
 
 	w.runFor(10 * time.Millisecond)
@@ -136,7 +137,7 @@ func TestInvalidImportSignsNothing(t *testing.T) {
 		"earlier timestamp":      func(s *importSource) { s.imported.Head.Timestamp-- },
 		"outside evidence ahead": func(s *importSource) { s.evidence.Size = s.imported.Head.Size + 1 },
 		"checkpoint of another tree": func(s *importSource) {
-			s.imported.SignedNote = must(getSigner().SignCheckpoint(ct.TreeHead{Size: s.imported.Head.Size - 1})).Note
+			s.imported.SignedNote = testutil.Must(getSigner().SignCheckpoint(ct.TreeHead{Size: s.imported.Head.Size - 1})).Note
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,7 +169,7 @@ func TestImportDryRunChecksPreconditions(t *testing.T) {
 		"outside evidence ahead": func(s *importSource) { s.evidence.Size = s.imported.Head.Size + 1 },
 		"future timestamp": func(s *importSource) {
 			s.imported.Head.Timestamp += 60_000
-			s.imported.SignedNote = must(getSigner().SignCheckpoint(s.imported.Head)).Note
+			s.imported.SignedNote = testutil.Must(getSigner().SignCheckpoint(s.imported.Head)).Note
 		},
 		"storage nodes are down": func(s *importSource) {
 			s.hosts[2].crash()

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // startSchedule returns a world whose first three hosts are the write set and hold
@@ -123,7 +124,7 @@ func TestSchedule03RetransmittedBatchDoesNotRecoverMember(t *testing.T) {
 	w.releaseMessages(held)
 	w.runFor(time.Second)
 	query := &protocolpb.Request{Shard: string(shardName), Operation: &protocolpb.Request_Query{}}
-	w.expect(len(*held) > 0 && !must(b.process.replicas.Handle(query)).Reports[0].Recovered, "B to stay unrecovered")
+	w.expect(len(*held) > 0 && !testutil.Must(b.process.replicas.Handle(query)).Reports[0].Recovered, "B to stay unrecovered")
 	w.expectRecovery()
 }
 
@@ -173,7 +174,7 @@ func TestSchedule06UncommittedTileIsNeverServed(t *testing.T) {
 	w.expectReceipts(int(uncommittedSize - published))
 	w.expect(w.obtainCheckpoint(b, time.Second) && w.checker.visible.Size == uncommittedSize, "other entries of the same count")
 	writeBack := &protocolpb.Request_WriteBackNote{WriteBackNote: b.process.lastRead.Verified.Note}
-	must(a.process.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: writeBack}))
+	testutil.Must(a.process.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: writeBack}))
 	_, publishedAfterwards := a.getReplica().Bounds()
 	w.expect(publishedAfterwards == published, "A not to serve its own entries")
 	w.expectRecovery()
@@ -236,7 +237,7 @@ func TestPromiseLostDuringFenceDoesNotCount(t *testing.T) {
 	w, a, b, c := startSchedule(t, 4)
 	slow := w.hosts[3]
 	snapshot := b.snapshotDisk()
-	record := must(protocol.ParseLockRecord(w.lock.value))
+	record := testutil.Must(protocol.ParseLockRecord(w.lock.value))
 	slow.staleLock = &lock{value: protocol.NewLockRecord(getSigner(), protocol.Epoch{Counter: 10}, record.Head).Encoded}
 	held := w.holdMessages(func(m message) bool { return m.from == slow && (m.to != b || m.request.GetPoll() != nil) })
 	w.network.onResponse = func(m message, _ *protocolpb.Response) {
@@ -268,7 +269,7 @@ func TestSchedule10ForgedTailIsIgnored(t *testing.T) {
 		if m.to == c && m.request.GetFence() != nil {
 			response.Reports[0].Head, response.Content = forged.Encoded, frontier.Encode()
 		}
-		w.expect(must(protocol.ParseHead(m.request.GetAppend().GetHead())).Root != forged.Root, "no head over the forged tail")
+		w.expect(testutil.Must(protocol.ParseHead(m.request.GetAppend().GetHead())).Root != forged.Root, "no head over the forged tail")
 	}
 	w.setPartition(true, a, b, c)
 	w.expectNoSignature()

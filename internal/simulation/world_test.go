@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -25,15 +26,8 @@ const shardName ct.ShardName = "shard"
 var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
 var getSigner = sync.OnceValue(func() *ct.Signer {
-	return must(ct.NewSigner(shardName, "log.example/shard", must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{7}, 32)))))
+	return testutil.Must(ct.NewSigner(shardName, "log.example/shard", testutil.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{7}, 32)))))
 })
-
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 type event struct {
 	time time.Duration

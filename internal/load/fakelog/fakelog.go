@@ -26,6 +26,8 @@ import (
 	ct "github.com/google/certificate-transparency-go"
 	"github.com/google/certificate-transparency-go/tls"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // Origin is the first line of every checkpoint.
@@ -55,20 +57,13 @@ type Log struct {
 	issuers map[string][]byte
 }
 
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // New returns an empty log with a new key that accepts the given roots.
 func New(rootsPEM []byte) *Log {
 	roots := make(map[string][]byte)
 	for block, rest := pem.Decode(rootsPEM); block != nil; block, rest = pem.Decode(rest) {
-		roots[string(must(x509.ParseCertificate(block.Bytes)).RawSubject)] = block.Bytes
+		roots[string(testutil.Must(x509.ParseCertificate(block.Bytes)).RawSubject)] = block.Bytes
 	}
-	return (&Log{key: must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), roots: roots}).Fork()
+	return (&Log{key: testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), roots: roots}).Fork()
 }
 
 // Fork returns an empty log with the same key and roots.
@@ -77,7 +72,7 @@ func (log *Log) Fork() *Log {
 }
 
 // PublicKey returns the log's SubjectPublicKeyInfo.
-func (log *Log) PublicKey() []byte { return must(x509.MarshalPKIXPublicKey(log.key.Public())) }
+func (log *Log) PublicKey() []byte { return testutil.Must(x509.MarshalPKIXPublicKey(log.key.Public())) }
 
 func (log *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodPost {
@@ -93,7 +88,7 @@ func (log *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.NotFound(writer, request)
 	case strings.HasPrefix(request.URL.Path, "/tile/data/") && request.Header.Get("Accept-Encoding") == "gzip":
 		writer.Header().Set("Content-Encoding", "gzip")
-		compressor := must(gzip.NewWriterLevel(writer, gzip.HuffmanOnly))
+		compressor := testutil.Must(gzip.NewWriterLevel(writer, gzip.HuffmanOnly))
 		_, _ = compressor.Write(content)
 		_ = compressor.Close()
 	default:
@@ -115,7 +110,7 @@ func (log *Log) addChain(request *http.Request) ([]byte, error) {
 	}
 	entryType, suffix := ct.X509LogEntryType, []byte{}
 	if strings.HasSuffix(request.URL.Path, "/add-pre-chain") {
-		entryType, suffix = ct.PrecertLogEntryType, must(tls.Marshal(ct.ASN1Cert{Data: body.Chain[0]}))
+		entryType, suffix = ct.PrecertLogEntryType, testutil.Must(tls.Marshal(ct.ASN1Cert{Data: body.Chain[0]}))
 	}
 	leaf, err := ct.MerkleTreeLeafFromRawChain([]ct.ASN1Cert{{Data: body.Chain[0]}, {Data: body.Chain[1]}}, entryType, 0)
 	if err != nil {
@@ -139,12 +134,12 @@ func (log *Log) SignReceipt(logged ct.MerkleTreeLeaf) ([]byte, error) {
 	logID := sha256.Sum256(log.PublicKey())
 	return json.Marshal(ct.AddChainResponse{
 		ID: logID[:], Timestamp: sct.Timestamp, Extensions: base64.StdEncoding.EncodeToString(sct.Extensions),
-		Signature: log.signMessage(must(ct.SerializeSCTSignatureInput(sct, ct.LogEntry{Leaf: logged}))),
+		Signature: log.signMessage(testutil.Must(ct.SerializeSCTSignatureInput(sct, ct.LogEntry{Leaf: logged}))),
 	})
 }
 
 func (log *Log) appendLeaf(leaf ct.MerkleTreeLeaf, suffix []byte, issuers [][]byte) ct.MerkleTreeLeaf {
-	key := sha256.Sum256(must(tls.Marshal(leaf)))
+	key := sha256.Sum256(testutil.Must(tls.Marshal(leaf)))
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if index, found := log.indexes[key]; found && !log.SkipDeduplication {
@@ -159,8 +154,8 @@ func (log *Log) appendLeaf(leaf ct.MerkleTreeLeaf, suffix []byte, issuers [][]by
 		log.issuers[fmt.Sprintf("issuer/%x", fingerprint)] = issuer
 		suffix = append(suffix, fingerprint[:]...)
 	}
-	encoded := must(tls.Marshal(leaf))
-	log.hashes = append(log.hashes, must(tlog.StoredHashes(int64(index), encoded, tlog.HashReaderFunc(log.readHashes)))...)
+	encoded := testutil.Must(tls.Marshal(leaf))
+	log.hashes = append(log.hashes, testutil.Must(tlog.StoredHashes(int64(index), encoded, tlog.HashReaderFunc(log.readHashes)))...)
 	log.entries = append(log.entries, slices.Concat(encoded[2:], suffix))
 	log.leaves, log.indexes[key] = append(log.leaves, leaf), index
 	return leaf
@@ -182,17 +177,17 @@ func (log *Log) readPath(path string) []byte {
 	case tile.L < 0:
 		return slices.Concat(log.entries[start : start+tile.W]...)
 	default:
-		return must(tlog.ReadTileData(tile, tlog.HashReaderFunc(log.readHashes)))
+		return testutil.Must(tlog.ReadTileData(tile, tlog.HashReaderFunc(log.readHashes)))
 	}
 }
 
 func (log *Log) signCheckpoint() []byte {
 	size := len(log.entries)
-	root := must(tlog.TreeHash(int64(size), tlog.HashReaderFunc(log.readHashes)))
+	root := testutil.Must(tlog.TreeHash(int64(size), tlog.HashReaderFunc(log.readHashes)))
 	head := ct.SignedTreeHead{TreeSize: uint64(size), Timestamp: log.readClock(), SHA256RootHash: ct.SHA256Hash(root)}
 	logID := sha256.Sum256(log.PublicKey())
 	keyHash := sha256.Sum256(append([]byte(Origin+"\n\x05"), logID[:]...))
-	signature := append(binary.BigEndian.AppendUint64(keyHash[:4], head.Timestamp), log.signMessage(must(ct.SerializeSTHSignatureInput(head)))...)
+	signature := append(binary.BigEndian.AppendUint64(keyHash[:4], head.Timestamp), log.signMessage(testutil.Must(ct.SerializeSTHSignatureInput(head)))...)
 	return fmt.Appendf(nil, "%s\n%d\n%s\n\n— %[1]s %[4]s\n", Origin, size, root, base64.StdEncoding.EncodeToString(signature))
 }
 
@@ -201,7 +196,7 @@ func (log *Log) signMessage(message []byte) []byte {
 	if !log.RandomizeSignatures {
 		random = nil
 	}
-	signature := must(log.key.Sign(random, digest[:], crypto.SHA256))
+	signature := testutil.Must(log.key.Sign(random, digest[:], crypto.SHA256))
 	return append([]byte{4, 3, 0, byte(len(signature))}, signature...)
 }
 
