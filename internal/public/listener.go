@@ -25,7 +25,8 @@ func (l listener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err == nil {
-			if connection = newSocket(connection.(*net.TCPConn)); l.tlsConfig != nil {
+			connection = newSocket(connection.(*net.TCPConn))
+			if l.tlsConfig != nil {
 				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}
 			}
 			return connection, nil

@@ -71,10 +71,12 @@ func NewACME(options ACMEOptions) (Source, error) {
 	placeholder, placeholderErr := createPlaceholder()
 	s := &acmeSource{options: options, client: &acme.Client{Key: accountKey, DirectoryURL: options.DirectoryURL, UserAgent: "tilelog"}}
 	content, _ := os.ReadFile(options.File) // A missing or damaged file is replaced from another node.
-	if s.current.Store(s.decodeKeyPair(content)); s.current.CompareAndSwap(nil, placeholder) {
+	s.current.Store(s.decodeKeyPair(content))
+	if s.current.CompareAndSwap(nil, placeholder) {
 		s.problem.Store(new(errors.New("no node has one yet")))
 	}
-	if s.issued.Store(s.current.Load()); s.isFromOtherDirectory(content) {
+	s.issued.Store(s.current.Load())
+	if s.isFromOtherDirectory(content) {
 		s.issued.Store(placeholder)
 	}
 	publictlspb.RegisterCertificatesServer(options.Server, s)

@@ -49,7 +49,8 @@ func (r *extentReader) WriteTo(output io.Writer) (int64, error) {
 			})
 		})
 	}
-	if sent = r.skipBytes(max(sent, 0)); len(r.Content) == 0 {
+	sent = r.skipBytes(max(sent, 0))
+	if len(r.Content) == 0 {
 		return int64(sent), nil
 	}
 	written, err := output.Write(r.Content)

@@ -46,7 +46,8 @@ func checkTable[T any, P interface {
 		expected := testutil.Must(newPoint().ScalarBaseMult(encodeScalar(order, scalar)))
 		for _, table := range tables {
 			sum := newPoint()
-			if table.addMultiple(sum, newPoint(), scalar); sum.Equal(expected) != 1 {
+			table.addMultiple(sum, newPoint(), scalar)
+			if sum.Equal(expected) != 1 {
 				t.Fatalf("window of %d bits: wrong multiple for scalar %x", table.windowBits, scalar)
 			}
 		}

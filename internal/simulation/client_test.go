@@ -32,7 +32,8 @@ func (h *host) submit(serial, indexLag int) {
 	}
 	p.pendingSubmitCount++
 	p.machine.Submit(shardName, []machine.Submission{submission}, []ct.Issuer{issuer}, func(results []machine.Result, err error) {
-		if p.pendingSubmitCount--; err == nil && (results[0].Outcome == machine.Committed || results[0].Outcome == machine.Unverified) {
+		p.pendingSubmitCount--
+		if err == nil && (results[0].Outcome == machine.Committed || results[0].Outcome == machine.Unverified) {
 			c.recordReceipt(receipt{submission.Key, results[0]})
 		}
 	})
@@ -95,7 +96,8 @@ func (w *world) obtainCheckpoint(h *host, timeout time.Duration) bool {
 
 func (w *world) repeatUntil(timeout time.Duration, condition func() bool, action func()) bool {
 	for deadline := w.elapsed + timeout; w.elapsed < deadline && w.violation == nil; {
-		if action(); w.runUntil(100*time.Millisecond, condition) {
+		action()
+		if w.runUntil(100*time.Millisecond, condition) {
 			return true
 		}
 	}

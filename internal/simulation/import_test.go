@@ -70,7 +70,8 @@ func (s *importSource) runCutover(h *host) error {
 
 func (s *importSource) requireNoViolation(t *testing.T, step int) {
 	t.Helper()
-	if s.close(); s.violation != nil {
+	s.close()
+	if s.violation != nil {
 		t.Fatalf("step %d: %v", step, s.violation)
 	}
 }

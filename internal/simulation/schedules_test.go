@@ -22,7 +22,8 @@ import (
 func startSchedule(t *testing.T, nodeCount int) (w *world, a, b, c *host) {
 	w = newWorld(1, nodeCount, 3)
 	t.Cleanup(func() {
-		if w.close(); w.violation != nil {
+		w.close()
+		if w.violation != nil {
 			t.Error(w.violation)
 		}
 	})

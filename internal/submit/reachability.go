@@ -51,7 +51,8 @@ func (h *Handler) startProbe(shard *shardState) *sequencerProbe {
 			probe.err = h.probeSequencer(shard)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			if r.isProbing = false; probe.err == nil {
+			r.isProbing = false
+			if probe.err == nil {
 				r.passedAt = time.Now()
 			}
 		}()
@@ -79,7 +80,8 @@ func (h *Handler) probeSequencer(shard *shardState) error {
 			wait.Sleep(ctx, maxRetryDelay)
 		}
 	}()
-	if wait.Sleep(ctx, slowProbeDelay); ctx.Err() != nil {
+	wait.Sleep(ctx, slowProbeDelay)
+	if ctx.Err() != nil {
 		return nil
 	}
 	before, err := h.describeShard(ctx, name)
@@ -87,7 +89,8 @@ func (h *Handler) probeSequencer(shard *shardState) error {
 	if !isCommitting || before.HeartbeatAge > heartbeatWindow {
 		return nil
 	}
-	if wait.Sleep(ctx, heartbeatWindow); ctx.Err() != nil {
+	wait.Sleep(ctx, heartbeatWindow)
+	if ctx.Err() != nil {
 		return nil
 	}
 	if after, err := h.describeShard(ctx, name); err == nil && ctx.Err() == nil && after.Epoch == before.Epoch && after.HeartbeatAge < heartbeatWindow {

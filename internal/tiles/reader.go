@@ -159,7 +159,8 @@ func newSizeError(required, current ct.TreeSize) error {
 func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
 	served := r.sealed
 	if r.IsRecent(shard, tile) {
-		if served = r.recent; tile.Width < ct.TileWidth {
+		served = r.recent
+		if tile.Width < ct.TileWidth {
 			served = r.partial
 		}
 	}

@@ -125,7 +125,8 @@ func reportResources(ctx context.Context, cluster *harness.Cluster, options Satu
 			}
 			cpuSeconds[node] = usage.CPUSeconds
 		}
-		if previous = now; ctx.Err() != nil {
+		previous = now
+		if ctx.Err() != nil {
 			break
 		}
 	}

@@ -101,7 +101,8 @@ func (m *Member) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		problem := m.runStep(ctx)
 		m.problem.Store(&problem)
-		if time.Sleep(stepInterval); problem == nil {
+		time.Sleep(stepInterval)
+		if problem == nil {
 			time.Sleep(3 * stepInterval)
 		}
 	}

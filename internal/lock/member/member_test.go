@@ -111,7 +111,8 @@ func (c *testCluster) waitForVoters() {
 	deadline := time.Now().Add(time.Minute)
 	for _, node := range c.nodes {
 		for !node.member.IsServing() {
-			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+			time.Sleep(10 * time.Millisecond)
+			if time.Now().After(deadline) {
 				c.Fatalf("%s is waiting for %v", node.Name, node.member.Waiting())
 			}
 		}
@@ -121,7 +122,8 @@ func (c *testCluster) waitForVoters() {
 func (c *testCluster) waitForProblem(node *testNode, text string) {
 	c.Helper()
 	for deadline := time.Now().Add(time.Minute); !strings.Contains(strings.Join(node.member.Waiting(), ""), text); {
-		if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+		time.Sleep(10 * time.Millisecond)
+		if time.Now().After(deadline) {
 			c.Fatalf("%s is waiting for %v, expected %q", node.Name, node.member.Waiting(), text)
 		}
 	}
@@ -136,7 +138,8 @@ func (c *testCluster) commit() {
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
 	current, err := c.client.CompareAndSwap(ctx, c.signer.ID, c.record.Encoded, next.Encoded)
-	if c.checkError(err); !bytes.Equal(current, next.Encoded) {
+	c.checkError(err)
+	if !bytes.Equal(current, next.Encoded) {
 		c.Fatalf("the acknowledged record %d is lost", c.record.Head.Timestamp)
 	}
 	c.record = next
@@ -266,7 +269,8 @@ func TestOldWALIsReadOnce(t *testing.T) {
 	node.member.readRecords(recordSet{}, "")
 	files, err := filepath.Glob(filepath.Join(node.directory, "*", "member", "wal", "*.wal"))
 	c.checkError(errors.Join(err, os.Truncate(files[0], 0)))
-	if node.member.readRecords(records, ""); len(records) == 0 {
+	node.member.readRecords(records, "")
+	if len(records) == 0 {
 		t.Fatal("the second call read the file again")
 	}
 }

@@ -103,7 +103,8 @@ func (i *instance) installRecords(ctx context.Context, records recordSet) error 
 		response, err := i.runTransaction(ctx, lock.NewSwap([]byte(key), nil, value))
 		stored := lock.GetReadValue(response)
 		latest := recordSet{key: stored}
-		if latest.add(key, value); stored != nil && !bytes.Equal(latest[key], stored) {
+		latest.add(key, value)
+		if stored != nil && !bytes.Equal(latest[key], stored) {
 			_, err = i.runTransaction(ctx, lock.NewSwap([]byte(key), stored, value))
 		}
 		if err != nil {

@@ -261,10 +261,12 @@ func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.He
 		}
 		// The pipeline drains, and restarts from the accepted head. A pipelined append
 		// may be refused only because it arrived before its predecessor.
-		if f.sentTimestamp = 0; !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
+		f.sentTimestamp = 0
+		if !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
 			// A new fence tells from where to copy again.
 			f.isBound, f.source = false, nil
-			if f.mismatchCount++; t.head.Membership.IntersectsEveryMajority(t.keepsRefusing) {
+			f.mismatchCount++
+			if t.head.Membership.IntersectsEveryMajority(t.keepsRefusing) {
 				t.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
 			}
 		}

@@ -64,7 +64,8 @@ func (s *shard) handOver(successor topology.NodeName, reason string) {
 	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
 	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
 	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, heartbeatTimeout, func(err error) {
-		if s.successor = ""; err != nil {
+		s.successor = ""
+		if err != nil {
 			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
 		}
 	})

@@ -216,7 +216,8 @@ func (t *term) stageChunk(chunk *protocolpb.Chunk) error {
 	for _, f := range t.followers {
 		operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk}}
 		t.callFollower(f, &protocolpb.Request{Operation: operation}, func(_ *protocolpb.Response, err error) {
-			if pendingCount--; err != nil {
+			pendingCount--
+			if err != nil {
 				t.fail(fmt.Errorf("stage the imported entries from %d: %w", chunk.Start, err))
 			}
 		})

@@ -97,7 +97,8 @@ func selectCandidates(candidates []candidate, count int) (selected []candidate) 
 // ListStandbys returns the nodes that watch a shard, in order of preference.
 func ListStandbys(nodes []topology.Node, shardIndex, shardCount int) (standbys []topology.NodeName, healthyCount int) {
 	for _, c := range selectCandidates(listCandidates(nodes, topology.RoleSequencer, shardIndex, shardCount), standbyCount) {
-		if standbys = append(standbys, c.Name); c.health == healthy {
+		standbys = append(standbys, c.Name)
+		if c.health == healthy {
 			healthyCount++
 		}
 	}

@@ -60,7 +60,8 @@ func (s *shard) advance() {
 		s.reviewTerm()
 	}
 	if t := s.term; t != nil {
-		if t.advance(); t.err != nil {
+		t.advance()
+		if t.err != nil {
 			s.endTerm(t.err)
 			s.recordFailure(t)
 		}

@@ -172,7 +172,8 @@ func (t *term) fenceFollowers(followers []*follower) (protocol.Reports, error) {
 	pendingCount := len(followers)
 	for _, f := range followers {
 		t.sendFence(f, func(report protocol.Report, err error) {
-			if pendingCount--; err == nil {
+			pendingCount--
+			if err == nil {
 				reports = append(reports, report)
 			}
 		})
