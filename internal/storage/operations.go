@@ -23,7 +23,7 @@ import (
 
 // ReadRedundancy returns each shard's figures from its repair coordinator, a few
 // seconds old, without using the lock. A shard whose coordinator has no answer
-// within 500 ms is absent from the result and named in the error.
+// in time is absent from the result and named in the error.
 func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]topology.Redundancy, error) {
 	responses, errs := make([]*storagepb.Redundancy, len(s.options.Logs)), make([]error, len(s.options.Logs))
 	var group sync.WaitGroup

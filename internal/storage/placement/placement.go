@@ -145,6 +145,19 @@ func (t Table) ChooseCoordinator(logID ct.LogID) topology.NodeName {
 	return coordinator
 }
 
+// ChooseSurveyors returns the live nodes that a starting caller asks for surveys, in
+// order. Each first choice has about callersPerSurveyor callers, however many nodes start at once.
+func (t Table) ChooseSurveyors(caller topology.NodeName) []topology.NodeName {
+	const callersPerSurveyor, choiceCount = 192, 3
+	live := t.Filter(IsLive)
+	for i := range live {
+		live[i].FreeBytes = 0 // The callers must agree on the ranks.
+	}
+	ranked, groupCount := live.Rank(segment.ID{}), 1+uint64(len(live)/callersPerSurveyor)
+	ranked = ranked[hashNode(segment.ID{Index: 1}, caller)%groupCount:]
+	return ranked[:min(len(ranked), choiceCount)]
+}
+
 func hashNode(id segment.ID, name topology.NodeName) uint64 {
 	input := append(make([]byte, 0, 128), id.Log[:]...)
 	input = binary.BigEndian.AppendUint64(input, uint64(id.Index))

@@ -52,3 +52,25 @@ func TestCopiesAreSpreadByFreeSpace(t *testing.T) {
 		t.Fatalf("nodes with twice the free space received %.2f times the copies", ratio)
 	}
 }
+
+func TestSurveyorLoadDoesNotGrowWithTheCluster(t *testing.T) {
+	for _, nodeCount := range []int{1, 3, 200, 1000} {
+		table := make(Table, nodeCount)
+		for i := range table {
+			table[i] = topology.Node{Name: topology.NodeName(fmt.Sprintf("n%04d", i)), FreeBytes: uint64(i)}
+		}
+		callerCounts := map[topology.NodeName]int{}
+		for _, caller := range table.Names() {
+			surveyors := table.ChooseSurveyors(caller)
+			if expected := min(nodeCount, 3); len(table.Select(surveyors)) != expected {
+				t.Fatalf("%d nodes: surveyors are %v, expected %d distinct nodes", nodeCount, surveyors, expected)
+			}
+			if callerCounts[surveyors[0]]++; callerCounts[surveyors[0]] > 256 {
+				t.Fatalf("%d nodes: %s has more than 256 callers", nodeCount, surveyors[0])
+			}
+		}
+		if limit := 1 + nodeCount/128; len(callerCounts) > limit {
+			t.Errorf("%d nodes: %d surveyors read the catalog, expected at most %d", nodeCount, len(callerCounts), limit)
+		}
+	}
+}

@@ -12,20 +12,19 @@ import (
 	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/storage/catalog"
-	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
 	inventoryTimeout = 500 * time.Millisecond
+	// redundancyTimeout allows for a connection that an operator command opens among thousands.
+	redundancyTimeout = 3 * time.Second
 	// maxBroadcastCalls bounds the concurrency of a call to every node.
 	maxBroadcastCalls = 64
-	// A survey is requested from the coordinator and then from its successors.
-	surveyorCount    = 3
-	surveyHedgeDelay = time.Second
-	surveyTimeout    = time.Minute
-	// surveyHedgeDelayPerNode allows for every node calling the coordinator at once.
+	surveyHedgeDelay  = time.Second
+	surveyTimeout     = time.Minute
+	// surveyHedgeDelayPerNode exceeds the interval between a node's surveys.
 	surveyHedgeDelayPerNode = 3 * time.Millisecond
 )
 
@@ -54,11 +53,7 @@ func (c *Client) ReadInventories(ctx context.Context, logID ct.LogID, names []to
 func (c *Client) Survey(ctx context.Context, logID ct.LogID) (deficient *roaring.Bitmap, silentNodes []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var surveyors []topology.NodeName
-	for remaining := c.GetTable().Filter(placement.IsLive); len(remaining) > 0 && len(surveyors) < surveyorCount; {
-		surveyors = append(surveyors, remaining.ChooseCoordinator(logID))
-		remaining = remaining.Filter(func(node topology.Node) bool { return !slices.Contains(surveyors, node.Name) })
-	}
+	surveyors := c.GetTable().ChooseSurveyors(c.options.Name)
 	hedgeDelay := surveyHedgeDelay + surveyHedgeDelayPerNode*time.Duration(len(c.GetTable()))
 	result, err := hedge.Read(ctx, surveyors, hedgeDelay, func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
 		return storagepb.NewCoordinatorClient(c.options.Pool.Conn(name, peer.Repair)).Survey(ctx, &storagepb.LogRequest{LogId: logID[:]})
@@ -72,7 +67,7 @@ func (c *Client) Survey(ctx context.Context, logID ct.LogID) (deficient *roaring
 
 // ReadRedundancy asks a log's coordinator for its latest figures.
 func (c *Client) ReadRedundancy(ctx context.Context, logID ct.LogID) (*storagepb.Redundancy, error) {
-	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, redundancyTimeout)
 	defer cancel()
 	coordinator := storagepb.NewCoordinatorClient(c.options.Pool.Conn(c.GetTable().ChooseCoordinator(logID), peer.Read))
 	return coordinator.ReadRedundancy(ctx, &storagepb.LogRequest{LogId: logID[:]})

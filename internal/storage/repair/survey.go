@@ -20,7 +20,7 @@ import (
 
 // surveyIntervalPerNode separates a log's surveys, each of which reads one record per
 // node, so that a cluster's start costs the lock a bounded number of records a second.
-const surveyIntervalPerNode = 500 * time.Microsecond
+const surveyIntervalPerNode = time.Millisecond
 
 // maxPrecautionaryCalls bounds the nodes that a survey asks while no segment lacks copies.
 const maxPrecautionaryCalls = 16
