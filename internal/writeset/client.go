@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math"
 	"sync"
 	"time"
@@ -51,9 +52,8 @@ type shard struct {
 	log *ct.Log
 	// local is nil on a node without the storage role.
 	local *replica.Replica
-	// sample has the storage nodes last asked for the write set. Only the running query uses it.
-	sample    protocol.WriteSet
-	sampledAt time.Time
+	// sampleSeed is the same for all shards of a client.
+	sampleSeed maphash.Seed
 
 	mutex sync.Mutex
 	// last is the most recent query that has finished.
@@ -66,8 +66,9 @@ type shard struct {
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
+	sampleSeed := maphash.MakeSeed()
 	for _, log := range options.Logs {
-		s := &shard{Options: &c.options, log: log}
+		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed}
 		if replicas := options.Transport.Replicas; replicas != nil {
 			s.local = replicas.Get(log.Name)
 		}

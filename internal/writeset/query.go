@@ -2,9 +2,10 @@ package writeset
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
+	"maps"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
@@ -22,8 +23,9 @@ const (
 	// searchDelay lets the lock name the write set first, so that a node of a large
 	// cluster opens searchWidth connections per shard only when the lock does not help.
 	searchDelay = 300 * time.Millisecond
-	// absentSampleLifetime keeps the polling of a shard that is not created from connecting every pair of nodes.
-	absentSampleLifetime = time.Minute
+	// The lifetimes of a sample bound the rate of new connections. The longer one is for
+	// a shard that the lock does not know, which may be polled for months.
+	sampleLifetime, absentSampleLifetime = 2 * time.Second, 10 * time.Minute
 )
 
 type queryResult struct {
@@ -121,15 +123,12 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 
 	if previous.err != nil || !previous.head.Exists() {
 		read.Head = protocol.Head{}
-		if !errors.Is(previous.err, ErrNotCreated) || len(s.sample) < searchWidth || time.Since(s.sampledAt) > absentSampleLifetime {
-			s.sample, s.sampledAt = s.sampleStorageNodes(), time.Now()
-		}
 		startCalls(read.Query(previous.head.Membership.Members()))
 		startOperation(func() func() {
 			if s.Lock != nil && len(s.Nodes()) > searchWidth {
 				wait.Sleep(ctx, searchDelay)
 			}
-			return func() { startCalls(read.Query(s.sample)) }
+			return func() { startCalls(read.Query(s.sampleStorageNodes(isAbsentFromLock))) }
 		})
 		if s.Lock != nil {
 			startOperation(func() func() {
@@ -168,12 +167,22 @@ func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error)
 	return protocol.ParseLockRecord(encoded)
 }
 
-func (s *shard) sampleStorageNodes() (sample protocol.WriteSet) {
-	nodes := s.Nodes()
-	for _, index := range rand.Perm(len(nodes)) {
-		if nodes[index].HasRole(topology.RoleStorage) && (len(sample) < searchWidth || s.Lock == nil) {
-			sample = append(sample, nodes[index].Name)
+// sampleStorageNodes returns searchWidth random storage nodes, or all without a lock.
+// The shards share the sample, and so its connections, and a growing table changes it little.
+func (s *shard) sampleStorageNodes(isAbsentFromLock bool) (sample protocol.WriteSet) {
+	lifetime := sampleLifetime
+	if isAbsentFromLock {
+		lifetime = absentSampleLifetime
+	}
+	salt, ranks := time.Now().Truncate(lifetime).String(), map[topology.NodeName]uint64{}
+	for _, node := range s.Nodes() {
+		if node.HasRole(topology.RoleStorage) {
+			sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))
 		}
 	}
-	return sample
+	if s.Lock == nil || len(sample) <= searchWidth {
+		return sample
+	}
+	lastRank := slices.Sorted(maps.Values(ranks))[searchWidth-1]
+	return slices.DeleteFunc(sample, func(name topology.NodeName) bool { return ranks[name] > lastRank })
 }
