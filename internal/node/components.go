@@ -92,6 +92,9 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 		peerServer: peer.NewServer(n.credentials, operatorserver.NewAuditOptions(slog.Default())...),
 		tasks:      map[string]func(context.Context) error{},
 	}
+	if !n.makesCommitCalls() {
+		c.pool.RedialInterval = peer.SlowRedialInterval
+	}
 	n.setStartupStep("the check that this node is not running elsewhere")
 	if err := n.openMembership(ctx, c); err != nil {
 		return nil, err

@@ -36,9 +36,14 @@ func (n *node) openLock(c *components) error {
 		local = c.lockMember
 	}
 	policy := lock.SlowRetries
-	if slices.ContainsFunc([]topology.Role{topology.RoleLock, topology.RoleSequencer, topology.RoleSubmit}, n.config.HasRole) {
+	if n.makesCommitCalls() {
 		policy = lock.FastRetries
 	}
 	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, policy)
 	return nil
+}
+
+// makesCommitCalls reports whether receipts wait for calls that this node makes.
+func (n *node) makesCommitCalls() bool {
+	return slices.ContainsFunc([]topology.Role{topology.RoleLock, topology.RoleSequencer, topology.RoleSubmit}, n.config.HasRole)
 }

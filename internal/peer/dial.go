@@ -7,14 +7,17 @@ import (
 )
 
 const (
-	redialInterval = 100 * time.Millisecond
-	connectTimeout = time.Second
+	defaultRedialInterval = 100 * time.Millisecond
+	// SlowRedialInterval is for nodes that no commit waits for. Thousands of them
+	// must not flood a peer that is down or slow with connection attempts.
+	SlowRedialInterval = 2 * time.Second
+	connectTimeout     = time.Second
 )
 
 // dialStaggered starts a TCP connection attempt every redialInterval and returns
 // the first result. The kernel repeats a lost SYN only after a second, which
 // would delay recovery from a partition by as much.
-func dialStaggered(ctx context.Context, address string) (net.Conn, error) {
+func dialStaggered(ctx context.Context, address string, redialInterval time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	type result struct {

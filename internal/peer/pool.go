@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
 
@@ -36,6 +37,10 @@ const (
 
 // Pool holds this node's outgoing connections. It is safe for concurrent use.
 type Pool struct {
+	// RedialInterval is the longest time between two attempts to connect to a peer.
+	// It may be changed only before the first call.
+	RedialInterval time.Duration
+
 	identity *Credentials
 
 	mutex   sync.RWMutex
@@ -58,7 +63,7 @@ func (t target) closeConnections() {
 
 // NewPool returns a pool that knows no addresses yet.
 func NewPool(identity *Credentials) *Pool {
-	return &Pool{identity: identity, targets: map[topology.NodeName]target{}}
+	return &Pool{RedialInterval: defaultRedialInterval, identity: identity, targets: map[topology.NodeName]target{}}
 }
 
 // SetAddress records the host:port of a node. Calls in flight to another address fail.
@@ -141,9 +146,11 @@ func (p *Pool) Dial(name topology.NodeName, address string) (*grpc.ClientConn, e
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithAuthority(pki.NodeDNSName(name)),
 		grpc.WithTransportCredentials(clientTransport{credentials.NewTLS(nil), p.identity}),
-		grpc.WithContextDialer(dialStaggered),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialStaggered(ctx, address, p.RedialInterval)
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: redialInterval},
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: p.RedialInterval},
 			MinConnectTimeout: handshakeTimeout,
 		}),
 		grpc.WithIdleTimeout(idleTimeout),
