@@ -93,70 +93,94 @@ func (s *shard) runQueries(ctx context.Context) {
 func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryResult {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	read := protocol.CheckpointRead{Log: s.log, Head: previous.head, Verified: previous.checkpoint}
-	isAbsentFromLock := false
-
-	// Each operation runs in its own goroutine, and its continuation in this one.
-	continuations, pendingCount := make(chan func()), 0
-	startOperation := func(operation func() func()) {
-		pendingCount++
-		go func() {
-			select {
-			case continuations <- operation():
-			case <-ctx.Done():
-			}
-		}()
+	read := &runningRead{
+		CheckpointRead: protocol.CheckpointRead{Log: s.log, Head: previous.head, Verified: previous.checkpoint},
+		shard:          s, continuations: make(chan continuation),
 	}
-	var startCalls func([]protocol.Call)
-	startCalls = func(calls []protocol.Call) {
-		for _, call := range calls {
-			startOperation(func() func() {
-				response, err := s.Transport.Call(ctx, call.Member, call.Request)
-				return func() {
-					if err == nil {
-						startCalls(read.HandleResponse(call, response))
-					}
-				}
-			})
-		}
-	}
-
 	if previous.err != nil || !previous.head.Exists() {
-		read.Head = protocol.Head{}
-		startCalls(read.Query(previous.head.Membership.Members()))
-		startOperation(func() func() {
-			if s.Lock != nil && len(s.Nodes()) > searchWidth {
-				wait.Sleep(ctx, searchDelay)
-			}
-			return func() { startCalls(read.Query(s.sampleStorageNodes(isAbsentFromLock))) }
-		})
-		if s.Lock != nil {
-			startOperation(func() func() {
-				record, err := s.readLockRecord(ctx)
-				return func() {
-					isAbsentFromLock = err == nil && !record.Head.IsCreated()
-					startCalls(read.Query(record.Head.Membership.Members()))
-				}
-			})
-		}
+		read.startWriteSetSearch(ctx)
 	}
-	startCalls(read.Start())
-	for ; !read.IsComplete() && pendingCount > 0 && ctx.Err() == nil; pendingCount-- {
-		select {
-		case continuation := <-continuations:
-			continuation()
-		case <-ctx.Done():
-		}
-	}
+	read.startCalls(ctx, read.Start())
+	read.runContinuations(ctx)
+
 	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports}
 	switch {
 	case read.IsComplete():
-	case isAbsentFromLock && !read.Head.Exists():
+	case read.isAbsentFromLock && !read.Head.Exists():
 		result.err = ErrNotCreated
 	default:
 		result.err = fmt.Errorf("no majority of the write set %v of shard %s is reachable and recovered", read.Head.Membership.Members(), s.log.Name)
 	}
 	return result
+}
+
+// runningRead performs the I/O of a CheckpointRead. Each operation runs in its own
+// goroutine, and returns a continuation, which alone may change the read.
+type runningRead struct {
+	protocol.CheckpointRead
+	shard            *shard
+	continuations    chan continuation
+	pendingCount     int
+	isAbsentFromLock bool
+}
+
+type continuation func()
+
+func (r *runningRead) startOperation(ctx context.Context, operation func() continuation) {
+	r.pendingCount++
+	go func() {
+		select {
+		case r.continuations <- operation():
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// runContinuations returns once the read is complete, no operation is pending, or ctx ends.
+func (r *runningRead) runContinuations(ctx context.Context) {
+	for ; !r.IsComplete() && r.pendingCount > 0 && ctx.Err() == nil; r.pendingCount-- {
+		select {
+		case resume := <-r.continuations:
+			resume()
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *runningRead) startCalls(ctx context.Context, calls []protocol.Call) {
+	for _, call := range calls {
+		r.startOperation(ctx, func() continuation {
+			response, err := r.shard.Transport.Call(ctx, call.Member, call.Request)
+			return func() {
+				if err == nil {
+					r.startCalls(ctx, r.HandleResponse(call, response))
+				}
+			}
+		})
+	}
+}
+
+// startWriteSetSearch discards the known head, and queries its members, those that
+// the lock names, and a sample of the storage nodes.
+func (r *runningRead) startWriteSetSearch(ctx context.Context) {
+	s, formerMembers := r.shard, r.Head.Membership.Members()
+	r.Head = protocol.Head{}
+	r.startCalls(ctx, r.Query(formerMembers))
+	r.startOperation(ctx, func() continuation {
+		if s.Lock != nil && len(s.Nodes()) > searchWidth {
+			wait.Sleep(ctx, searchDelay)
+		}
+		return func() { r.startCalls(ctx, r.Query(s.sampleStorageNodes(r.isAbsentFromLock))) }
+	})
+	if s.Lock != nil {
+		r.startOperation(ctx, func() continuation {
+			record, err := s.readLockRecord(ctx)
+			return func() {
+				r.isAbsentFromLock = err == nil && !record.Head.IsCreated()
+				r.startCalls(ctx, r.Query(record.Head.Membership.Members()))
+			}
+		})
+	}
 }
 
 func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error) {
