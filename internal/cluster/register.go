@@ -13,53 +13,67 @@ import (
 // returning to a lock that has lost the record.
 func (r *Registry) keepRegistered(ctx context.Context) error {
 	var retry <-chan time.Time
-	// conflictTime is when another boot replaced this one's registration, or zero.
-	var conflictTime time.Time
+	// The record has needed a write after writeDelay since pendingTime.
+	var writeDelay time.Duration
+	var pendingTime time.Time
 	for {
-		isRetry := false
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-r.ownChange:
 		case <-retry:
-			retry, isRetry = nil, true
 		}
 		stored, actual := r.getOwnRecords()
-		isOwnBoot := stored.revision != 0 && stored.BootID == r.bootID
-		if isOwnBoot {
-			conflictTime = time.Time{}
-		} else if conflictTime.IsZero() && r.Synced() && stored.Address != actual.Address {
-			conflictTime = time.Now()
+		if delay := r.getWriteDelay(stored, actual); delay != writeDelay {
+			writeDelay, pendingTime = delay, time.Now()
 		}
 		switch {
-		// The table may come from a second lock cluster, founded with a clone during a
-		// partition, which is about to dissolve.
-		case stored.revision == 0 && !r.isFollowing.Load(), time.Since(conflictTime) < r.options.DownAfter/2:
-			retry = time.After(retryInterval)
-			continue
-		case isOwnBoot && !stored.Suspected && equalNodes(stored.Node, actual.Node):
+		case isSameBoot(stored, actual) && !stored.Suspected && equalNodes(stored.Node, actual.Node):
 			retry = nil
-			continue
-		case isOwnBoot && !stored.Suspected && stored.State == topology.StateReady && !isRetry:
-			// Leaving the ready state is published late, so that a short wait,
-			// such as a takeover, causes no event.
-			if retry == nil {
-				retry = time.After(2 * r.getProbeInterval())
-			}
-			continue
-		case !isOwnBoot && stored.Address != actual.Address:
-			if err := r.checkNoOtherBoot(ctx, actual.Name, stored.Address, r.bootID); err != nil {
+		case stored.revision == 0 && !r.isFollowing.Load(), time.Since(pendingTime) < writeDelay:
+			retry = time.After(retryInterval)
+		default:
+			delay, err := r.writeOwnRecord(ctx, stored, actual)
+			if err != nil {
 				return err
 			}
+			retry = time.After(delay)
 		}
-		// After a success or a conflict, followTable delivers the new record.
-		delay := r.getProbeInterval() + r.getSpread()
-		if _, err := r.swapRecord(ctx, actual); err != nil {
-			r.options.Logger.Debug("cannot write the membership record", "error", err)
-			delay = retryInterval + rand.N(4*r.getSpread())
-		}
-		retry = time.After(delay)
 	}
+}
+
+func isSameBoot(stored, actual record) bool {
+	return stored.revision != 0 && stored.BootID == actual.BootID
+}
+
+// getWriteDelay returns for how long a difference between the records must last before it is written.
+func (r *Registry) getWriteDelay(stored, actual record) time.Duration {
+	switch isOwnBoot := isSameBoot(stored, actual); {
+	case !isOwnBoot && r.Synced() && stored.Address != actual.Address:
+		// Another boot has replaced this one's registration. The table may come from a second
+		// lock cluster, founded with a clone during a partition, which is about to dissolve.
+		return r.options.DownAfter / 2
+	case isOwnBoot && !stored.Suspected && stored.State == topology.StateReady && !equalNodes(stored.Node, actual.Node):
+		// Leaving the ready state is published late, so that a short wait, such as a takeover, causes no event.
+		return 2 * r.getProbeInterval()
+	default:
+		return 0
+	}
+}
+
+// writeOwnRecord returns the delay before the next attempt. It fails only with ErrClone.
+func (r *Registry) writeOwnRecord(ctx context.Context, stored, actual record) (time.Duration, error) {
+	if !isSameBoot(stored, actual) && stored.Address != actual.Address {
+		if err := r.checkNoOtherBoot(ctx, actual.Name, stored.Address, r.bootID); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := r.swapRecord(ctx, actual); err != nil {
+		r.options.Logger.Debug("cannot write the membership record", "error", err)
+		return retryInterval + rand.N(4*r.getSpread()), nil
+	}
+	// After a success or a conflict, followTable delivers the new record.
+	return r.getProbeInterval() + r.getSpread(), nil
 }
 
 // getOwnRecords returns this node's record as stored and as it should be.
