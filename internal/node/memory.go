@@ -16,8 +16,9 @@ const (
 	// ballastBytes is never touched, so it is not resident, but it counts as live
 	// heap. A small heap is then collected at most once per this much allocation.
 	ballastBytes = 32 << 20
-	// A node is idle if it allocates less than ballastBytes per idleCheckInterval.
-	idleCheckInterval = 10 * time.Second
+	// A node is idle if it allocates less than maxIdleAllocationBytes per idleCheckInterval.
+	maxIdleAllocationBytes = 48 << 20
+	idleCheckInterval      = 10 * time.Second
 	// maxIdleGarbageBytes is the allocation after which an idle node collects.
 	maxIdleGarbageBytes = 8 << 20
 )
@@ -34,7 +35,7 @@ func manageHeap(ctx context.Context) {
 	for wait.Sleep(ctx, idleCheckInterval) {
 		metrics.Read(samples)
 		allocatedBytes := samples[0].Value.Uint64()
-		if allocatedBytes-bytesAtCheck < ballastBytes && allocatedBytes-bytesAtRelease > maxIdleGarbageBytes {
+		if allocatedBytes-bytesAtCheck < maxIdleAllocationBytes && allocatedBytes-bytesAtRelease > maxIdleGarbageBytes {
 			debug.FreeOSMemory()
 			bytesAtRelease = allocatedBytes
 		}

@@ -22,13 +22,15 @@ type complaint struct {
 // shard. A shard that is not configured here gets an empty report.
 func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	for _, shard := range poll.Shards {
-		current, complaintCount := state{tail: &tail{}}, 0
+		current, complaintCount := state{}, 0
 		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
 			if shard.Heartbeat != nil {
 				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
 			}
 			complaintCount = replica.recordComplaint(complaint{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
 			current = replica.getState()
+		} else {
+			current.tail = &tail{}
 		}
 		report := current.encodeProgress(s.options.MonotonicClock())
 		report.ComplaintCount = uint32(complaintCount)
