@@ -71,7 +71,7 @@ checkpoint returned with an error.
 | `tiles` and `staticlog` both authenticate tiles | One caches within a byte limit and fails at once. The other recomputes a bad tile, in order to name it. |
 | `client` and `tree` both compare two signed heads, each with an `ErrFork` | The monitor also counts a smaller but newer tree as a fork. `tree`, whose verdict halts a shard for good, returns a plain error for it. Merging would change one of them. |
 | Five HTTP clients | Their rules for redirects, size limits and retries differ. The common part is about ten lines. |
-| Several retry loops do not use `backoff` | They report progress, change target or return the last cause. Each is no longer than its adapter would be. |
+| Several retry loops do not use `backoff` | They report progress, change target or return the last cause. |
 | `dedup.Lookup` hedges without `hedge` | It hedges each partition separately, and merges partial answers. |
 | `peer` and `publictls` both reload certificate files | One reads at each handshake; the other must not. |
 | Two distribution sorts, in `dedup` and `segment` | One sorts records in place, and the other 16-bit positions. |
