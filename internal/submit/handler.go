@@ -131,8 +131,8 @@ func NewHandler(options Options) *Handler {
 		name := shard.Signer.Name
 		h.shards[name] = &shardState{
 			Shard:       shard,
-			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
-			submissions: batcher[sequencer.Submission, sequencer.Result]{shard: name, interval: submitInterval, send: options.Sequencer.Submit},
+			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, maxInterval: maxLookupInterval, send: options.Index.Lookup},
+			submissions: batcher[sequencer.Submission, sequencer.Result]{shard: name, maxInterval: maxSubmitInterval, send: options.Sequencer.Submit},
 		}
 	}
 	return h
