@@ -86,6 +86,7 @@ type Handler struct {
 	roots     *roots.Store
 	validator *chain.Validator
 	index     Index
+	sequencer Sequencer
 	tiles     *tiles.Reader
 	clients   admission.Identifier
 	refusals  *refusal.Writer
@@ -106,7 +107,7 @@ type Handler struct {
 type shardState struct {
 	Shard
 	lookups      batcher[ct.DedupKey, dedup.Result]
-	submissions  batcher[sequencer.Submission, sequencer.Result]
+	submissions  batcher[sequencer.Submission, forwardResult]
 	progress     progress
 	reachability reachability
 }
@@ -118,6 +119,7 @@ func NewHandler(options Options) *Handler {
 		roots:      options.Roots,
 		validator:  chain.NewValidator(chain.Options{Roots: options.Roots}),
 		index:      options.Index,
+		sequencer:  options.Sequencer,
 		tiles:      options.Tiles,
 		clients:    options.Clients,
 		refusals:   options.Refusals,
@@ -132,7 +134,7 @@ func NewHandler(options Options) *Handler {
 		h.shards[name] = &shardState{
 			Shard:       shard,
 			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, maxInterval: maxLookupInterval, send: options.Index.Lookup},
-			submissions: batcher[sequencer.Submission, sequencer.Result]{shard: name, maxInterval: maxSubmitInterval, send: options.Sequencer.Submit},
+			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, maxInterval: maxSubmitInterval, send: h.forwardBatch},
 		}
 	}
 	return h

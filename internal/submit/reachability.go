@@ -74,7 +74,7 @@ func (h *Handler) probeSequencer(shard *shardState) error {
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil {
-			if _, err := shard.submissions.send(ctx, name, nil); err == nil {
+			if _, err := h.sequencer.Submit(ctx, name, nil); err == nil {
 				return
 			}
 			wait.Sleep(ctx, maxRetryDelay)

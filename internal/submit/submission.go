@@ -54,8 +54,8 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
-	if err != nil {
-		return receipt{}, err
+	if err != nil || logged.signature != nil {
+		return logged, err
 	}
 	// This includes a new entry that became a duplicate through a retry.
 	if s.isVerified {
@@ -140,8 +140,7 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 	}
 	switch result.Outcome {
 	case sequencer.Committed:
-		leaf.Assign(result.Index, result.Timestamp)
-		return receipt{leaf: leaf}, nil
+		return result.committed, nil
 	case sequencer.Unverified:
 		return s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
 	case sequencer.StaleWatermark:

@@ -1,0 +1,44 @@
+package submit
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/testutil"
+	"navarretrust.example/tilelog/internal/tiles/tilestest"
+)
+
+type fixedSequencer []sequencer.Result
+
+func (s fixedSequencer) Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error) {
+	return s, nil
+}
+
+func TestForwardBatchSignsExactlyTheCommittedEntries(t *testing.T) {
+	newLeaf := func(i int) ct.Leaf { return testutil.Must((&ct.Entry{Certificate: []byte{byte(i)}}).Encode()) }
+	outcomes := []sequencer.Outcome{sequencer.Retry, sequencer.Committed, sequencer.Unverified}
+	var submissions []sequencer.Submission
+	var answers fixedSequencer
+	for i := range 7 * signaturesPerSlot {
+		submissions = append(submissions, sequencer.Submission{Leaf: newLeaf(i)})
+		answers = append(answers, sequencer.Result{Outcome: outcomes[i%len(outcomes)], Index: ct.LeafIndex(1000 - i), Timestamp: ct.Timestamp(i)})
+	}
+	signer := tilestest.NewLog(t).Signer
+	h := Handler{sequencer: answers, processors: newProcessorQueue(), shards: map[ct.ShardName]*shardState{signer.Name: {Shard: Shard{Signer: signer}}}}
+	results := testutil.Must(h.forwardBatch(t.Context(), signer.Name, submissions))
+	for i, answer := range answers {
+		var expected receipt
+		if answer.Outcome == sequencer.Committed {
+			expected.leaf = newLeaf(i)
+			expected.leaf.Assign(answer.Index, answer.Timestamp)
+			expected.signature = testutil.Must(signer.SignReceipt(expected.leaf))
+		}
+		require.Equal(t, forwardResult{answer, expected}, results[i])
+	}
+	_, err := h.forwardBatch(t.Context(), signer.Name, submissions[1:])
+	require.Error(t, err)
+}
