@@ -70,8 +70,7 @@ func limitBody(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 }
 
 // serveHTTP1 presents a fasthttp request to the router, with only the fields and
-// headers that the handlers read. fasthttpadaptor would buffer whole bodies and
-// start a goroutine for each request.
+// headers that the handlers read.
 func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	s.observeState(exchange.Conn(), http.StateActive)
 	response, client := acquireResponse(exchange), getSocket(exchange.Conn())
