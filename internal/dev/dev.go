@@ -15,6 +15,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/admin"
 	"navarretrust.example/tilelog/internal/dirlock"
+	"navarretrust.example/tilelog/internal/parallel"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	attemptTimeoutPerNode = 500 * time.Millisecond
 	attemptTimeout        = 5 * time.Second
 	progressInterval      = 5 * time.Second
+	// A status takes 0.3 s while a shard is not created.
+	statusWorkerCount = 8
 )
 
 // Options configures Run.
@@ -134,7 +137,7 @@ func (l *layout) advanceStartup(ctx context.Context, manifest Manifest) error {
 
 // checkNodes returns the first problems that listProblems finds in a node's status.
 func checkNodes(ctx context.Context, manifest Manifest, listProblems func(admin.Status) []string) error {
-	for _, node := range manifest.Nodes {
+	checkNode := func(ctx context.Context, node ManifestNode) error {
 		status, err := admin.FetchStatus(ctx, node.AdminURL)
 		if err != nil {
 			return err
@@ -145,8 +148,13 @@ func checkNodes(ctx context.Context, manifest Manifest, listProblems func(admin.
 		if problems := listProblems(status); len(problems) > 0 {
 			return fmt.Errorf("%s reports: %s", node.Name, strings.Join(problems[:min(len(problems), 4)], "; "))
 		}
+		return nil
 	}
-	return nil
+	// Only one node is polled while the cluster starts.
+	if err := checkNode(ctx, manifest.Nodes[0]); err != nil {
+		return err
+	}
+	return parallel.Visit(ctx, statusWorkerCount, manifest.Nodes[1:], checkNode)
 }
 
 func (l *layout) printSummary(output io.Writer, manifest Manifest) {
