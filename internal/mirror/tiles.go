@@ -8,8 +8,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/parallel"
@@ -19,6 +21,10 @@ import (
 const (
 	// workerCount lets one second's tiles at 3,000 entries/s take one round trip.
 	workerCount = 32
+	// Tiles start up to tileInterval apart, all within pacingPeriod, because
+	// compressing and verifying them at once delays receipts.
+	tileInterval = 10 * time.Millisecond
+	pacingPeriod = 250 * time.Millisecond
 	// partialTileRetention, in milliseconds, lets readers of older checkpoints finish.
 	partialTileRetention ct.Timestamp = 60_000
 	// maxTrackedTiles is reached only while the checkpoint cannot be written.
@@ -61,7 +67,11 @@ func listPartialTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
 func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
 	var mutex sync.Mutex
 	newIssuers := map[ct.Fingerprint]bool{}
+	pacer := rate.NewLimiter(rate.Every(min(tileInterval, pacingPeriod/time.Duration(len(list)+1))), 1)
 	err := parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
+		if err := pacer.Wait(ctx); err != nil {
+			return err
+		}
 		leaves, err := s.uploadTile(ctx, hashes, tile)
 		mutex.Lock()
 		defer mutex.Unlock()
