@@ -60,6 +60,23 @@ time. Maximum mirror lag in the first 6 s of load, alternating runs:
 At 3,000 submissions/s for 30 s on an otherwise idle 8-core machine, with the same proxy (one run, 32 samples, no failed
 attempt): mirror median 1.25 s and maximum 1.39 s; witness median 1.11 s and maximum 1.14 s.
 
+## Cost to receipts
+
+No receipt waits for a source, but the uploads compete for CPU. Three nodes shared 4 cores of a virtual machine at 3,000/s
+(P-256), with a witness, the mirror and a scrape of each node every second. Cells list the p99 of alternating runs, in ms.
+
+| | First series | Second series, a later commit |
+|---|---|---|
+| No source | 48, 27, 33 | 38, 40, 29, 38 |
+| Both sources | 59, 59, 58 | 45, 46, 54, 51 |
+| The bucket in memory | 54, 62, 70 | |
+| Tiles paced | 43, 52, 44 (bucket in memory) | 55, 48, 44, 32 |
+
+CPU rose by 0 to 7%, and peak memory by about 80 MiB, because the uploads fill the tile cache. The guess that the S3 server's writes
+slowed the shared disk's fsyncs was wrong. A second's 12 data tiles were compressed, decompressed and hashed in one burst, so
+they now start 10 ms apart. That won five of the seven pairs, by 9 ms on average over all seven, which is near the noise. It adds
+at most 250 ms of lag. Skipping the decompression was rejected: it is the only check of the bytes that the backup receives.
+
 ## Serving cosignatures
 
 `checkpoint` must cover every receipt, so cosigning it would put witnesses on the commit path. They go to a separate
