@@ -11,13 +11,9 @@ import (
 
 const (
 	// The intervals bound the rate of calls, each of which costs about as much CPU
-	// as a signature. See journal/speed.md.
-	minInterval       = time.Millisecond
-	maxLookupInterval = minInterval
-	maxSubmitInterval = 4 * time.Millisecond
-	// A batch delays the next by intervalPerItem for each of its items, so the interval
-	// tends to its minimum below 2,500 items/s and to its maximum above.
-	intervalPerItem = 400 * time.Microsecond
+	// as a signature. See journal/submit-path.md.
+	lookupInterval = time.Millisecond
+	submitInterval = 4 * time.Millisecond
 
 	// maxBatchBytes is below the sequencer's limit of 4 MiB.
 	maxBatchBytes = 2 << 20
@@ -34,9 +30,9 @@ var errTooManyBatches = fmt.Errorf("%d calls are pending", maxPendingBatches)
 // per maxBatchBytes. After an idle interval, a request is sent at once. Calls
 // overlap, so one that hangs delays no later batch.
 type batcher[Item, Result any] struct {
-	shard       ct.ShardName
-	maxInterval time.Duration
-	send        func(context.Context, ct.ShardName, []Item) ([]Result, error)
+	shard    ct.ShardName
+	interval time.Duration
+	send     func(context.Context, ct.ShardName, []Item) ([]Result, error)
 
 	mutex sync.Mutex
 	// open is the batch that still accepts items, or nil.
@@ -84,8 +80,7 @@ func (b *batcher[Item, Result]) joinBatch(item Item, size int) (joined *batch[It
 		opened := &batch[Item, Result]{items: make([]Item, 0, b.lastLength), done: make(chan struct{})}
 		b.open = opened
 		b.pendingCount++
-		interval := min(max(time.Duration(b.lastLength)*intervalPerItem, minInterval), b.maxInterval)
-		go b.sendBatch(opened, b.lastSentAt.Add(interval))
+		go b.sendBatch(opened, b.lastSentAt.Add(b.interval))
 	}
 	b.open.items, b.open.size = append(b.open.items, item), b.open.size+size
 	return b.open, len(b.open.items) - 1

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,7 @@ func TestBatcherMergesWithinIntervalAndByteLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
 		var batchLengths []int
-		echo := batcher[int, int]{maxInterval: time.Millisecond, send: func(_ context.Context, _ ct.ShardName, items []int) ([]int, error) {
+		echo := batcher[int, int]{interval: time.Millisecond, send: func(_ context.Context, _ ct.ShardName, items []int) ([]int, error) {
 			mutex.Lock()
 			batchLengths = append(batchLengths, len(items))
 			mutex.Unlock()
@@ -39,24 +38,4 @@ func TestBatcherMergesWithinIntervalAndByteLimit(t *testing.T) {
 			t.Errorf("batches %v took %s, expected [1 3 8] in 1.001s", batchLengths, elapsed)
 		}
 	})
-}
-
-func TestBatchIntervalFollowsTheRate(t *testing.T) {
-	for itemsPerSecond, expectedCallCount := range map[int]int{500: 500, 2000: 1000, 10000: 250} {
-		synctest.Test(t, func(t *testing.T) {
-			var callCount atomic.Int64
-			b := batcher[int, int]{maxInterval: maxSubmitInterval, send: func(_ context.Context, _ ct.ShardName, items []int) ([]int, error) {
-				callCount.Add(1)
-				return items, nil
-			}}
-			for range itemsPerSecond {
-				b.joinBatch(0, 1)
-				time.Sleep(time.Second / time.Duration(itemsPerSecond))
-			}
-			time.Sleep(time.Second)
-			if actual := int(callCount.Load()); actual < expectedCallCount*8/10 || actual > expectedCallCount+5 {
-				t.Errorf("%d items/s caused %d calls/s, expected about %d", itemsPerSecond, actual, expectedCallCount)
-			}
-		})
-	}
 }

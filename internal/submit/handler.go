@@ -133,8 +133,8 @@ func NewHandler(options Options) *Handler {
 		name := shard.Signer.Name
 		h.shards[name] = &shardState{
 			Shard:       shard,
-			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, maxInterval: maxLookupInterval, send: options.Index.Lookup},
-			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, maxInterval: maxSubmitInterval, send: h.forwardBatch},
+			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
+			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
 		}
 	}
 	return h
