@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
@@ -39,15 +38,9 @@ func (h *Handler) forwardBatch(ctx context.Context, name ct.ShardName, submissio
 			unsigned = append(unsigned, &results[i].committed)
 		}
 	}
-	var signers sync.WaitGroup
-	first := min(len(unsigned), signaturesPerSlot)
-	for receipts := range slices.Chunk(unsigned[first:], signaturesPerSlot) {
-		signers.Go(func() { h.signReceipts(h.shards[name].Signer, receipts) })
+	for receipts := range slices.Chunk(unsigned, signaturesPerSlot) {
+		h.signReceipts(h.shards[name].Signer, receipts)
 	}
-	if first > 0 {
-		h.signReceipts(h.shards[name].Signer, unsigned[:first])
-	}
-	signers.Wait()
 	return results, nil
 }
 
