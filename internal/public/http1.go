@@ -136,6 +136,7 @@ func (s *Server) refuseUnreadable(exchange *fasthttp.RequestCtx, err error) {
 	}
 	response := acquireResponse(exchange)
 	defer response.release()
+	allowAnyOrigin(response)
 	s.router.Refusals.Write(response, refusal.OtherEndpoint, err)
 }
 

@@ -115,7 +115,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 type router struct{ Options }
 
 func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	response.Header()["Access-Control-Allow-Origin"] = anyOrigin
+	allowAnyOrigin(response)
 	fullPath := request.URL.Path
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
 	isSubmission := submit.IsEndpoint(path) || fullPath == "/health"
@@ -137,6 +137,10 @@ func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	default:
 		r.Read.ServeShard(response, request, ct.ShardName(shard), path)
 	}
+}
+
+func allowAnyOrigin(response http.ResponseWriter) {
+	response.Header()["Access-Control-Allow-Origin"] = anyOrigin
 }
 
 func servePreflight(response http.ResponseWriter) {

@@ -204,7 +204,9 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 	f := newFixture(t)
 	chunked := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n40001\r\n" +
 		strings.Repeat(" ", 0x40001) + "\r\n0\r\n\r\n"
+	lateChunkEnd := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}"
 	for text, expected := range map[string]int{
+		lateChunkEnd:               http.StatusRequestTimeout,
 		"GET /health HTTP/1.1\r\n": http.StatusRequestTimeout,
 		formatPost(1000, "{"):      http.StatusRequestTimeout,
 		formatPost(1<<30, ""):      http.StatusRequestEntityTooLarge,
@@ -219,6 +221,9 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 		response.Body.Close()
 		if wasStalled && expected == http.StatusRequestTimeout {
 			expected = http.StatusServiceUnavailable
+		}
+		if response.Header.Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("%.90q: header %v does not allow any origin", text, response.Header)
 		}
 		if response.StatusCode != expected {
 			t.Errorf("%.90q: status is %d, expected %d", text, response.StatusCode, expected)

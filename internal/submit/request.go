@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -44,7 +43,8 @@ func readChain(request *http.Request, deadline time.Time, reservation *admission
 	buffer := buffers.Get().(*[pooledBufferBytes]byte)
 	defer buffers.Put(buffer)
 	body, err := readBody(request.Body, buffer[:0], reservation)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
+	// An error of chunked decoding does not wrap the timeout that caused it.
+	if err != nil && !time.Now().Before(deadline) {
 		return nil, refusal.NewTimeout("body", deadline)
 	}
 	if err != nil {
