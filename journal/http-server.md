@@ -1,6 +1,6 @@
 # The HTTP server
 
-**Problem.** At 4,000 connections, `net/http` outside the handler took 17% of all CPU, and system calls were only about half of
+**Problem.** At 4,000 connections, `net/http` outside the handler took 19% of all CPU, and system calls were only 8 points of
 that. For each request it also starts a goroutine that watches for a disconnect, and it writes a hash tile in two parts.
 
 | Option | Result |
@@ -30,7 +30,7 @@ its runs of competing traffic include the [narrow tables](signature-verification
 Other tenants disturbed the overload runs: the virtual cores waited for 554, 194 and 51 s with `net/http`, and for 207, 145 and 100 s
 with fasthttp.
 
-We expected 10% on receipts and 30% on reads, and got 6% and 14%. What remains of HTTP is 16% of all CPU, and 9 of those points
+We expected 10% on receipts and 30% on reads, and got 6% and 14%. What remains of HTTP is 18% of all CPU, and 8 of those points
 are the kernel's.
 
 ## What it cost

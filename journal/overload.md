@@ -110,3 +110,18 @@ On this mix the old code did not collapse, and the gain is in latency and memory
 
 No change was needed. Before all of the changes above, stalls of 15 s gave a slowest attempt of 1.57 s, a peak of 502 MiB and a
 normal p99 one second after their end. The hold timeout of 1.5 s bounds the requests in flight.
+
+## Repeating the runs that missed
+
+The competing traffic and the stall recovery each missed their goal in one run of three, during which the virtual cores waited
+1,080 s for the host. Six more runs, with waits of 1 to 12 s, alternated the code before and after [fasthttp](http-server.md) and the
+narrow tables:
+
+| | Before | After |
+|---|---|---|
+| Competing traffic: precertificate p99, ms | 90, 94, 182 | 92, 67, 78 |
+| Slowest monitor, entries/s | 29,840, 30,496, 23,897 | 27,845, 37,342, 33,571 |
+| Storage stall of 5 s: worst p99 of seconds 4 to 8 after it, ms | 20, 23, 25 | 56, 28, 19 |
+
+The old code passes too, so those misses were most likely the host's, and admission was not changed. Signing duplicates is 17% of
+the competing traffic's CPU. A cache of signatures was not built: it helps only a repeated duplicate, and memory is the closer limit.

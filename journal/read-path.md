@@ -1,6 +1,6 @@
 # CPU time of bulk reads
 
-The goal is twice Skylight's entries per CPU-second. The result is 1.8 times, on a busy machine.
+The goal is twice Skylight's entries per CPU-second. The result with `net/http` was 1.8 times, on a busy machine.
 
 ## The first profile
 
@@ -60,4 +60,19 @@ A pair of tiles (256 entries) costs about 180 µs on idle cores.
 | 26% | Path parsing, admission, response headers, the runtime |
 
 System calls are 52%, so no change above them can double the figure. Dropping the checksum would probably reach the goal, and was
-rejected because disks are untrusted. Merging the small writes needs a buffer below net/http, which was not tried.
+rejected because disks are untrusted.
+
+## With fasthttp
+
+[fasthttp](http-server.md) sends a hash tile and its header in one write. Three nodes on 4 cores of another machine, runs of
+8 s, thousands of entries per CPU-second:
+
+| Change, by itself | Before | After | Kept |
+|---|---|---|---|
+| fasthttp, alternating | 1,655, 1,719, 1,480, 1,810 | 1,909, 1,801, 1,881, 2,006 | yes: +12% |
+| fasthttp, both at once on the same cores | 1,190, 1,435, 1,422 | 1,358, 1,639, 1,652 | yes: +14% |
+| `MSG_MORE` on a data tile's header | 1,919, 1,728, 1,761 | 1,543, 1,461, 1,356 | no: −17%, like `TCP_CORK` |
+| No `sendfile` | the same | 1,791, 1,514, 1,645 | no: −7% |
+
+System calls are now 60% (`sendfile` 26, writes 15, reading the tile 14, reading the request 5), and the checksum is 6%.
+[Performance under load](../docs/performance-under-load.md) has the current comparison with Skylight.

@@ -70,6 +70,24 @@ recent uses. There are at most 16 (48 MiB with the generator's), and one is repl
 | Read all table entries before adding, so that cache misses overlap | 19.5 to 16.4 | 86.6 to 73.5 |
 | Take digits from words instead of `big.Int.Bit` | 1.25 to 0.20 | 1.85 to 0.37 |
 
+### The first seconds
+
+At 3,000/s on 4 cores, p99 was high only in the first two seconds of a process. Until 256 uses, a P-384 key cost 750 µs a
+signature, and all three nodes then spent 330 ms each on tables. With mixed issuers, the rarer keys kept `crypto/ecdsa` at 15% of
+all CPU over the first 7 s.
+
+A key now gets a narrow table (6 bits, and 7 for the P-384 generator) after 8 uses, for the cost of about 10 verifications. The wide
+table follows after 256, built with pauses. The two changes were measured only together. Alternating runs of 12 s from a new cluster:
+
+| p99, ms | Before | After |
+|---|---|---|
+| Mixed issuers | 35, 35, 33, 35 | 22, 25, 22, 28 |
+| P-384 | 108, 164, 197, 752 | 74, 40, 104, 67 |
+| P-384, first second | 168, 231, 413, 1,168 | 185, 102, 197, 155 |
+| P-384, second second | 66, 127, 175, 1,265 | 22, 25, 24, 43 |
+
+The first second remains. Building tables at startup cannot remove it, because issuers are known only from submissions.
+
 ### Wrong guesses and rejected designs
 
 - A 13-bit generator table with 20 additions should have beaten `ScalarBaseMult` with 43 on P-256. It only ties, even
@@ -79,7 +97,8 @@ recent uses. There are at most 16 (48 MiB with the generator's), and one is repl
   took 28 µs against 47 on P-256, and 63 against 156 on P-384, with equal key windows. This is the remaining headroom.
   It was not adopted: it replaces verified arithmetic and complete formulas by our own carry chains and special cases,
   whose faults random tests rarely reach, and a fault rejects valid certificates permanently. Reconsider it if P-384
-  verification dominates a production profile.
+  verification dominates a production profile. fiat-crypto's verified field arithmetic would answer half of that
+  objection, but its Go module could not be obtained, so it is untested.
 
 ## RSA
 

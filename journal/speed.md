@@ -56,8 +56,64 @@ Beside the peers at 4,000 connections, the medians were 431, 409 and 704 µs aga
 P-256, P-384). At 1,024 connections, on another machine, ours were 327, 316 and 570.
 
 The goal of a quarter of the peers' CPU is missed, and the roofline above says that this design cannot reach it for RSA-2048 or
-P-256: `net/http`, one signature and one verification take 135 µs before anything is replicated. What remains untried: a
-cheaper HTTP server library, streams instead of unary calls, and one lock transaction for several shards.
+P-256: `net/http`, one signature and one verification take 135 µs before anything is replicated.
+
+## The request path at 4,000 connections
+
+One binary ranged from 272 to 316 µs per receipt in consecutive runs, which hides a gain of 5%. **Paired runs** remove most of
+that: two clusters run at once on the same 4 cores, with 2,000 connections and 131,072 entries each, so both meet the same
+tenants. Differences under about 3% are still noise. These runs count successful responses and do not verify them.
+
+| Change, by itself | µs before | µs after | Kept |
+|---|---|---|---|
+| [fasthttp for HTTP/1](http-server.md) | 364, 335, 303, 321, 288, 326 | 341, 308, 278, 315, 273, 312 | yes: 6% |
+| The batch's goroutine signs its receipts, 32 per wait for a processor | 290, 305, 315, 295, 231, 293 | 288, 287, 303, 262, 218, 282 | yes: 5% |
+| The same, with a goroutine for each 32 (`49f6697`) | 318, 290, 339 | 322, 285, 327 | no: 1% |
+| A slot's goroutine runs the queued verifications itself | 318, 299 | 327, 289 | no |
+| A ballast of 128 MiB, not 32 | 336, 348, 317, 263, 283, 262 | 324, 335, 302, 249, 276, 249 | no: 4%, for 100 MiB of a node's 1 GB |
+| Forward every 1 ms, not 4 | 314, 346, 317 | 319, 357, 333 | no |
+
+Signing in series adds about 10 ms to a median of 240 ms at saturation. At 3,000/s a batch has 4 receipts.
+
+One cluster at `49f6697`, 4,000 connections; the shares are from the first run's profile:
+
+| | RSA-2048 | P-256 | P-384 |
+|---|---|---|---|
+| µs per receipt | 272, 260, 284 | 276, 271, 265 | 350, 386, 433 |
+| Median over the roofline, whose inputs are from a slower machine | 1.4 | 1.4 | 1.2 |
+| Verify | 15% | 18% | 43% |
+| Sign | 16% | 16% | 11% |
+| HTTP: system calls; the rest | 8%; 10% | 8%; 10% | 6%; 7% |
+| JSON and base64; certificate; index lookup | 2%; 3%; 2% | 2%; 3%; 2% | 1%; 2%; 1% |
+| Queues, timers and the rest of the handler | 6% | 7% | 5% |
+| Not the request path: replication, sealing, index, runtime | 38% | 34% | 24% |
+
+The goal of about 220 µs stays missed for RSA-2048 and P-256. The two signatures, the system calls and the work outside the
+request path already take over 205 µs. The profile ruled out the remaining ideas:
+
+| Idea | Most that it could gain |
+|---|---|
+| Another JSON or base64 library | 2% |
+| Larger initial stacks | Growth was 3% with `net/http`, and is under 0.5% of requests now |
+| Fewer copies from body to batch | `memmove` is 1%; each of the three copies produces another encoding |
+| Cheaper RFC 6979 | 3.5%, and the standard library has no way to reuse its HMAC state |
+| RSA setup per issuer | It is cached already; 95% of a verification is Montgomery multiplication |
+
+## Latency at 3,000/s
+
+The high p99 with ECDSA issuers came from the [first seconds](signature-verification.md#the-first-seconds) of a process. After
+them it is 19 to 25 ms in most seconds, of which the two batch intervals are up to 12.
+
+Forwarding every 1 ms seemed free in six alternating runs of mixed issuers: 870 µs against 867, and a p50 of 12 ms against 15. So
+`177d9fe` used 1 ms below 2,500/s a node. Four runs of that commit and its parent, at a steadier time, said otherwise, and it was removed:
+
+| | 4 ms | 1 ms |
+|---|---|---|
+| µs per receipt | 820, 829, 821, 837 | 898, 894, 897, 893 |
+| p50, ms | 14, 14, 13, 14 | 12, 13, 12, 13 |
+| p99, ms | 25, 33, 25, 26 | 26, 37, 25, 28 |
+
+The goal of 20 ms stays missed by about 5.
 
 ## Adaptive group commit against a fixed period
 
