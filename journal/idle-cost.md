@@ -60,8 +60,10 @@ Nothing was changed. A node without such a duty wakes about 70 times a second an
 
 ## What grew with the cluster
 
-Only the start. With 200 nodes, signing nodes had 195 sockets and storage nodes 65 half a minute after it, against 34 and 13 later,
-in a run with the [survey fix](membership.md#200-processes).
+A lock node's totals, though not per node served. From 100 to 200 nodes, one with no other role gained 42 sockets, 9 MB and 1.3% of a core.
+Polling accounts for 20 of the sockets; the others were not traced. At that rate a lock node among 3,000 would use about 350 MB.
+
+The start did too, until the [survey fix](membership.md#200-processes).
 
 `tilelog dev` with 90 nodes did not start in 30 s, which looked like overload. The nodes were ready after 6 s. The supervisor
 read their statuses in series, and each takes 0.3 s before the shards exist.

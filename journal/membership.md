@@ -147,7 +147,7 @@ Now the cache has the tombstones, and lock nodes write those that the lock lacks
 ## Limits
 
 - With an external etcd there is no relay, so every node watches it.
-- A lock node has one connection for every five nodes, and five times as many for a minute after a start.
+- A lock node has at least one connection for every five nodes, and one for each node for a minute after a start.
 - Above 32 nodes `status.json` shows other nodes from the table, which describes a restarted node's previous boot until it registers.
 - `tilelog status` connects to every node: 0.5 s for 200 on one machine.
 - A node that was removed, joined again and was removed again is listed as down after a cold start with a disk from its second
