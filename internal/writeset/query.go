@@ -16,8 +16,8 @@ import (
 
 const (
 	queryTimeout = time.Second
-	// queryInterval bounds the load that one node's readers put on the write set.
-	queryInterval = 2 * time.Millisecond
+	// The interval between a node's queries bounds the load that all nodes put on the write set.
+	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
 	// searchWidth storage nodes are asked for a write set that is out of sight.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
@@ -78,7 +78,7 @@ func (s *shard) runQueries(ctx context.Context) {
 		if current == nil {
 			return
 		}
-		pause := time.After(queryInterval)
+		pause := time.After(min(max(minQueryInterval, queryIntervalPerNode*time.Duration(len(s.Nodes()))), maxQueryInterval))
 		current.result = s.queryMembers(ctx, previous)
 		s.mutex.Lock()
 		s.last = current.result
