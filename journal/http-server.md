@@ -30,8 +30,9 @@ its runs of competing traffic include the [narrow tables](signature-verification
 Other tenants disturbed the overload runs: the virtual cores waited for 554, 194 and 51 s with `net/http`, and for 207, 145 and 100 s
 with fasthttp.
 
-We expected 10% on receipts and 30% on reads, and got 6% and 14%. What remains of HTTP is 18% of all CPU, and 8 of those points
-are the kernel's.
+We expected 10% on receipts and 30% on reads, and got 6% and 14%. The first four rows precede most of the code in the next
+section, so the final gain on receipts may be smaller. In one P-256 profile each, HTTP outside the handler took 60 µs a receipt with
+`net/http`, 43 before that code and 50 with it, of which about 23 are the kernel's.
 
 ## What it cost
 

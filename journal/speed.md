@@ -94,7 +94,7 @@ request path already take over 205 µs. The profile ruled out the remaining idea
 | Idea | Most that it could gain |
 |---|---|
 | Another JSON or base64 library | 2% |
-| Larger initial stacks | Growth was 3% with `net/http`, and is under 0.5% of requests now |
+| Larger initial stacks | Growth was 0.75% with `net/http`, and is less now |
 | Fewer copies from body to batch | `memmove` is 1%; each of the three copies produces another encoding |
 | Cheaper RFC 6979 | 3.5%, and the standard library has no way to reuse its HMAC state |
 | RSA setup per issuer | It is cached already; 95% of a verification is Montgomery multiplication |
