@@ -2,19 +2,25 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/topology"
 )
+
+// maxConcurrentReplays bounds the memory of Open: each replay holds one WAL file.
+const maxConcurrentReplays = 4
 
 // Options configures a Set.
 type Options struct {
@@ -58,12 +64,19 @@ func Open(options Options) (*Set, error) {
 		options.MonotonicClock = time.Now
 	}
 	set := &Set{options: options, replicas: map[ct.ShardName]*Replica{}}
-	for _, log := range options.Logs {
+	var mutex sync.Mutex
+	err := parallel.Visit(context.Background(), maxConcurrentReplays, options.Logs, func(_ context.Context, log *ct.Log) error {
 		replica, err := openReplica(&set.options, log, options.WasCopied)
 		if err != nil {
-			return nil, errors.Join(err, set.Close())
+			return err
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		set.replicas[log.Name] = replica
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, set.Close())
 	}
 	return set, nil
 }
