@@ -20,7 +20,7 @@ const (
 	// stallTimeout is the age of a transaction at which the voters probe the leader.
 	stallTimeout = 100 * time.Millisecond
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
-	probeTimeout = 250 * time.Millisecond
+	probeTimeout = 400 * time.Millisecond
 	// campaignTimeout is how long each candidate has before the next one is asked.
 	campaignTimeout = 100 * time.Millisecond
 )
@@ -54,12 +54,13 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 		return
 	}
 	slices.Sort(candidates)
-	// A candidate whose log is behind loses, and raises the term by one.
+	// A candidate whose log is behind loses, and raises the term by one. The first term is
+	// a new one, because Raft otherwise ignores the request during its own pre-vote.
 	for i, name := range candidates {
 		if elected := current.Server.Leader(); elected != 0 && elected != leader.ID {
 			return
 		}
-		go m.peers.newClient(name).Campaign(ctx, &lockpb.CampaignRequest{RaftTerm: term + uint64(i)}) //nolint:errcheck // The next candidate follows any failure.
+		go m.peers.newClient(name).Campaign(ctx, &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i)}) //nolint:errcheck // The next candidate follows any failure.
 		wait.Sleep(ctx, campaignTimeout)
 	}
 }
