@@ -19,7 +19,7 @@ import (
 
 // syncIntervalBytes bounds the dirty pages of a file that is being written, so
 // that its fsync cannot queue a whole segment ahead of the WAL's writes.
-const syncIntervalBytes = 4 << 20
+const syncIntervalBytes = 1 << 20
 
 // Install stores a copy of segment id, replacing any previous one unless its
 // version is newer. write fills a temporary file, and verify accepts or

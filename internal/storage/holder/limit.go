@@ -18,6 +18,8 @@ import (
 const (
 	// slotsPerPriority bounds the memory of incoming transfers, about 10 MB each.
 	slotsPerPriority = 3
+	// sealingBytesPerSecond keeps a new segment's transfer from delaying commits. See journal/commit-latency.md.
+	sealingBytesPerSecond = 48 << 20
 	// A background transfer waits for urgent ones for at most maxDeferral, so
 	// that an unrecoverable segment cannot stop all other repair.
 	maxDeferral          = 5 * time.Second
@@ -39,10 +41,10 @@ func limitRate(ctx context.Context, output io.Writer, limiter *rate.Limiter) io.
 	})
 }
 
-// limitTransfer applies limiter to all transfers except those of sealing.
+// limitTransfer applies limiter, except that each transfer of sealing has its own.
 func limitTransfer(ctx context.Context, output io.Writer, limiter *rate.Limiter, priority storagepb.Priority) io.Writer {
 	if priority == storagepb.Priority_PRIORITY_SEALING {
-		return output
+		limiter = NewLimiter(sealingBytesPerSecond)
 	}
 	return limitRate(ctx, output, limiter)
 }

@@ -50,7 +50,7 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topolog
 		download := func(output io.Writer) error {
 			return s.options.Client.Download(ctx, limitTransfer(ctx, output, s.receiveLimiter, priority), sources[i], id, priority)
 		}
-		if err = s.installCopy(ctx, id, download); err == nil {
+		if err = s.installCopy(ctx, id, priority == storagepb.Priority_PRIORITY_SEALING, download); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("copy from node %s: %w", sources[i], err)
@@ -72,7 +72,7 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 	if err != nil {
 		return err
 	}
-	err = s.installCopy(ctx, id, func(output io.Writer) (err error) {
+	err = s.installCopy(ctx, id, false, func(output io.Writer) (err error) {
 		for ; err == nil; message, err = stream.Recv() {
 			if _, err := output.Write(message.GetContent()); err != nil {
 				return err
@@ -95,17 +95,24 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 
 // installCopy stores the file that receive writes, after recomputing its hashes
 // and keys from its entries. It never replaces a copy that has another root.
-func (s *Server) installCopy(ctx context.Context, id segment.ID, receive func(io.Writer) error) error {
+func (s *Server) installCopy(ctx context.Context, id segment.ID, isPaced bool, receive func(io.Writer) error) error {
 	verifyRoot, err := s.newRootVerifier(ctx, id)
 	if err != nil {
 		return err
 	}
 	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
+	var pacer segment.Pacer
+	visitTile := func(_ ct.Tile, content []byte) error {
+		if isPaced {
+			return pacer.WaitForTile(ctx, content)
+		}
+		return ctx.Err()
+	}
 	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
 		if err := verifyRoot(reader); err != nil {
 			return err
 		}
-		if err := reader.VerifyEntries(func(ct.Tile, []byte) error { return ctx.Err() }); err != nil {
+		if err := reader.VerifyEntries(visitTile); err != nil {
 			return err
 		}
 		root := reader.Root()

@@ -237,10 +237,12 @@ func (j *job) build(ctx context.Context, root ct.Hash) error {
 		return err
 	}
 	defer j.buildSlots.Release(1)
+	var pacer segment.Pacer
 	return j.options.Disk.Build(j.id, root, func(tile ct.Tile) ([]byte, error) {
-		if err := ctx.Err(); err != nil {
+		content, err := j.replica.ReadTile(tile)
+		if err != nil {
 			return nil, err
 		}
-		return j.replica.ReadTile(tile)
+		return content, pacer.WaitForTile(ctx, content)
 	})
 }
