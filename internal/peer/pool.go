@@ -42,7 +42,6 @@ type Pool struct {
 	RedialInterval time.Duration
 
 	identity *Credentials
-	streams  streamPool
 
 	mutex   sync.RWMutex
 	targets map[topology.NodeName]target // nil after Close
@@ -64,7 +63,7 @@ func (t target) closeConnections() {
 
 // NewPool returns a pool that knows no addresses yet.
 func NewPool(identity *Credentials) *Pool {
-	return &Pool{RedialInterval: defaultRedialInterval, identity: identity, streams: streamPool{idle: map[streamKey][]openStream{}}, targets: map[topology.NodeName]target{}}
+	return &Pool{RedialInterval: defaultRedialInterval, identity: identity, targets: map[topology.NodeName]target{}}
 }
 
 // SetAddress records the host:port of a node. Calls in flight to another address fail.
@@ -104,9 +103,6 @@ func (h handle) Invoke(ctx context.Context, method string, request, response any
 	connection, err := h.pool.getConnection(h.name, h.class)
 	if err != nil {
 		return err
-	}
-	if h.class <= Submit && (method == "/tilelog.protocol.v1.Replica/Call" || method == "/tilelog.sequencer.v1.Sequencer/Submit") {
-		return h.pool.streams.invoke(ctx, streamKey{connection, method}, request, response, options)
 	}
 	return invokeCompressed(ctx, connection, method, request, response, options...)
 }

@@ -48,7 +48,9 @@ func Open(options Options) (*Store, error) {
 	if s.reportFault(s.loadRuns()) != nil {
 		return nil, s.Close()
 	}
-	s.workers.Go(func() { s.serveRequests(s.flushRequests, s.flushInBackground) })
+	s.workers.Go(func() {
+		s.serveRequests(s.flushRequests, func() error { return s.flushMemtables(s.health, flushEntries) })
+	})
 	s.workers.Go(func() { s.serveRequests(s.mergeRequests, func() error { return s.mergeRuns(s.health) }) })
 	return s, nil
 }

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
@@ -54,22 +52,6 @@ func (s *Store) listUnflushed(entryCount ct.TreeSize) (partitions PartitionSet) 
 		}
 	}
 	return partitions
-}
-
-// flushInBackground pauses between partitions, because all replicas flush at the
-// same tree size, and a burst of fsyncs on all of them delays commits.
-func (s *Store) flushInBackground() error {
-	const pause = 40 * time.Millisecond
-	s.mutex.RLock()
-	partitions := s.listUnflushed(flushEntries)
-	s.mutex.RUnlock()
-	for partition := range partitions.All() {
-		if err := s.flushMemtable(s.health, partition, flushEntries); err != nil {
-			return err
-		}
-		wait.Sleep(s.health, pause)
-	}
-	return nil
 }
 
 // flushMemtables writes the memtables that span at least entryCount entries.
