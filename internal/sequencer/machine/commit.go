@@ -15,7 +15,10 @@ const (
 	// idleInterval, with the granularity of pollInterval, keeps the checkpoint of
 	// an idle shard less than a second old.
 	idleInterval = 850 * time.Millisecond
-	// batchOverheadBytes makes empty batches count against Limits.RetainedBytes.
+	// forwardingDelay offsets the batch intervals from the multiples of the wall clock
+	// at which busy submit nodes forward entries. A wrong clock costs only latency.
+	forwardingDelay = 1500 * time.Microsecond
+	// batchOverheadBytes makes empty batches count against the limits in bytes.
 	batchOverheadBytes = 1024
 )
 
@@ -47,7 +50,7 @@ func (t *term) advanceCommits() {
 }
 
 // isBatchDue implements group commit: submissions accumulate while the previous
-// batch is being written, and for at least BatchInterval.
+// batch is being written, and until the interval in which it was cut has ended.
 func (t *term) isBatchDue() bool {
 	if !t.hasTakenOver() || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
 		return false
@@ -57,7 +60,7 @@ func (t *term) isBatchDue() bool {
 	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && !t.isMembershipChangeDue()) {
 		return false
 	}
-	remaining := t.machine.Limits.BatchInterval - elapsed
+	remaining := t.computeBatchInterval() - t.lastBatchPhase - elapsed
 	if remaining > 0 && !t.hasBatchTimer {
 		t.hasBatchTimer = true
 		t.env.After(remaining, func() {
@@ -66,6 +69,18 @@ func (t *term) isBatchDue() bool {
 		})
 	}
 	return remaining <= 0
+}
+
+// computeBatchInterval doubles BatchInterval while another shard is committing entries.
+// Most of a batch's cost is fixed, so a node that falls behind cuts fewer.
+func (t *term) computeBatchInterval() time.Duration {
+	isCommitting := func(s *shard) bool {
+		return s.term != nil && s.term != t && s.term.unpublishedBytes > batchOverheadBytes
+	}
+	if slices.ContainsFunc(t.machine.shards, isCommitting) {
+		return 2 * t.machine.Limits.BatchInterval
+	}
+	return t.machine.Limits.BatchInterval
 }
 
 // canPipelineBatch reports whether the queue is worth an fsync of its own before
@@ -108,6 +123,7 @@ func (t *term) cutBatch() {
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
 	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
+	t.lastBatchPhase = time.Duration(t.env.WallClock().Add(-forwardingDelay).UnixNano()) % t.machine.Limits.BatchInterval
 }
 
 // sequenceSubmission adds the submission to b unless the log already holds its
