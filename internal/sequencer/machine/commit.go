@@ -15,9 +15,6 @@ const (
 	// idleInterval, with the granularity of pollInterval, keeps the checkpoint of
 	// an idle shard less than a second old.
 	idleInterval = 850 * time.Millisecond
-	// forwardingDelay offsets the batch intervals from the multiples of the wall clock
-	// at which busy submit nodes forward entries. A wrong clock costs only latency.
-	forwardingDelay = 1500 * time.Microsecond
 	// batchOverheadBytes makes empty batches count against the limits in bytes.
 	batchOverheadBytes = 1024
 )
@@ -50,7 +47,7 @@ func (t *term) advanceCommits() {
 }
 
 // isBatchDue implements group commit: submissions accumulate while the previous
-// batch is being written, and until the interval in which it was cut has ended.
+// batch is being written, and for at least BatchInterval.
 func (t *term) isBatchDue() bool {
 	if !t.hasTakenOver() || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
 		return false
@@ -60,7 +57,7 @@ func (t *term) isBatchDue() bool {
 	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && !t.isMembershipChangeDue()) {
 		return false
 	}
-	remaining := t.computeBatchInterval() - t.lastBatchPhase - elapsed
+	remaining := t.computeBatchInterval() - elapsed
 	if remaining > 0 && !t.hasBatchTimer {
 		t.hasBatchTimer = true
 		t.env.After(remaining, func() {
@@ -123,7 +120,6 @@ func (t *term) cutBatch() {
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
 	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
-	t.lastBatchPhase = time.Duration(t.env.WallClock().Add(-forwardingDelay).UnixNano()) % t.machine.Limits.BatchInterval
 }
 
 // sequenceSubmission adds the submission to b unless the log already holds its

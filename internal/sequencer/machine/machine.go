@@ -18,7 +18,7 @@ import (
 
 // Limits bounds a Machine's memory and batch rate.
 type Limits struct {
-	// BatchInterval is the period in which a shard cuts at most one batch. It must be
+	// BatchInterval is the least time between two batches of a shard. It must be
 	// at least a millisecond, or timestamps would outrun the clock.
 	BatchInterval time.Duration
 	// QueueBytes bounds the submissions of a shard that await a batch.

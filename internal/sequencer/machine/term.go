@@ -75,9 +75,7 @@ type term struct {
 	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
 	retainedBytes, unpublishedBytes int
 	lastBatchTime                   time.Time
-	// lastBatchPhase is how far into its interval lastBatchTime was.
-	lastBatchPhase time.Duration
-	hasBatchTimer  bool
+	hasBatchTimer                   bool
 	// swapStartTime is when the pending compare-and-swap was first sent, or zero.
 	swapStartTime time.Time
 	// sentIssuers are part of an earlier batch of this term.
