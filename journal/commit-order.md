@@ -35,7 +35,8 @@ instead of members pulling from each other. That doubles the network bytes of a 
 member has no timers or goroutines and the simulation runs its real WAL code on an in-memory file system.
 
 One append is in flight per member. A slow member receives larger appends and never builds a queue. The cost is up to
-one extra round trip of latency, which matters only between distant zones.
+one extra round trip of latency, which matters only between distant zones. Large appends were
+[pipelined later](commit-throughput.md).
 
 ## Details that differ from the first design
 

@@ -160,4 +160,5 @@ Nine 8-core machines, whose network is a user-space tunnel with a round trip of 
 
 No machine was short of CPU. The likely limit is one append in flight per member: transfer, hashing and fsync run in
 series. At this rate the third member fell behind and caught up only after the load, because the relayed copy is no
-faster than the stream. Pipelined appends are the next step.
+faster than the stream. [commit-throughput.md](commit-throughput.md) continues from here, and
+[commit-latency.md](commit-latency.md) has the later attempts at CPU and p99.
