@@ -167,3 +167,14 @@ func (s *shard) listStorageNodes() (names protocol.WriteSet) {
 	}
 	return names
 }
+
+// countHosts returns how many of names could be in one write set.
+func (s *shard) countHosts(names protocol.WriteSet) int {
+	hosts := map[string]bool{}
+	for _, node := range s.env.Nodes() {
+		if slices.Contains(names, node.Name) {
+			hosts[node.Host] = true
+		}
+	}
+	return len(hosts)
+}

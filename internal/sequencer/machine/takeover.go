@@ -103,7 +103,7 @@ func (t *term) substituteRecord() error {
 		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
-		if len(silent) >= writeSet.Majority() {
+		if t.countHosts(silent) >= writeSet.Majority() {
 			return fmt.Errorf("the storage nodes %v do not answer and might hold the shard; start or remove them first", silent)
 		}
 		t.record.Head = t.newGenesisHead(writeSet)
