@@ -54,3 +54,9 @@ itself sends 100 ms late.
 The first run on each of three fresh machines collapsed to 6,000 to 13,000 receipts/s, with or without these changes. The
 client then lagged by 1.6 to 14 s, so it was at least a part of the cause. The suspect is the first touch of the virtual
 machine's memory, followed by a storm of retries; this was not established.
+
+## Faults
+
+The usual fault runs are too slow for a healthy shard to pipeline or compress. `faults --rate 10000 --shards 1 --count 10` passed
+with seeds 1 to 6, on five nodes for the odd ones and three for the others: 1.57 million receipts verified, longest write gap 0.78 s.
+Seeds 4 and 5 lost 5.1 and 0.6 issuance seconds, with many refusals whose cause was not examined.

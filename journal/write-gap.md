@@ -48,3 +48,8 @@ The rest of the gap is the batch before and the batch after.
 The guess was that the transfer of 16,384 keys caused the long gaps, but loading took 2.6 ms either way. No step of a
 takeover exceeded 26 ms. The remaining 72 and 47 ms both came 32 s into their runs, about when all members trim their WALs on the same disk. The last row also
 includes changes to the HTTP server. The 24 moves of the failover run above took 20 ms at the median and 43 ms at worst.
+
+## Through HAProxy
+
+On a contended host, beside a fault run at 10,000/s on the same disk, the worst of 24 gaps each was 0.48 s (crash), 0.94 s (freeze)
+and 0.85 s (silent partition), without lost issuance. Three of 18 planned moves exceeded 50 ms there, the worst with 64 ms.
