@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"navarretrust.example/tilelog/internal/chain/chaintest"
 	"navarretrust.example/tilelog/internal/roots"
@@ -65,7 +66,7 @@ func TestFrequentIssuerGivesSameResults(t *testing.T) {
 			_, _, err = validateChain(v, chaintest.ListDER(corruptSignature(leaf), intermediate), false, defaultPolicy)
 			checkReason(t, err, ReasonInvalidSignature)
 			// Let the issuer's table be built.
-			synctest.Wait()
+			time.Sleep(time.Minute)
 		}
 	})
 }
