@@ -54,10 +54,10 @@ func TestResultsDoNotDependOnTables(t *testing.T) {
 			}
 			group.Wait()
 			for _, sample := range samples {
-				time.Sleep(maxBuildDuration)
+				waitForTables()
 				verifier.recordUse(sample.key)
 			}
-			time.Sleep(maxBuildDuration)
+			waitForTables()
 		}
 		if len(verifier.tables) != 2 || verifier.tables[samples[1].key.encoded].nextTier != tierCount {
 			t.Errorf("%d tables, expected a wide one for each P-256 key", len(verifier.tables))
@@ -74,7 +74,7 @@ func TestTablesFollowUseCounts(t *testing.T) {
 			for range useCount {
 				verifier.recordUse(key)
 			}
-			time.Sleep(maxBuildDuration)
+			waitForTables()
 			if hasTable := verifier.tables[key.encoded].verify != nil; hasTable != expectsTable || len(verifier.tables) > maxTableCount {
 				t.Fatalf("after %d uses: has a table is %t, expected %t; %d tables", useCount, hasTable, expectsTable, len(verifier.tables))
 			}
@@ -133,4 +133,10 @@ func BenchmarkECDSA(b *testing.B) {
 			return verifier.VerifyECDSA(s.key, s.digest, s.signature)
 		})
 	}
+}
+
+// waitForTables lets the paced builds finish, and orders their writes before the caller's reads.
+func waitForTables() {
+	time.Sleep(maxBuildDuration)
+	synctest.Wait()
 }
