@@ -1,0 +1,111 @@
+# Large clusters
+
+## Problem
+
+Sixty nodes had worked ([scale.md](scale.md)). The target was 3,000 on 1,000 machines, with a budget for one run of about half an
+hour. So each limit had to be found by reading, or on 100 machines. [docs/scale.md](../docs/scale.md) has the final
+figures and describes the machines. [membership.md](membership.md) covers the table of nodes.
+
+## Found by reading
+
+These were changed before any measurement, so their gains are unknown.
+
+| Before | At 3,000 nodes | Now |
+|---|---|---|
+| `shard create` polled every storage node every 100 ms | 30,000 calls/s on a sequencer | Groups of 128; a shard takes 4 to 5 s |
+| A node's first query of each shard asked nine random nodes | 72 connections per node | It asks the lock first, and the shards share one sample |
+| Surveys of the segment catalog ran back to back | 24,000 records per round | At most one a millisecond per node |
+
+Skipping hopeless candidates when assigning index partitions took that from 2.8 to 2.1 ms per shard, within the noise. It was not kept.
+
+## The start collapsed at 1,500 nodes
+
+300 nodes on 100 machines were ready in 6 s, which proved little. With 15 nodes on each of the same machines, 24 of 1,500
+were ready after 77 s, 275 live ones were marked down, and nothing improved.
+
+Every starting node asked each shard's repair coordinator for a survey. The estimate had been 1 ms per handshake, or 3 s for
+a coordinator with one core. That ignored the feedback. The errors and the code suggest this loop:
+
+1. Once a round trip exceeds 100 ms, the dialer opens up to ten TCP connections per attempt.
+2. Handshakes time out, and are repeated within 100 ms.
+3. The coordinator is marked down, and all callers move to its successor.
+
+| Option | Verdict |
+|---|---|
+| One surveyor for all shards | It has as many callers. Not built. |
+| Lock nodes survey, since every node connects to them | They may lack the storage role, and an external lock has none. Not built. |
+| Each node surveys for itself | 72 million catalog records. Not built. |
+| One surveyor per 192 nodes, for all shards | Chosen. |
+| Storage and read nodes redial every 2 s, not 100 ms | Chosen. No receipt waits for their calls. |
+
+With these two and the shared sample, all 1,500 were ready in 18 s, and again in 18 s after all were killed. The three changes
+were measured only together.
+
+## Small batches on many machines
+
+Nine 4-core machines with 27 nodes and 8 shards had a median latency of 158 ms at 3,000/s with monitors, and saturated at 9,600/s. The
+profile was flat. Half of the busy time was in the kernel, and the network's tunnel took another 0.6 cores per machine.
+Spread over 9 submit nodes, 8 shards and 16 partitions, a batch has about one entry, so each receipt pays for whole calls.
+
+Each row restarted the cluster. Throughput is one of two equal clients' over 12 s; p99 is at 3,000/s with 40 monitors.
+
+| Change | Receipts/s | p99, ms | Kept |
+|---|---|---|---|
+| None | 4,336 | 250 | |
+| Look for a new sequencer only while the old one is silent, not whenever a call is 100 ms old | 4,970 | 222 | Yes |
+| That, and at most 50 hedged lookups a second | 4,830 | 241 | No |
+| Those, and lookups every 4 ms instead of 1 | 4,963 | 231 | No |
+
+Then a build failed unnoticed, and five "variants" ran the same binary: 4,376 to 5,537 receipts/s, and p99 213 to 288 ms. So the table above shows nothing. The first change
+stayed only because it removes a feedback loop. The next series alternated:
+
+| Change | Receipts/s | p99, ms |
+|---|---|---|
+| None | 5,464; 5,616 | 137; 119 |
+| Batch for half of the recent call latency | 6,319; 6,175 | 164; 201 |
+| That, and cut a batch only once the previous one is published | 6,301; 6,279 | 213; 164 |
+
+13% more capacity cost about 40% more latency at the user's peak. Neither was kept.
+
+## Three attempts to measure reads
+
+1. Readers on all 100 machines, after 50 s of writes, reached 1.0 million entries/s with 445 failures. Most shards had no segment
+   yet, so this measured their write sets.
+2. Clusters of one-core machines with every role were to fill themselves. With 30 or 45 submit nodes, and sequencer, lock and
+   write set on the same five cores, writes fell to under 1,000/s with p99 6 to 20 s. The logs stayed so small that readers
+   hit their caches or a single segment. Each node could query the write set every 2 ms, so that interval now grows with the cluster,
+   to 100 ms. This layout was not measured again, and the queries are only the suspected cause.
+3. Signing moved to larger machines, and each shard got 400,000 entries. That gave the documented figures.
+
+Unsealed tiles remain a weak point. They travel uncompressed, a slow read is hedged after 50 ms without a budget, and a member does not
+limit them. Many read nodes that fetch one shard's tail at once can therefore saturate small members.
+
+## The run on 1,000 machines
+
+It used commit `d409b54`. Nothing collapsed. What went wrong:
+
+- One machine reached only some of the others. Its nodes stayed `ready`, correctly, since they reached the lock. But they
+  blocked `shard create` on one sequencer, as three silent nodes might be a majority of a forgotten write set. Members are on distinct hosts, so
+  the check now counts hosts. Three silent hosts still block it, which a cluster of this size will often have.
+- Two shards were therefore created 5 s into the saturation phase, whose figure includes that.
+- Applying a partition to 1,000 machines took about 20 s, so the last three faults were 20 to 45 s apart, not 10.
+- The machine that was destroyed to test repair showed no missing segment; it had probably held a surplus copy. Another lost power afterwards.
+- `verify-history` did not finish in 100 s with a destroyed machine among its endpoints. Given fewer records and only live endpoints, it took 41 s. So only the
+  peak and fault phases were verified, after the restart of all nodes.
+- The log had 1.6 million entries, so most nodes held no segment. Repair and scrubbing of full disks at this size are unmeasured.
+
+## A hundred times the load
+
+That is 300,000 submissions/s at peak, 4,000 monitors, and 10^11 entries per shard. All of this is arithmetic.
+
+| Resource | Need | Limit |
+|---|---|---|
+| Validation and signing | 90 cores at 300 µs | Add submit nodes. |
+| Lock | Unchanged: one swap per batch | |
+| **A shard's write set** | Each member receives, hashes and fsyncs 600 MB/s, and the sequencer sends that two or four times | The highest measured rate on one shard is about a tenth of that. |
+| Index | 300 GB and 12 GB of filters per partition | A shard has only 16 partitions. |
+| Segments | 1.7 PB: 1.7 TB on each of 1,000 machines | A coordinator plans 1.5 million segments in about 11 s. |
+| Reads | 840 GB/s for 4,000 monitors at peak | Needs a CDN in front of the mirror. |
+
+The first limit is the write set, at roughly 10 times the peak on one shard. More machines do not move it; more shards for the same expiry
+range do.
