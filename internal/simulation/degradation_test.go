@@ -59,3 +59,29 @@ func TestSequencerThatAcceptsNoConnectionsIsReplaced(t *testing.T) {
 	w.runFor(3 * time.Second)
 	w.expect(w.findSequencer() != a && w.findSequencer() != nil, "another sequencer")
 }
+
+func TestReturnOfDownMemberCausesNoHandover(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	sequencer, member := w.hosts[0], w.hosts[4]
+	member.crash()
+	w.runFor(30 * time.Second)
+	// The table lists the member as up before the sequencer has reconnected.
+	w.setPartition(true, sequencer, member)
+	member.restart()
+	w.runFor(500 * time.Millisecond)
+	w.setPartition(false, sequencer, member)
+	w.runFor(3 * time.Second)
+	w.expect(w.findSequencer() == sequencer, "the same sequencer")
+	w.expect(member.getReplica().IsFollowing(), "the member to follow the log")
+}
+
+func TestCreateProceedsWhileOneHostIsSilent(t *testing.T) {
+	w := newWorld(1, 5, 3)
+	defer w.close()
+	w.nodes[4].Host = w.nodes[3].Host
+	w.hosts[3].crash()
+	w.hosts[4].crash()
+	if w.createShard(); w.violation != nil {
+		t.Error(w.violation)
+	}
+}

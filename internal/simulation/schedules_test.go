@@ -20,7 +20,12 @@ import (
 // startSchedule returns a world whose first three hosts are the write set and hold
 // a few entries, with a as the sequencer. Any violation fails the test.
 func startSchedule(t *testing.T, nodeCount int) (w *world, a, b, c *host) {
-	w = newWorld(1, nodeCount, 3)
+	w = startWorld(t, nodeCount, 3)
+	return w, w.hosts[0], w.hosts[1], w.hosts[2]
+}
+
+func startWorld(t *testing.T, nodeCount, writeSetSize int) *world {
+	w := newWorld(1, nodeCount, writeSetSize)
 	t.Cleanup(func() {
 		w.close()
 		if w.violation != nil {
@@ -29,7 +34,7 @@ func startSchedule(t *testing.T, nodeCount int) (w *world, a, b, c *host) {
 	})
 	w.createShard()
 	w.expectReceipts(3)
-	return w, w.hosts[0], w.hosts[1], w.hosts[2]
+	return w
 }
 
 func (w *world) expect(condition bool, description string) {

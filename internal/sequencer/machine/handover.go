@@ -30,11 +30,13 @@ func (s *shard) reviewTerm() {
 }
 
 // hasBrokenLink reports whether a member has failed this term's polls for longer
-// than the table takes to mark a node as down.
+// than the table takes to mark a node as down. Failures while it was down do not count:
+// the table may learn of its return before this node reconnects.
 func (t *term) hasBrokenLink() bool {
 	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
 		duration, _ := t.machine.getFailureDuration(name)
-		return min(duration, t.env.Now().Sub(t.startTime)) > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
+		duration = min(duration, t.env.Now().Sub(t.startTime), t.env.Now().Sub(t.machine.peers[name].downTime))
+		return duration > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
 	})
 }
 

@@ -25,9 +25,11 @@ type peer struct {
 	// answerTime and completionTime are those of the last successful poll and of
 	// the last poll. failureTime is that of the first failure since the last success.
 	answerTime, completionTime, failureTime time.Time
-	bootID                                  protocol.BootID
-	clock                                   time.Time
-	reports                                 map[ct.ShardName]protocol.Report
+	// downTime is when the membership table last listed the failing node as down.
+	downTime time.Time
+	bootID   protocol.BootID
+	clock    time.Time
+	reports  map[ct.ShardName]protocol.Report
 }
 
 func (m *Machine) isReachable(name topology.NodeName) bool {

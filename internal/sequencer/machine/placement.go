@@ -119,7 +119,9 @@ func (s *shard) refreshPlan() {
 	s.plan.writeSet = s.selectWriteSet(s.plan.origin)
 	for _, node := range nodes {
 		s.plan.isDraining = s.plan.isDraining || node.Name == s.machine.Name && node.Draining
-		if _, isFailing := s.machine.getFailureDuration(node.Name); isFailing && node.State != topology.StateDown {
+		if _, isFailing := s.machine.getFailureDuration(node.Name); isFailing && node.State == topology.StateDown {
+			s.machine.peers[node.Name].downTime = now
+		} else if isFailing {
 			s.plan.suspects = append(s.plan.suspects, node.Name)
 		}
 	}
