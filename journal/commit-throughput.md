@@ -46,7 +46,9 @@ negotiated field; gRPC's refusal of an unknown compressor gives the fallback for
 - The larger retention gained nothing here, because no member lagged. It stays on the evidence of the nine machines, where a
   member that left the 24 MiB never caught up. It is now one budget for all shards, so the worst case is 96 MiB and not 8 × 24.
 
-## What is still missed
+## What this method left open
+
+On nine real machines, after a warm-up and with a write set of three, [the goal was met](../docs/performance.md#separate-machines).
 
 The whole run's p99 is set by its first second (484 to 546 ms), in which the client opens thousands of connections and
 itself sends 100 ms late.
