@@ -4,7 +4,7 @@
 of commit 55ec18f recorded what clients sent and received for an hour while machines failed, and compared it with each promise.
 
 **Result.** No wrong answer and no lost receipt. One fault delayed writes past the 1.5 s limit, twice. Commit 56c4bc3 addresses it,
-and is **not** covered by this run.
+and is **not** covered by this run; see the [repeated check](promise-recheck.md).
 
 ## Method
 
@@ -20,7 +20,28 @@ In a record altered on purpose, it found a stale checkpoint, an exchanged SCT, a
 
 ## Verdicts
 
-The first 40 minutes are verified: 7,126,800 receipts. P1, P2, P3 and P5 hold. P4 holds except for the two write gaps below.
+The run had 10,988,987 valid submissions. Each got a receipt, and the final trees had 10,582,302 entries. Counts in parentheses are
+those of the second checker, which checked its whole record again after the last power cut.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| P1: every later checkpoint holds the entry at the receipt's index | Signature and inclusion of every receipt (209,187) | Holds |
+| No invalid chain is accepted | 111,062 rejected (9,957) | Holds |
+| P2: all checkpoints are consistent | 385,010 checkpoints (215,800) | Holds |
+| P3: a checkpoint never trails a receipt | The same checkpoints | Holds |
+| P3: a tile never changes | 990,882 reads (42,264) | Holds |
+| P4: a receipt or a retryable refusal | 146,460 refusals, and no final error (4,290, all 503 with `Retry-After: 1`) | Holds |
+| P4: writes resume within 1.5 s of a failure | At most 1.29 s in 21 faults | Holds |
+| `P4/write-gap`: no gap at all exceeds 1.5 s | 1.86 and 1.67 s, on one shard each, when nodes returned. `verify-history` failed those two records. | **Violated** |
+| P5: a resubmission gets the identical SCT | 555,950 duplicates (59,922, and 8,000 after the power cuts) | Holds |
+| Available with two hosts failed; stale disks catch up | 6 double faults; 4 restored and 3 emptied disks | Holds |
+| A power cut of all hosts needs no action | Two under load, with restarts after about 4 s. Writes resumed within 7.8 and 6.5 s of the cut, so the last check had no gap limit. `fsck` of one shard found no problem. | Holds |
+| Outside evidence lags by under 2 s while healthy | At most 1.38 s in the samples of the first 10 minutes | Holds |
+| Memory, descriptors and etcd's size stay flat | See [Resources](#resources) | Holds, except for the index's descriptors |
+| Memory stays under 1 GB | One node reached 1,072 MiB while two others had failed | **Missed** |
+
+The first and last 10 minutes had no fault and lost no issuance second. Their p50 was 80 and 77 ms, and their p99 209 and 245 ms.
+In the first, a node used 1.3 to 1.6 cores.
 
 ## Faults
 
@@ -56,11 +77,25 @@ In pauses and partitions the loss is a fifth of the duration for each failed nod
 sequencers had reconnected. Each counted the whole downtime as a broken link, so all 8 shards were handed over at once, and each
 then needed a further epoch. This happened at all three such returns from a power loss. 11bcfff has the same rule.
 
+Gaps of up to 1.09 s at minute 50 have no known cause. They began as the client started a new record and a verification, and no node
+logged a takeover. Nodes also judged themselves slow and gave up their leading roles 13 times, mostly during repairs.
+
 ## Resources
 
 ![Memory, descriptors, goroutines, etcd's size, latency and write gaps over the hour](../docs/plots/soak.png)
 
-From minute 10 to 50, the medians of the two nodes that were never restarted stayed at 673 to 708 MiB.
+Medians of n3 / n4, which were paused and partitioned but never restarted:
+
+| Minutes | 0–10 | 10–20 | 20–30 | 30–40 | 40–50 | 50–60 |
+|---|---|---|---|---|---|---|
+| Resident MiB | 592 / 579 | 686 / 673 | 686 / 708 | 696 / 702 | 700 / 700 | 668 / 727 |
+| Descriptors | 281 / 278 | 376 / 365 | 434 / 420 | 417 / 443 | 431 / 432 | 414 / 415 |
+| Of those, the index's | 42 / 41 | 112 / 101 | 140 / 145 | 163 / 163 | 163 / 150 | 177 / 180 |
+| Goroutines | 648 / 654 | 734 / 726 | 770 / 804 | 716 / 754 | 763 / 774 | 654 / 662 |
+| etcd's directory, MiB | 31 / 29 | 31 / 31 | 27 / 31 | 31 / 31 | 32 / 32 | 32 / 32 |
+
+The index's descriptors still grow, more and more slowly, as in the [trial soak](soak.md). Each of the two nodes rejoined the lock once,
+with a new directory, so the longest life of one directory was 39 minutes.
 
 ## On one machine
 
