@@ -78,3 +78,5 @@ The first run with the embedded lock violated no safety check, and hit two liven
 At `56c4bc3`, with `e2e/deploy` pinned to 2 cores, `TestRollingUpgradeAndRevert` counted 38 refusals. Its history verified. Takeovers
 took up to 0.7 s in that run, so the guess was load shedding caused by the parallel Chromium test. That did not reproduce: the test passed once beside
 Chromium, three times alone, and twice with the Chromium test made serial. The cause is unknown, and the tests are unchanged.
+An independent review rejected the serial variant, because it could hide a fault that needs contention. The next step is to log each refusal's
+cause: `queue_delay` would mean shedding, and any other a fault in the handover.
