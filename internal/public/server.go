@@ -5,7 +5,6 @@ package public
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -95,7 +94,9 @@ func (s *Server) Serve(tcp net.Listener) error {
 
 // serveHTTP2 returns once connection is closed.
 func (s *Server) serveHTTP2(connection net.Conn) error {
-	if err := s.http2.Serve(&acceptedListener{connection: connection.(tlsConnection).Conn}); !errors.Is(err, net.ErrClosed) {
+	source := &acceptedListener{connection: connection.(tlsConnection).Conn}
+	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
+	if err := s.http2.Serve(source); !source.isAccepted {
 		return err
 	}
 	<-getSocket(connection).clientContext.Done()
