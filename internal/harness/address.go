@@ -23,7 +23,9 @@ func (node *Node) assignMachine(configuration *config.Node) error {
 }
 
 func (node *Node) assignPeerAddresses(configuration *config.Node) (err error) {
-	node.closeProxies()
+	if err := node.cluster.network.CloseProxies(node.getHostName()); err != nil {
+		return err
+	}
 	if configuration.Listen.Peer, configuration.Advertise.Peer, err = node.addProxiedListener(); err != nil {
 		return err
 	}

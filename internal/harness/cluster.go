@@ -50,7 +50,7 @@ type Cluster struct {
 	hosts     []*Node // Nodes, EtcdMembers, Servers and clones
 	group     *process.Group
 	ports     ports.Allocator
-	network   *network.Network
+	network   *network.Controller
 	client    *http.Client
 	clientTLS *tls.Config
 	authority *testca.CA
@@ -72,8 +72,13 @@ func newCluster(directory string, binaries Binaries) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	controller, err := network.StartController(group)
+	if err != nil {
+		group.Close()
+		return nil, err
+	}
 	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	return &Cluster{Directory: directory, binaries: binaries, group: group, network: network.New(), client: client}, nil
+	return &Cluster{Directory: directory, binaries: binaries, group: group, network: controller, client: client}, nil
 }
 
 func (cluster *Cluster) readTarget() (err error) {
@@ -90,9 +95,7 @@ func (cluster *Cluster) Close() {
 		_, _ = traffic.Stop()
 	}
 	cluster.group.Close()
-	for _, host := range cluster.hosts {
-		host.closeProxies()
-	}
+	cluster.network.Close()
 	cluster.ports.Close()
 }
 

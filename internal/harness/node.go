@@ -11,7 +11,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/harness/disk"
 	"navarretrust.example/tilelog/internal/harness/inject"
-	"navarretrust.example/tilelog/internal/harness/network"
 	"navarretrust.example/tilelog/internal/harness/process"
 )
 
@@ -31,7 +30,6 @@ type Node struct {
 	// label is unique, unlike the Name of a clone.
 	label   string
 	process atomic.Pointer[process.Process]
-	proxies []*network.Proxy
 }
 
 func (cluster *Cluster) addHost(node *Node, label string) *Node {
@@ -40,7 +38,6 @@ func (cluster *Cluster) addHost(node *Node, label string) *Node {
 		node.LogFile = node.getPath(".log")
 	}
 	cluster.hosts = append(cluster.hosts, node)
-	cluster.network.AddHost(node)
 	return node
 }
 
@@ -59,7 +56,9 @@ func (node *Node) Start() error {
 	if node.Process().IsAlive() {
 		return fmt.Errorf("start %s: process %d is running", node, node.Process().PID())
 	}
-	started, err := node.cluster.group.Start(node.Command, []string{inject.FileVariable + "=" + node.getPath("-faults.json")}, node.LogFile)
+	started, err := node.cluster.network.StartProcess(node.getHostName(), func() (*process.Process, error) {
+		return node.cluster.group.Start(node.Command, []string{inject.FileVariable + "=" + node.getPath("-faults.json")}, node.LogFile)
+	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", node, err)
 	}

@@ -1,12 +1,11 @@
 package harness
 
 import (
+	"fmt"
+
 	"navarretrust.example/tilelog/internal/harness/network"
 	"navarretrust.example/tilelog/internal/harness/ports"
 )
-
-// OwnsSocket implements network.Host.
-func (node *Node) OwnsSocket(inode uint32) bool { return node.Process().OwnsSocket(inode) }
 
 func (cluster *Cluster) reserveAddresses(count int) ([]string, error) {
 	first, err := cluster.ports.Reserve(count)
@@ -28,19 +27,17 @@ func (node *Node) addProxiedListener() (listen, advertise string, err error) {
 		return "", "", err
 	}
 	listen, advertise = addresses[0], addresses[1]
-	proxy, err := node.cluster.network.StartProxy(node, advertise, listen)
-	if err != nil {
-		return "", "", err
-	}
-	node.proxies = append(node.proxies, proxy)
-	return listen, advertise, nil
+	return listen, advertise, node.cluster.network.StartProxy(node.getHostName(), advertise, listen)
 }
 
-func (node *Node) closeProxies() {
-	for _, proxy := range node.proxies {
-		proxy.Close()
+func (node *Node) getHostName() network.HostName { return network.HostName(node.label) }
+
+func listHostNames(nodes []*Node) []network.HostName {
+	var names []network.HostName
+	for _, node := range nodes {
+		names = append(names, node.getHostName())
 	}
-	node.proxies = nil
+	return names
 }
 
 // ListOtherHosts returns every other machine, clones and etcd members included.
@@ -51,10 +48,9 @@ func (cluster *Cluster) ListOtherHosts(nodes ...*Node) []*Node {
 // SetLinks sets the link from each source to each destination. Clients are
 // unaffected, and so is a Dev cluster, which has no proxies.
 func (cluster *Cluster) SetLinks(sources, destinations []*Node, link network.Link) {
-	for _, source := range sources {
-		for _, destination := range destinations {
-			cluster.network.SetLink(source, destination, link)
-		}
+	// This fails only if the proxy process has exited, after which no test can continue.
+	if err := cluster.network.SetLinks(listHostNames(sources), listHostNames(destinations), link); err != nil {
+		panic(fmt.Errorf("set the links from %v to %v: %w", sources, destinations, err))
 	}
 }
 
