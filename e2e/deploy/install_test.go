@@ -8,10 +8,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/history"
 )
 
 var previousRevision = flag.String("previous-revision", "HEAD", "git `revision` from which TestRollingUpgradeAndRevert starts")
@@ -99,5 +101,11 @@ func TestRollingUpgradeAndRevert(t *testing.T) {
 	require.NoError(t, err)
 	t.Log(result)
 	require.Equal(t, report.Submissions, report.Receipts)
+	require.NoError(t, traffic.ForEachEvent(func(event *history.Event) error {
+		if event.Kind == history.KindSubmission && event.Receipt == nil {
+			t.Logf("attempt at %s failed after %s: status %d, %q", report.Start.Add(event.Start).Format(time.StampMilli), event.End-event.Start, event.Status, event.Detail)
+		}
+		return nil
+	}))
 	require.Zero(t, report.Refusals+report.TransportErrors, "every submission must succeed at its first attempt")
 }
