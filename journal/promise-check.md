@@ -108,8 +108,8 @@ These ran on commits shortly before 55ec18f, on an overloaded machine, so their 
 - The certificate-transparency-go client and curl worked, over HTTP/1.1, TLS and HTTP/2.
 - 186 raw HTTP exchanges were compared with 11bcfff. One difference could fail a valid submission: a late chunked body got 400
   instead of 408. It was fixed. The others concern malformed, oversized or absent requests.
-- **Open:** once the members of a halted shard have restarted, a node's assessment of lost segments never ends, so its scrubbers
-  start for no shard. Other shards were still served, sealed and repaired.
+- **[Fixed later](segment-catalog.md#a-halted-shard):** once the members of a halted shard had restarted, a node's assessment of lost segments never ended, so its scrubbers
+  started for no shard. Other shards were still served, sealed and repaired.
 - **Unexplained:** at a load average near 80, two of five nodes took 35 s to rejoin the lock, and lock reads timed out meanwhile.
   Four repetitions took at most 3 s.
 

@@ -88,6 +88,28 @@ would not decay. Two files of an abandoned import could then end a recovery, or 
 on the root was rejected, since an abandoned import leaves three that agree. Verification now fails without the published
 root, which any one member supplies. The header pass at start compares roots too; before, that took a full scrub.
 
+## A halted shard
+
+A halted shard whose members have restarted has no majority, so its survey never ends. Scrubbing, restoration and the catalog's
+publisher all waited for the surveys of all shards. None of them needs a survey, which only adds losses. They now start once the
+catalog has been read, and each shard has its own survey, header scrubber and restorer. The restorers share four slots.
+
+Three processes on a shared machine had two shards of one segment each. One was halted by deleting its WAL on two nodes. One run each:
+
+| Damage to the other shard's segment | Before | Now |
+|---|---|---|
+| A different tile in each copy | No intact copy after 30 s | Three after 3 s |
+| One copy, after the 300 ms of scrubbing at start | Not found in 30 s | Replaced after 2 s |
+
+The first attempt to reproduce it deleted one copy and damaged another. The coordinator repaired those, even before the change.
+
+Two more couplings were found by reading. The header scrubber repeated its first pass until every shard had finished, so no shard
+got a second. And a restorer that runs for a halted shard would have had the holders read each lost segment for ever, only to fail at
+the root. It now reads the root first.
+
+The halted shard's own copies are still not replaced, because restarted members serve no root until a checkpoint is published. They could serve
+the roots below their WAL's base. That was rejected: after a fork, one member's roots would set the other tree's segments aside as foreign.
+
 ## Accepted limits
 
 - Readiness after a restart does not cover damage inside older files; reading 12 TB first would take days.

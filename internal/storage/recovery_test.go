@@ -2,9 +2,11 @@ package storage_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +142,47 @@ func TestSealedSegmentThatNoNodeReportsIsPresumedLost(t *testing.T) {
 	stale.waitUntilReady()
 	if copyCount := len(cluster.listHolders(0)); copyCount < 2 {
 		t.Fatalf("node is ready while the segment has %d copies", copyCount)
+	}
+}
+
+// haltedWriteSet is a write set in which one shard has no recovered majority.
+type haltedWriteSet struct {
+	storage.WriteSet
+	haltedShard ct.ShardName
+}
+
+func (w haltedWriteSet) ReadBounds(ctx context.Context, shard ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	if shard == w.haltedShard {
+		return 0, 0, errWriteSetDown
+	}
+	return w.WriteSet.ReadBounds(ctx, shard)
+}
+
+func TestHaltedShardStopsNeitherScrubbingNorRestoration(t *testing.T) {
+	t.Parallel()
+	otherLog := &ct.Log{Name: "2026h2", ID: ct.LogID{2}}
+	for _, haltedShard := range []ct.ShardName{otherLog.Name, testShard} {
+		t.Run(string(haltedShard), func(t *testing.T) {
+			t.Parallel()
+			cluster := newTestCluster(t, 3)
+			cluster.configure = func(options *storage.Options) {
+				disableRepair(options)
+				options.Logs, options.WriteSet = []*ct.Log{otherLog, testLog}, haltedWriteSet{cluster, haltedShard}
+			}
+			writeCopies(0, cluster.nodes[1:]...)
+			// The checksums are valid, so only a scrubber that reads the published root finds this.
+			damaged := cluster.nodes[0]
+			damaged.writeFile(getID(0), buildForeignSegment(t))
+			for _, node := range slices.Backward(cluster.nodes) {
+				node.start()
+			}
+			cluster.waitForCopies(0, 3)
+			testutil.WaitUntil(t, waitTimeout, "the node waits only for the halted shard", func() bool {
+				waiting := damaged.store.Waiting()
+				require.NotEmpty(t, waiting)
+				return len(waiting) == 1 && strings.Contains(waiting[0], string(haltedShard)) && strings.Contains(waiting[0], errWriteSetDown.Error())
+			})
+		})
 	}
 }
 

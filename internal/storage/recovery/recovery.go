@@ -1,7 +1,8 @@
 // Package recovery finds the segments that a storage node has lost, by comparing
 // its disk with the catalog and by scrubbing, and brings each back to f+1
 // verified copies. Until then the node is not ready, so that restoring nodes one
-// after another cannot destroy the last copy.
+// after another cannot destroy the last copy. No shard waits for another, since one may
+// be halted for good.
 package recovery
 
 import (
@@ -14,7 +15,8 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
@@ -58,105 +60,126 @@ type Options struct {
 // Recovery keeps one node's disk, catalog records and readiness consistent.
 type Recovery struct {
 	options Options
-	// publishedAt is when the first Publish succeeded. Only the assessment uses it.
-	publishedAt time.Time
-	// presumedLost has the losses without a record. It is constant after the assessment.
-	presumedLost map[ct.LogID]*roaring.Bitmap
+	shards  []*shard
+	// restoreSlots is granted in order of arrival, so the shards alternate.
+	restoreSlots *semaphore.Weighted
+	// isStarted is set once the catalog records were read and scrubNewest has returned.
+	isStarted    atomic.Bool
+	startFailure lastFailure
+}
+
+// shard is the recovery of one log.
+type shard struct {
+	*Recovery
+	log *ct.Log
+	// presumedLost has the losses without a record. It is replaced once, by the assessment.
+	presumedLost atomic.Pointer[roaring.Bitmap]
 	// isAssessed is set once the inventory lists everything lost before this boot.
-	isAssessed atomic.Bool
-	// lastFailure is the latest error of the current phase, for Waiting.
-	lastFailure atomic.Pointer[error]
+	isAssessed                        atomic.Bool
+	assessmentFailure, restoreFailure lastFailure
+}
+
+// lastFailure is the latest error of a repeated operation, for Waiting.
+type lastFailure struct{ atomic.Pointer[error] }
+
+func (f *lastFailure) annotateReason(reason string) string {
+	if err := f.Load(); err != nil {
+		return fmt.Sprintf("%s (%v)", reason, *err)
+	}
+	return reason
 }
 
 // New returns a Recovery that is waiting until it has run.
 func New(options Options) *Recovery {
-	return &Recovery{options: options, presumedLost: make(map[ct.LogID]*roaring.Bitmap)}
+	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency)}
+	for _, log := range options.Logs {
+		s := &shard{Recovery: r, log: log}
+		s.presumedLost.Store(roaring.New())
+		r.shards = append(r.shards, s)
+	}
+	return r
 }
 
 // Waiting is empty once everything that the node lost has f+1 verified copies.
-func (r *Recovery) Waiting() []string {
-	var reason string
-	if !r.isAssessed.Load() {
-		reason = "the segment catalog, to find out which segments this node has lost"
-	} else if lostCount := r.options.Disk.GetCounts().Lost; lostCount > 0 {
-		reason = fmt.Sprintf("%d verified copies of each of %d segments that this node has lost", r.options.GetRequiredCopies(), lostCount)
-	} else {
-		return nil
+func (r *Recovery) Waiting() (reasons []string) {
+	if !r.isStarted.Load() {
+		return []string{r.startFailure.annotateReason("the segment catalog, to find out which segments this node has lost")}
 	}
-	if failure := r.lastFailure.Load(); failure != nil {
-		reason += fmt.Sprintf(" (%v)", *failure)
+	for _, s := range r.shards {
+		if !s.isAssessed.Load() {
+			reason := fmt.Sprintf("a survey of shard %s, to find out which segments this node has lost", s.log.Name)
+			reasons = append(reasons, s.assessmentFailure.annotateReason(reason))
+		}
+		if lostCount := r.options.Disk.GetInventory(s.log.ID).Lost.GetCardinality(); lostCount > 0 {
+			reason := fmt.Sprintf("%d verified copies of each of %d segments of shard %s that this node has lost", r.options.GetRequiredCopies(), lostCount, s.log.Name)
+			reasons = append(reasons, s.restoreFailure.annotateReason(reason))
+		}
 	}
-	return []string{reason}
+	return reasons
 }
 
-// Run assesses the disk, and then publishes, restores and scrubs until ctx ends.
+// Run reads the catalog records, and then assesses, publishes, restores and scrubs until ctx ends.
 func (r *Recovery) Run(ctx context.Context) {
-	var group sync.WaitGroup
-	group.Go(func() { r.scrubNewest(ctx) })
+	var startupScrub, group sync.WaitGroup
+	defer startupScrub.Wait()
+	defer group.Wait()
+	startupScrub.Go(func() { r.scrubNewest(ctx) })
+	if !r.retryUntilSuccess(ctx, &r.startFailure, func() error { return r.options.Publisher.Publish(ctx) }) {
+		return
+	}
+	for _, s := range r.shards {
+		group.Go(func() { s.runAssessment(ctx) })
+	}
+	startupScrub.Wait()
+	r.isStarted.Store(true)
+
+	group.Go(func() { r.runPublisher(ctx) })
+	group.Go(func() { r.runScrubber(ctx) })
+	headerLimiter := rate.NewLimiter(headersPerSecond, 1)
+	for _, s := range r.shards {
+		group.Go(func() { s.runHeaderScrubber(ctx, headerLimiter) })
+		group.Go(func() { s.runRestorer(ctx) })
+	}
+}
+
+// retryUntilSuccess calls operation, once the node is registered, until it succeeds.
+// It returns false if ctx ends first.
+func (r *Recovery) retryUntilSuccess(ctx context.Context, failure *lastFailure, operation func() error) bool {
 	for startedAt, delay := time.Now(), time.Duration(0); wait.Sleep(ctx, delay); {
 		delay = min(retryInterval+time.Since(startedAt)/20, r.getPublishInterval())
 		if !r.options.IsRegistered() {
 			continue
 		}
-		err := r.assessLosses(ctx)
+		err := operation()
 		if err == nil {
-			break
+			return true
 		}
-		r.lastFailure.Store(&err)
+		failure.Store(&err)
 	}
-	group.Wait()
-	if ctx.Err() != nil {
-		return
-	}
-	r.lastFailure.Store(nil)
-	r.isAssessed.Store(true)
-
-	group.Go(func() { r.runPublisher(ctx) })
-	group.Go(func() { r.runHeaderScrubber(ctx) })
-	group.Go(func() { r.runScrubber(ctx) })
-	group.Go(func() { r.runRestorer(ctx) })
-	group.Wait()
+	return false
 }
 
-func (r *Recovery) assessLosses(ctx context.Context) error {
-	if err := r.options.Publisher.Publish(ctx); err != nil {
-		return err
-	}
-	if r.publishedAt.IsZero() {
-		r.publishedAt = time.Now()
-	}
-	deficient := make([]*roaring.Bitmap, len(r.options.Logs))
-	var group errgroup.Group
-	for i, log := range r.options.Logs {
-		group.Go(func() (err error) {
-			deficient[i], err = r.listUnrecordedLosses(ctx, log.ID)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for i, log := range r.options.Logs {
-		r.presumedLost[log.ID] = deficient[i]
-		r.options.Disk.MarkMissingAsLost(log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient[i]})
-	}
-	return nil
+func (s *shard) runAssessment(ctx context.Context) {
+	silentPeerDeadline := time.Now().Add(silentPeerTimeout)
+	s.isAssessed.Store(s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error { return s.markUnrecordedLosses(ctx, silentPeerDeadline) }))
 }
 
-// listUnrecordedLosses covers a catalog that was emptied or rolled back together
+// markUnrecordedLosses covers a catalog that was emptied or rolled back together
 // with this disk. A segment that fewer than f+1 hosts account for has lost a copy,
 // and this node must assume that the copy was its own.
-func (r *Recovery) listUnrecordedLosses(ctx context.Context, logID ct.LogID) (*roaring.Bitmap, error) {
-	deficient, silentNodes, err := r.options.Client.Survey(ctx, logID)
+func (s *shard) markUnrecordedLosses(ctx context.Context, silentPeerDeadline time.Time) error {
+	deficient, silentNodes, err := s.options.Client.Survey(ctx, s.log.ID)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	own := r.options.Disk.GetInventory(logID)
+	own := s.options.Disk.GetInventory(s.log.ID)
 	deficient.AndNot(roaring.Or(own.Held, own.Lost))
-	if len(silentNodes) > 0 && !deficient.IsEmpty() && time.Since(r.publishedAt) < silentPeerTimeout {
-		return nil, fmt.Errorf("nodes %v have not reported their segments", silentNodes)
+	if len(silentNodes) > 0 && !deficient.IsEmpty() && time.Now().Before(silentPeerDeadline) {
+		return fmt.Errorf("nodes %v have not reported their segments", silentNodes)
 	}
-	return deficient, nil
+	s.presumedLost.Store(deficient)
+	s.options.Disk.MarkMissingAsLost(s.log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient})
+	return nil
 }
 
 // runPublisher publishes each change of the inventory, and periodically repairs

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/writeset"
 )
 
 const (
@@ -25,58 +27,63 @@ const (
 	restoreTransferTimeout = time.Minute
 )
 
-func (r *Recovery) runRestorer(ctx context.Context) {
+func (s *shard) runRestorer(ctx context.Context) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = lossPollInterval {
 		var hasFailed atomic.Bool
 		var group errgroup.Group
 		group.SetLimit(restoreConcurrency)
-		for _, log := range r.options.Logs {
-			for index := range roaring.Values(r.options.Disk.GetInventory(log.ID).Lost) {
-				if ctx.Err() != nil {
-					break
-				}
-				group.Go(func() error {
-					if err := r.restoreSegment(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}); err != nil {
-						err = fmt.Errorf("shard %s: %w", log.Name, err)
-						r.lastFailure.Store(&err)
-						hasFailed.Store(true)
-						wait.Sleep(ctx, retryInterval)
-					}
-					return nil
-				})
+		for index := range roaring.Values(s.options.Disk.GetInventory(s.log.ID).Lost) {
+			if ctx.Err() != nil {
+				break
 			}
+			group.Go(func() error {
+				if err := s.restoreSegment(ctx, segment.ID{Log: s.log.ID, Index: ct.SegmentIndex(index)}); err != nil {
+					s.restoreFailure.Store(&err)
+					hasFailed.Store(true)
+					wait.Sleep(ctx, retryInterval)
+				}
+				return nil
+			})
 		}
-		_ = group.Wait() // The tasks report through lastFailure.
+		_ = group.Wait() // The tasks report through restoreFailure.
 		if !hasFailed.Load() {
-			r.lastFailure.Store(nil)
+			s.restoreFailure.Store(nil)
 		}
 	}
 }
 
 // restoreSegment has the holders of a lost segment verify it, replaces the
 // missing copies, and dismisses the loss if at least f+1 hosts then have one.
-func (r *Recovery) restoreSegment(ctx context.Context, id segment.ID) error {
-	client := r.options.Client
-	holders := remote.ListHolders(client.FindCopies(ctx, id, r.options.Name))
-	if r.presumedLost[id.Log].Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
-		return r.options.Disk.ClearLoss(id) // Its holders were only late to start.
+func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
+	client := s.options.Client
+	holders := remote.ListHolders(client.FindCopies(ctx, id, s.options.Name))
+	if s.presumedLost.Load().Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
+		return s.options.Disk.ClearLoss(id) // Its holders were only late to start.
 	}
+	// Without the root, each attempt would have the holders read their whole copies and then fail.
+	if _, err := s.options.ReadRoot(ctx, id); err != nil && !errors.Is(err, writeset.ErrNotCreated) {
+		return err
+	}
+	if err := s.restoreSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.restoreSlots.Release(1)
 	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, false))
 	if len(holders) == 0 {
-		if err := r.rebuildSegment(ctx, id); err != nil {
+		if err := s.rebuildSegment(ctx, id); err != nil {
 			return err
 		}
-		holders = append(holders, r.options.Name)
+		holders = append(holders, s.options.Name)
 	}
 	keepers, failures := client.Replicate(ctx, remote.Replication{
 		ID: id, Holders: holders, Candidates: client.GetTable().Filter(placement.IsWritable),
 		Priority: storagepb.Priority_PRIORITY_URGENT, Timeout: restoreTransferTimeout,
 	})
 	hostCount := client.GetTable().Select(append(keepers, holders...)).CountHosts()
-	if requiredCopies := r.options.GetRequiredCopies(); hostCount < requiredCopies {
+	if requiredCopies := s.options.GetRequiredCopies(); hostCount < requiredCopies {
 		return remote.NewShortageError(id, hostCount, requiredCopies, failures)
 	}
-	return r.options.Disk.ClearLoss(id)
+	return s.options.Disk.ClearLoss(id)
 }
 
 // rebuildSegment rebuilds a segment of which every copy is damaged, from the

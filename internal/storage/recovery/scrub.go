@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -41,27 +40,30 @@ func (r *Recovery) scrubNewest(ctx context.Context) {
 	})
 }
 
-// runHeaderScrubber finds missing, truncated and foreign files. It repeats a pass
-// in which the published roots of some log were unavailable.
-func (r *Recovery) runHeaderScrubber(ctx context.Context) {
-	limiter := rate.NewLimiter(headersPerSecond, 1)
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
-		for logs := r.options.Logs; len(logs) > 0 && ctx.Err() == nil; wait.Sleep(ctx, rootRetryInterval) {
-			logs = slices.DeleteFunc(slices.Clone(logs), func(log *ct.Log) bool { return r.scrubHeaders(ctx, log.ID, limiter) == nil })
+// runHeaderScrubber finds missing, truncated and foreign files. A pass waits at a
+// segment whose published root is unavailable, until the next pass is due.
+func (s *shard) runHeaderScrubber(ctx context.Context, limiter *rate.Limiter) {
+	for ctx.Err() == nil {
+		passContext, cancel := context.WithTimeout(ctx, scrubInterval)
+		for checked := roaring.New(); passContext.Err() == nil && s.scrubHeaders(passContext, checked, limiter) != nil; {
+			wait.Sleep(passContext, rootRetryInterval)
 		}
-		delay = scrubInterval
+		<-passContext.Done()
+		cancel()
 	}
 }
 
-func (r *Recovery) scrubHeaders(ctx context.Context, logID ct.LogID, limiter *rate.Limiter) error {
-	for index := range roaring.Values(r.options.Disk.GetInventory(logID).Held) {
-		id := segment.ID{Log: logID, Index: ct.SegmentIndex(index)}
-		root, err := r.options.ReadRoot(ctx, id)
+// scrubHeaders checks the held segments that are not in checked, and adds them to it.
+func (s *shard) scrubHeaders(ctx context.Context, checked *roaring.Bitmap, limiter *rate.Limiter) error {
+	for index := range roaring.Values(roaring.AndNot(s.options.Disk.GetInventory(s.log.ID).Held, checked)) {
+		id := segment.ID{Log: s.log.ID, Index: ct.SegmentIndex(index)}
+		root, err := s.options.ReadRoot(ctx, id)
 		if err := errors.Join(err, limiter.Wait(ctx)); err != nil {
 			return err
 		}
 		// Inspect quarantines a bad copy, and the full scrub logs other errors.
-		_ = r.options.Disk.Inspect(id, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
+		_ = s.options.Disk.Inspect(id, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
+		checked.Add(index)
 	}
 	return nil
 }
