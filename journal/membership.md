@@ -144,11 +144,25 @@ Now the cache has the tombstones, and lock nodes write those that the lock lacks
 - Writing tombstones at once. A disk from between a removal and a return under the same name would hide a member that is down.
   So the cache also lists the nodes that joined again. Their records are written after 2.5 s, tombstones after 5 s, and neither replaces a record.
 
+### After a second removal
+
+That order had a hole. A disk from the node's second membership restored its record, which then blocked the second tombstone, and
+the other caches took the record for a third return. A flag cannot tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| A tombstone replaces any restored record | A stale tombstone hides a member that is down. Not built. |
+| Compare the times of the removals | Clocks may be wrong. Not built. |
+| Compare etcd revisions | A cold start resets them. Not built. |
+| Count each name's removals, in the records and the caches | Chosen. |
+
+A restored record with a lower count is ignored by the caches, and replaced within 5 s. A record that the node wrote itself always wins,
+since its disk may be empty. So does one without a count, which an older release wrote. The counts are a separate field of the
+cache, so older releases still read it. `TestSecondRemovalOutlastsColdStartWithStaleCache` failed before.
+
 ## Limits
 
 - With an external etcd there is no relay, so every node watches it.
 - A lock node has at least one connection for every five nodes, and one for each node for a minute after a start.
 - Above 32 nodes `status.json` shows other nodes from the table, which describes a restarted node's previous boot until it registers.
 - `tilelog status` connects to every node: 0.5 s for 200 on one machine.
-- A node that was removed, joined again and was removed again is listed as down after a cold start with a disk from its second
-  membership. One `node remove` drops it.

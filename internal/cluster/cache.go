@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -22,9 +21,17 @@ type cache struct {
 	Seeds    []topology.Node `json:"seeds"`
 	Nodes    []topology.Node `json:"nodes"`
 	Checksum uint32          `json:"checksum"`
-	// Removals has a checksum of its own, because it is optional.
-	Removals         removalHistory `json:"removals,omitempty"`
-	RemovalsChecksum uint32         `json:"removals_checksum"`
+	// Removals and RemovalCounts encode a removalHistory. Each is optional, and so has its own checksum.
+	Removals              map[topology.NodeName]bool `json:"removals,omitempty"`
+	RemovalsChecksum      uint32                     `json:"removals_checksum"`
+	RemovalCounts         map[topology.NodeName]int  `json:"removal_counts,omitempty"`
+	RemovalCountsChecksum uint32                     `json:"removal_counts_checksum"`
+}
+
+func (c cache) hasValidChecksums() bool {
+	return c.Checksum == computeChecksum(c.Nodes) &&
+		(len(c.Removals) == 0 || c.RemovalsChecksum == computeChecksum(c.Removals)) &&
+		(len(c.RemovalCounts) == 0 || c.RemovalCountsChecksum == computeChecksum(c.RemovalCounts))
 }
 
 // loadKnownNodes returns the seeds and the cached nodes; later elements override
@@ -36,7 +43,7 @@ func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 	if err == nil {
 		cached, err = decodeVersioned[cache](r.options.CacheFile, content)
 	}
-	if err == nil && (cached.Checksum != computeChecksum(cached.Nodes) || len(cached.Removals) > 0 && cached.RemovalsChecksum != computeChecksum(cached.Removals)) {
+	if err == nil && !cached.hasValidChecksums() {
 		err = errors.New("checksum mismatch")
 	}
 	switch {
@@ -48,7 +55,9 @@ func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 		r.options.Logger.Warn("ignoring the cached membership table", "file", r.options.CacheFile, "error", err)
 		return r.options.Seeds, nil
 	}
-	maps.Copy(r.removals, cached.Removals)
+	for name, isRemoved := range cached.Removals {
+		r.removals[name] = removalState{count: max(cached.RemovalCounts[name], 1), isRemoved: isRemoved}
+	}
 	known := slices.Concat(r.options.Seeds, cached.Nodes)
 	for _, seed := range r.options.Seeds {
 		if !slices.ContainsFunc(cached.Seeds, func(old topology.Node) bool { return equalNodes(old, seed) }) {
@@ -92,10 +101,14 @@ func (r *Registry) waitForRemoval(ctx context.Context, cached []topology.Node, t
 }
 
 func (r *Registry) writeCache(nodes []topology.Node) error {
-	removals := r.copyRemovals()
+	removals, counts := map[topology.NodeName]bool{}, map[topology.NodeName]int{}
+	for name, state := range r.copyRemovals() {
+		removals[name], counts[name] = state.isRemoved, state.count
+	}
 	content, err := json.Marshal(cache{
 		Version: formatVersion, Seeds: r.options.Seeds, Nodes: nodes, Checksum: computeChecksum(nodes),
 		Removals: removals, RemovalsChecksum: computeChecksum(removals),
+		RemovalCounts: counts, RemovalCountsChecksum: computeChecksum(counts),
 	})
 	if err != nil {
 		return err
@@ -104,7 +117,7 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 }
 
 // computeChecksum keeps a bit flip from adding or removing a node.
-func computeChecksum[T []topology.Node | removalHistory](value T) uint32 {
+func computeChecksum[T []topology.Node | map[topology.NodeName]bool | map[topology.NodeName]int](value T) uint32 {
 	content, _ := json.Marshal(value) // Strings and integers always encode.
 	return crc32.ChecksumIEEE(content)
 }

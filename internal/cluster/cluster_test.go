@@ -246,6 +246,15 @@ func (c *testCluster) copyCache(node *testNode, text string) string {
 	return path
 }
 
+func (c *testCluster) removeNode(node *testNode) {
+	c.t.Helper()
+	node.stop()
+	c.waitForState(c.nodes[:3], node.peer.Name, topology.StateDown)
+	if err := c.nodes[0].Remove(c.t.Context(), node.peer.Name); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
 func TestRemovalsOutlastColdStartWithStaleCache(t *testing.T) {
 	c := startCluster(t, 4)
 	restartLockNodes := func(staleCache, currentCache string) {
@@ -258,11 +267,7 @@ func TestRemovalsOutlastColdStartWithStaleCache(t *testing.T) {
 		}
 	}
 	beforeRemoval := c.copyCache(c.nodes[0], `"n4"`)
-	c.nodes[3].stop()
-	c.waitForState(c.nodes[:3], "n4", topology.StateDown)
-	if err := c.nodes[0].Remove(t.Context(), "n4"); err != nil {
-		t.Fatal(err)
-	}
+	c.removeNode(c.nodes[3])
 	afterRemoval := c.copyCache(c.nodes[0], `"n4":true`)
 	restartLockNodes(beforeRemoval, c.copyCache(c.nodes[1], `"n4":true`))
 	c.waitForNode(c.nodes[:3], "n4", "absent", func(node topology.Node) bool { return node.Name == "" })
@@ -271,6 +276,27 @@ func TestRemovalsOutlastColdStartWithStaleCache(t *testing.T) {
 	c.nodes[3] = c.startNode(c.peers.Peers[3], "")
 	restartLockNodes(afterRemoval, c.copyCache(c.nodes[1], `"n4":false`))
 	c.waitForState(c.nodes[:3], "n4", topology.StateDown)
+}
+
+func TestSecondRemovalOutlastsColdStartWithStaleCache(t *testing.T) {
+	c := startCluster(t, 4)
+	// restartLockNodes lets the first cache restore its record of n4 before the others are read.
+	restartLockNodes := func(cacheFiles ...string) {
+		for _, node := range c.nodes {
+			node.stop()
+		}
+		c.wipeLock()
+		for i, cacheFile := range cacheFiles {
+			c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
+			c.waitUntil("the lock has a record of n4", func() bool { return c.nodes[i].getRow("n4").revision != 0 })
+		}
+	}
+	c.removeNode(c.nodes[3])
+	c.nodes[3] = c.startNode(c.peers.Peers[3], "")
+	secondMembership := c.copyCache(c.nodes[0], `"n4":false`)
+	c.removeNode(c.nodes[3])
+	restartLockNodes(secondMembership, c.copyCache(c.nodes[1], `"n4":true`), "")
+	c.waitForNode(c.nodes[:3], "n4", "absent", func(node topology.Node) bool { return node.Name == "" })
 }
 
 func TestTableOutlastsRelays(t *testing.T) {

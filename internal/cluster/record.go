@@ -37,6 +37,8 @@ type record struct {
 	Suspected bool `json:"suspected,omitempty"`
 	// Removed marks a tombstone, which hides a node that seed lists still name.
 	Removed bool `json:"removed,omitempty"`
+	// RemovalCount is how often the name has been removed. It orders the records that caches restore.
+	RemovalCount int `json:"removal_count,omitempty"`
 
 	revision int64 // the key's ModRevision; 0 if the key is absent
 }

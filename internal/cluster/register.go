@@ -81,7 +81,7 @@ func (r *Registry) getOwnRecords() (stored, actual record) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	stored = r.table[r.self.Name].record
-	actual = record{Node: r.self, BootID: r.bootID, revision: stored.revision}
+	actual = record{Node: r.self, BootID: r.bootID, RemovalCount: r.removals[r.self.Name].count, revision: stored.revision}
 	actual.Draining = stored.Draining
 	return stored, actual
 }

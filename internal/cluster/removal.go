@@ -9,13 +9,26 @@ import (
 	"navarretrust.example/tilelog/internal/wait"
 )
 
-// removalHistory has an element for each node that was ever removed: true if it
-// still is, false if it has joined again. It is cached, so it outlasts the lock's keys.
-type removalHistory map[topology.NodeName]bool
+// removalHistory has an element for each node that was ever removed. It is cached,
+// so it outlasts the lock's keys.
+type removalHistory map[topology.NodeName]removalState
+
+type removalState struct {
+	count int
+	// isRemoved is false if the node has joined again.
+	isRemoved bool
+}
+
+// supersedes reports whether a cache from before the latest removal restored stored.
+// A record that its node wrote, or that has no count, is never superseded.
+func (s removalState) supersedes(stored record) bool {
+	return !stored.Removed && stored.BootID == "" && 0 < stored.RemovalCount && stored.RemovalCount < s.count
+}
 
 func (h removalHistory) applyRecord(next record) {
-	if next.Removed || h[next.Name] {
-		h[next.Name] = next.Removed
+	known := h[next.Name]
+	if count := max(known.count, next.RemovalCount); (next.Removed || count > 0) && !known.supersedes(next) {
+		h[next.Name] = removalState{count: max(count, 1), isRemoved: next.Removed}
 	}
 }
 
@@ -31,28 +44,29 @@ func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
 		if current.State != topology.StateDown {
 			return fmt.Errorf("node %s is %s; stop it and wait until it is down before removing it", name, current.State)
 		}
-		*current = record{Node: topology.Node{Name: name}, Removed: true, revision: current.revision}
+		count := max(current.RemovalCount, r.copyRemovals()[name].count) + 1
+		*current = record{Node: topology.Node{Name: name}, Removed: true, RemovalCount: count, revision: current.revision}
 		return nil
 	})
 }
 
 // restoreRemovals writes the tombstones that the lock has lost, so that a stale cache
-// or seed list cannot restore a removed node. It never replaces a record. The records
+// or seed list cannot restore a removed node. It replaces only superseded records. Those
 // of nodes that joined again are written first, which blocks a stale cache's tombstones.
 func (r *Registry) restoreRemovals(ctx context.Context) {
 	for includesTombstones := false; wait.Sleep(ctx, r.options.DownAfter/4); includesTombstones = true {
 		isComplete := true
-		for name, isRemoved := range r.copyRemovals() {
+		for name, state := range r.copyRemovals() {
 			known := r.getRow(name)
-			restored := record{Node: known.Node}
-			if isRemoved {
-				restored = record{Node: topology.Node{Name: name}, Removed: true}
+			restored := record{Node: known.Node, Removed: state.isRemoved, RemovalCount: state.count, revision: known.revision}
+			if state.isRemoved {
+				restored.Node = topology.Node{Name: name}
 			}
-			if known.revision != 0 || restored.Name == "" || name == r.options.Self.Name {
+			if known.revision != 0 && !state.supersedes(known.record) || restored.Name == "" || name == r.options.Self.Name {
 				continue
 			}
 			isComplete = false
-			if includesTombstones || !isRemoved {
+			if includesTombstones || !state.isRemoved {
 				_, _ = r.swapRecord(ctx, restored) // The next iteration repeats a failed write.
 			}
 		}
