@@ -86,13 +86,27 @@ It used commit `d409b54`. Nothing collapsed. What went wrong:
 
 - One machine reached only some of the others. Its nodes stayed `ready`, correctly, since they reached the lock. But they
   blocked `shard create` on one sequencer, as three silent nodes might be a majority of a forgotten write set. Members are on distinct hosts, so
-  the check now counts hosts. Three silent hosts still block it, which a cluster of this size will often have.
+  the check now counts hosts. Three silent hosts [still block it](#silent-hosts-and-shard-create), which a cluster of this size will often have.
 - Two shards were therefore created 5 s into the saturation phase, whose figure includes that.
 - Applying a partition to 1,000 machines took about 20 s, so the last three faults were 20 to 45 s apart, not 10.
 - The machine that was destroyed to test repair showed no missing segment; it had probably held a surplus copy. Another lost power afterwards.
 - `verify-history` did not finish in 100 s with a destroyed machine among its endpoints. Given fewer records and only live endpoints, it took 41 s. So only the
   peak and fault phases were verified, after the restart of all nodes.
 - The log had 1.6 million entries, so most nodes held no segment. Repair and scrubbing of full disks at this size are unmeasured.
+
+## Silent hosts and `shard create`
+
+The block is needed. A commit reaches only a majority of a write set, so after a lock rollback three hosts may be all that knows a shard.
+With the check disabled, `TestCreateRefusesWhileWriteSetMayBeSilent` signs an empty tree with a key that has returned receipts.
+
+| Option | Why not (none was built) |
+|---|---|
+| Allow a share of the hosts to be silent | A write set can be on any five. |
+| Ask only the nodes that placement would choose | Write sets move, and the choice depends on the table. |
+| Trust the lock if it has other shards' records | A snapshot from before this shard's creation has them too. |
+| A force flag | `node remove` is that decision already, and it checks the other shards' data. |
+
+The error now gives the count, the limit, the node that got no answer, and the command. Shards are created twice a year, and dead hosts need removing anyway.
 
 ## A hundred times the load
 

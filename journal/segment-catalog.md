@@ -99,7 +99,7 @@ Three processes on a shared machine had two shards of one segment each. One was 
 | Damage to the other shard's segment | Before | Now |
 |---|---|---|
 | A different tile in each copy | No intact copy after 30 s | Three after 3 s |
-| One copy, after the 300 ms of scrubbing at start | Not found in 30 s | Replaced after 2 s |
+| One copy, after the 300 ms of scrubbing at start | Not found in 30 s | Replaced after 4 s |
 
 The first attempt to reproduce it deleted one copy and damaged another. The coordinator repaired those, even before the change.
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +50,8 @@ func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
 	creator := w.hosts[3]
 	creator.restart()
 	w.runFor(time.Second)
-	w.expect(w.runCommand(func(done func(error)) { creator.process.machine.Create(shardName, done) }) != nil, "create to refuse")
+	err := w.runCommand(func(done func(error)) { creator.process.machine.Create(shardName, done) })
+	w.expect(err != nil && strings.Contains(err.Error(), "`tilelog node remove`"), "create to refuse, and to name the remedy")
 	w.expectNoSignature()
 }
 

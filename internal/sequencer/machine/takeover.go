@@ -103,8 +103,10 @@ func (t *term) substituteRecord() error {
 		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
-		if t.countHosts(silent) >= writeSet.Majority() {
-			return fmt.Errorf("the storage nodes %v do not answer and might hold the shard; start or remove them first", silent)
+		// If the lock was rolled back, only a majority of a write set need know the shard.
+		if hostCount := t.countHosts(silent); hostCount >= writeSet.Majority() {
+			return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
+				"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, silent)
 		}
 		t.record.Head = t.newGenesisHead(writeSet)
 	case t.latestHead.IsCreated():
