@@ -22,15 +22,15 @@ func splitNodes(nodes []NodeStatus, name topology.NodeName) (named NodeStatus, o
 	return named, others
 }
 
-// countHosts returns the number of hosts with a node that has role and is not draining.
-func countHosts(nodes []NodeStatus, role topology.Role) int {
-	hosts := map[string]bool{}
+// countEligibleHosts returns the number of hosts with a node that has role and is not draining.
+func countEligibleHosts(nodes []NodeStatus, role topology.Role) int {
+	var eligible []topology.Node
 	for _, node := range nodes {
 		if node.HasRole(role) && !node.Draining {
-			hosts[node.Host] = true
+			eligible = append(eligible, node.Node)
 		}
 	}
-	return len(hosts)
+	return topology.CountHosts(eligible)
 }
 
 func countLockNodes(nodes []NodeStatus) (count int) {
@@ -62,7 +62,7 @@ func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) erro
 		topology.RoleRead:      1,
 	}
 	for _, role := range node.Roles {
-		if count := countHosts(others, role); count < requiredHosts[role] {
+		if count := countEligibleHosts(others, role); count < requiredHosts[role] {
 			return fmt.Errorf("%d other running hosts have the %s role, and %d are required; add a node first", count, role, requiredHosts[role])
 		}
 	}
@@ -80,7 +80,7 @@ func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name
 		return errors.New("it is running; run `tilelog node drain`, then stop it")
 	case node.HasRole(topology.RoleLock) && countLockNodes(others) < lockMajority:
 		return fmt.Errorf("the lock's quorum is %d nodes, but %d are running; start the lock nodes that are down", lockMajority, countLockNodes(others))
-	case node.HasRole(topology.RoleSubmit) && countHosts(others, topology.RoleSubmit) == 0:
+	case node.HasRole(topology.RoleSubmit) && countEligibleHosts(others, topology.RoleSubmit) == 0:
 		return errors.New("no other node with the submit role is running")
 	}
 	isRunning := func(member topology.NodeName) bool {
@@ -92,7 +92,7 @@ func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name
 		requiredHosts = 2
 	}
 	for _, shard := range shards {
-		switch hostCount := countHosts(others, topology.RoleStorage); {
+		switch hostCount := countEligibleHosts(others, topology.RoleStorage); {
 		case !slices.Contains(shard.WriteSet, name):
 		case shard.WriteSet.Count(isRunning) < shard.WriteSet.Majority():
 			return fmt.Errorf("the write set %v of shard %s has no running majority without it", shard.WriteSet, shard.Name)

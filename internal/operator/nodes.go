@@ -40,7 +40,7 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 		node, others := splitNodes(status.Nodes, name)
 		pending = c.listNodeProblems(node)
 		// With too few hosts, full redundancy is left to a later addition.
-		if node.HasRole(topology.RoleStorage) && countHosts(append(others, node), topology.RoleStorage) >= c.Config.WriteSetSize {
+		if node.HasRole(topology.RoleStorage) && countEligibleHosts(append(others, node), topology.RoleStorage) >= c.Config.WriteSetSize {
 			for _, shard := range status.Shards {
 				if shard.State != ShardNotCreated {
 					pending = append(pending, c.listShardProblems(shard, now)...)
@@ -96,7 +96,7 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 		return fmt.Errorf("node %s is not removed: %w", name, err)
 	}
 	// Only a submit node can withdraw the roots of another.
-	if countHosts(remaining, topology.RoleSubmit) > 0 {
+	if countEligibleHosts(remaining, topology.RoleSubmit) > 0 {
 		remaining = slices.DeleteFunc(remaining, func(node NodeStatus) bool { return !node.HasRole(topology.RoleSubmit) })
 	}
 	err = c.callAnyNode(ctx, remaining, func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {

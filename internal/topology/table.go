@@ -18,3 +18,30 @@ func Find(nodes []Node, name NodeName) (Node, bool) {
 func SelectByRole(nodes []Node, role Role) []Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool { return !node.HasRole(role) })
 }
+
+// ListNames returns the names of nodes, in the same order.
+func ListNames(nodes []Node) []NodeName {
+	names := make([]NodeName, len(nodes))
+	for i := range nodes {
+		names[i] = nodes[i].Name
+	}
+	return names
+}
+
+// CountHosts returns the number of distinct hosts of nodes.
+func CountHosts(nodes []Node) int {
+	return countDomains(nodes, func(node *Node) string { return node.Host })
+}
+
+// CountZones returns the number of distinct zones of nodes.
+func CountZones(nodes []Node) int {
+	return countDomains(nodes, func(node *Node) string { return node.Zone })
+}
+
+func countDomains(nodes []Node, getDomain func(*Node) string) int {
+	domains := map[string]bool{}
+	for i := range nodes {
+		domains[getDomain(&nodes[i])] = true
+	}
+	return len(domains)
+}

@@ -199,10 +199,8 @@ func (s *shard) sampleStorageNodes(isAbsentFromLock bool) (sample protocol.Write
 		lifetime = absentSampleLifetime
 	}
 	salt, ranks := time.Now().Truncate(lifetime).String(), map[topology.NodeName]uint64{}
-	for _, node := range s.Nodes() {
-		if node.HasRole(topology.RoleStorage) {
-			sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))
-		}
+	for _, node := range topology.SelectByRole(s.Nodes(), topology.RoleStorage) {
+		sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))
 	}
 	if s.Lock == nil || len(sample) <= searchWidth {
 		return sample

@@ -135,11 +135,11 @@ func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
 
 // probeStorageNodes probes every storage node, and returns those that do not answer.
 // The groups are small enough not to delay the commits of other shards.
-func (t *term) probeStorageNodes() (silent protocol.WriteSet) {
+func (t *term) probeStorageNodes() (silent []topology.Node) {
 	const groupSize = 128
-	for group := range slices.Chunk(t.listStorageNodes(), groupSize) {
-		t.probePeers(group, func() bool { return t.err != nil })
-		silent = append(silent, slices.DeleteFunc(group, t.machine.isReachable)...)
+	for group := range slices.Chunk(topology.SelectByRole(t.env.Nodes(), topology.RoleStorage), groupSize) {
+		t.probePeers(topology.ListNames(group), func() bool { return t.err != nil })
+		silent = append(silent, slices.DeleteFunc(group, func(node topology.Node) bool { return t.machine.isReachable(node.Name) })...)
 	}
 	return silent
 }

@@ -160,23 +160,3 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) (writeSet protocol.Wri
 	}
 	return writeSet
 }
-
-func (s *shard) listStorageNodes() (names protocol.WriteSet) {
-	for _, node := range s.env.Nodes() {
-		if node.HasRole(topology.RoleStorage) {
-			names = append(names, node.Name)
-		}
-	}
-	return names
-}
-
-// countHosts returns how many of names could be in one write set.
-func (s *shard) countHosts(names protocol.WriteSet) int {
-	hosts := map[string]bool{}
-	for _, node := range s.env.Nodes() {
-		if slices.Contains(names, node.Name) {
-			hosts[node.Host] = true
-		}
-	}
-	return len(hosts)
-}

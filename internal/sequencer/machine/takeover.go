@@ -104,9 +104,9 @@ func (t *term) substituteRecord() error {
 			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
 		}
 		// If the lock was rolled back, only a majority of a write set need know the shard.
-		if hostCount := t.countHosts(silent); hostCount >= writeSet.Majority() {
+		if hostCount := topology.CountHosts(silent); hostCount >= writeSet.Majority() {
 			return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
-				"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, silent)
+				"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
 		}
 		t.record.Head = t.newGenesisHead(writeSet)
 	case t.latestHead.IsCreated():
