@@ -98,6 +98,11 @@ func (m *Machine) Close() {
 
 func (m *Machine) tick() {
 	m.Environment.After(pollInterval, m.tick)
+	for _, p := range m.peers {
+		if p.isPolling {
+			p.pendingDuration += pollInterval
+		}
+	}
 	for _, s := range m.shards {
 		s.refreshPlan()
 		s.refreshHint()

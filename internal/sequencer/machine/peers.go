@@ -22,6 +22,9 @@ const (
 // heartbeats and reports of all shards.
 type peer struct {
 	isPolling bool
+	// pendingDuration is the age of the unanswered poll. It grows only with ticks, so a
+	// pause of this process does not count.
+	pendingDuration time.Duration
 	// answerTime and completionTime are those of the last successful poll and of
 	// the last poll. failureTime is that of the first failure since the last success.
 	answerTime, completionTime, failureTime time.Time
@@ -43,6 +46,12 @@ func (m *Machine) getFailureDuration(name topology.NodeName) (duration time.Dura
 		return p.completionTime.Sub(p.failureTime), true
 	}
 	return 0, false
+}
+
+// isSilent reports whether the node's polls fail, or one has been pending for timeout.
+func (m *Machine) isSilent(name topology.NodeName, timeout time.Duration) bool {
+	p := m.peers[name]
+	return p != nil && (!p.failureTime.IsZero() || p.pendingDuration >= timeout)
 }
 
 // getReport returns the last polled report of a reachable member.
@@ -95,7 +104,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {
 		defer m.advance()
 		now := m.Environment.Now()
-		p.isPolling, p.completionTime = false, now
+		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
 		if err != nil {
 			if p.failureTime.IsZero() {
 				p.failureTime = now

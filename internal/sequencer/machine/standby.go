@@ -13,9 +13,11 @@ import (
 
 const (
 	// heartbeatTimeout is the heartbeat age at which a member reports the
-	// sequencer missing. crashTimeout replaces it once the standby's own polls of
-	// the sequencer's node fail, as they do at once after a crash.
+	// sequencer missing. silenceTimeout replaces it if the sequencer's node has not
+	// answered the standby's own poll for as long, and crashTimeout once those polls
+	// fail, as they do at once after a crash. See journal/write-gap.md.
 	heartbeatTimeout = 700 * time.Millisecond
+	silenceTimeout   = 400 * time.Millisecond
 	crashTimeout     = 250 * time.Millisecond
 	// standbyStagger separates the attempts of consecutive standbys.
 	standbyStagger = 150 * time.Millisecond
@@ -84,6 +86,8 @@ func (s *shard) isSequencerMissing() bool {
 	timeout := heartbeatTimeout
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
+	} else if s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout) {
+		timeout = silenceTimeout
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)

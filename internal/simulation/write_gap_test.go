@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// pause stops the hosts without closing their connections.
+func (w *world) pause(duration time.Duration, hosts ...*host) {
+	for _, h := range hosts {
+		h.pausedUntil = w.elapsed + duration
+	}
+}
+
+func (w *world) expectTakeoverWithin(timeout time.Duration) {
+	w.expect(w.runUntil(timeout, func() bool { return w.findSequencer() != nil }), "a takeover within "+timeout.String())
+}
+
+func TestSilentSequencerIsReplacedBeforeHeartbeatTimeout(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	w.pause(time.Minute, w.hosts[0])
+	w.expectTakeoverWithin(550 * time.Millisecond)
+}
+
+func TestShortPausesCauseNoTakeover(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	epoch := w.hosts[0].getStatus().Epoch
+	for range 50 {
+		w.pause(390*time.Millisecond, w.hosts[0])
+		w.runFor(time.Second + w.drawDuration(100*time.Millisecond))
+		w.pause(550*time.Millisecond, w.hosts...)
+		w.runFor(time.Second + w.drawDuration(100*time.Millisecond))
+	}
+	w.expect(w.hosts[0].getStatus().Epoch == epoch, "no takeover")
+}
