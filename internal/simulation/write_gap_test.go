@@ -33,3 +33,22 @@ func TestShortPausesCauseNoTakeover(t *testing.T) {
 	}
 	w.expect(w.hosts[0].getStatus().Epoch == epoch, "no takeover")
 }
+
+func TestSilentStandbyDelaysNoTakeover(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	w.pause(time.Minute, w.hosts[:2]...)
+	w.expectTakeoverWithin(550 * time.Millisecond)
+}
+
+// C learns of B's epoch while a majority still reports the missing heartbeats of A.
+func TestSlowTakeoverIsNotSuperseded(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	b, c := w.hosts[1], w.hosts[2]
+	w.pause(time.Minute, w.hosts[0])
+	held := w.holdMessages(func(m message) bool { return m.from == b && m.to != c && m.request.GetFence() != nil })
+	w.runUntil(time.Second, func() bool { return len(*held) > 0 })
+	w.runFor(230 * time.Millisecond)
+	w.releaseMessages(held)
+	w.runFor(time.Second)
+	w.expect(w.findSequencer() == b, "B to complete its takeover")
+}

@@ -44,8 +44,10 @@ type shard struct {
 	nextHintTime time.Time
 	// nextAttemptTime delays the next automatic takeover.
 	nextAttemptTime time.Time
-	problem         string
-	takeovers       []Takeover
+	// epochTime is when latestEpoch changed, and presenceTime when its owner last did not count as missing.
+	epochTime, presenceTime time.Time
+	problem                 string
+	takeovers               []Takeover
 }
 
 // advance does all that the current state allows. Every event ends with it.
@@ -71,7 +73,7 @@ func (s *shard) advance() {
 
 func (s *shard) observe(epoch protocol.Epoch, head protocol.Head) {
 	if epoch.Counter > s.latestEpoch.Counter {
-		s.latestEpoch = epoch
+		s.latestEpoch, s.epochTime = epoch, s.env.Now()
 	}
 	if head.IsAfter(s.latestHead) && head.IsAuthentic(s.signer) {
 		s.latestHead = head

@@ -61,13 +61,7 @@ func (s *shard) watchSequencer() {
 	}
 	now := s.env.Now()
 	if !s.isSequencerMissing() {
-		rank := slices.Index(s.plan.standbys, s.machine.Name)
-		if slices.Contains(s.plan.standbys[:rank], s.latestEpoch.Owner) {
-			rank--
-		}
-		if earliest := now.Add(time.Duration(rank) * standbyStagger); earliest.After(s.nextAttemptTime) {
-			s.nextAttemptTime = earliest
-		}
+		s.presenceTime = now
 		if s.problem != "" && s.hasWorkingSequencer() {
 			s.setProblem("")
 		}
@@ -77,12 +71,26 @@ func (s *shard) watchSequencer() {
 		s.setProblem(err.Error())
 		// After a cold start, each shard goes to its first standby.
 		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
-	} else if !now.Before(s.nextAttemptTime) {
+	} else if !now.Before(s.nextAttemptTime) && now.Sub(s.presenceTime) >= s.computeStagger() {
 		s.startTerm(CauseMissingHeartbeat, nil)
 	}
 }
 
+// computeStagger leaves standbyStagger to each standby ahead of this one that may still take over.
+func (s *shard) computeStagger() (stagger time.Duration) {
+	for _, name := range s.plan.standbys[:slices.Index(s.plan.standbys, s.machine.Name)] {
+		if name != s.latestEpoch.Owner && !s.machine.isSilent(name, standbyStagger) {
+			stagger += standbyStagger
+		}
+	}
+	return stagger
+}
+
 func (s *shard) isSequencerMissing() bool {
+	// The reports may predate the fence of an epoch that has just appeared.
+	if s.env.Now().Sub(s.epochTime) < crashTimeout {
+		return false
+	}
 	timeout := heartbeatTimeout
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
