@@ -52,3 +52,35 @@ func TestSlowTakeoverIsNotSuperseded(t *testing.T) {
 	w.runFor(time.Second)
 	w.expect(w.findSequencer() == b, "B to complete its takeover")
 }
+
+func TestMemberReturnRefusesNoSubmissionAndReadsNoKeys(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	sequencer, member := w.hosts[0], w.hosts[4]
+	w.network.intercept = func(m message) bool {
+		w.expect(m.request.GetReadKeys() == nil, "the window to be inherited")
+		return false
+	}
+	for range 10 {
+		member.restart()
+		for range 50 {
+			sequencer.submitNew()
+			w.runFor(3 * time.Millisecond)
+		}
+		w.runFor(time.Second)
+		w.expect(member.getReplica().IsFollowing(), "the member to follow the log")
+	}
+	w.expect(w.checker.receiptCount == w.checker.serialCount, "a receipt for every submission")
+}
+
+// The window of the renewed term holds a key whose entry reached no member.
+func TestRenewalDiscardsWindowOfLostBatch(t *testing.T) {
+	w, a, _, c := startSchedule(t, 3)
+	epoch := a.getStatus().Epoch
+	w.holdMessages(func(m message) bool { return m.request.GetAppend().GetEpoch().GetCounter() == uint64(epoch.Counter) })
+	a.submit(1000, 0)
+	c.restart()
+	w.runFor(time.Second)
+	w.expect(a.getStatus().IsServing && a.getStatus().Epoch != epoch, "a new epoch")
+	a.submit(1000, 0)
+	w.expectRecovery()
+}

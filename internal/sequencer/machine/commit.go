@@ -49,7 +49,7 @@ func (t *term) advanceCommits() {
 // isBatchDue implements group commit: submissions accumulate while the previous
 // batch is being written, and for at least BatchInterval.
 func (t *term) isBatchDue() bool {
-	if !t.hasTakenOver() || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
+	if !t.hasTakenOver() || t.isFlushing || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
 		return false
 	}
 	elapsed := t.env.Now().Sub(t.lastBatchTime)
@@ -92,7 +92,7 @@ func (t *term) canPipelineBatch() bool {
 func (t *term) cutBatch() {
 	b := &batch{start: t.head.Size, length: batchOverheadBytes}
 	entriesLength := 0
-	for t.hasTakenOver() && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
+	for t.window != nil && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
 		b.requests, entriesLength = append(b.requests, r), entriesLength+r.length
 		t.lifecycle = max(t.lifecycle, r.lifecycle)

@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -10,6 +11,7 @@ import (
 // reviewTerm ends, hands over or renews the term according to the polls.
 func (s *shard) reviewTerm() {
 	t := s.term
+	t.isFlushing = false
 	switch {
 	case t.err != nil:
 	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
@@ -24,8 +26,21 @@ func (s *shard) reviewTerm() {
 		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
 			s.setProblem(err.Error())
 		} else {
-			s.startTerm(CauseNewMemberBoot, nil)
+			s.renewTerm()
 		}
+	}
+}
+
+// renewTerm first publishes the batches in flight, so that no request is refused. The
+// next term inherits what it would otherwise read from the lock and the members.
+func (s *shard) renewTerm() {
+	const flushTimeout = 300 * time.Millisecond
+	t := s.term
+	canCommit := t.head.Membership.HasMajority(func(member topology.NodeName) bool { return s.machine.isReachable(member) && !t.isUnbound(member) })
+	t.isFlushing = t.publishedCount < len(t.batches) && canCommit && s.env.Now().Sub(t.lastBatchTime) < flushTimeout
+	if !t.isFlushing {
+		s.startTerm(CauseNewMemberBoot, nil)
+		s.term.record, s.term.inheritedHead, s.term.inheritedWindow = t.record, t.head.TreeHead, t.window
 	}
 }
 
@@ -40,13 +55,15 @@ func (t *term) hasBrokenLink() bool {
 	})
 }
 
+// isUnbound reports whether member answers polls with a boot ID that the term cannot write to.
+func (t *term) isUnbound(member topology.NodeName) bool {
+	f, p := t.findFollower(member), t.machine.peers[member]
+	return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
+}
+
 func (t *term) hasUnboundMember() bool {
-	isUnbound := func(member topology.NodeName) bool {
-		f, p := t.findFollower(member), t.machine.peers[member]
-		return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
-	}
-	return slices.ContainsFunc(t.head.Membership.Current, isUnbound) || slices.ContainsFunc(t.head.Membership.Next, isUnbound) ||
-		slices.ContainsFunc(t.plan.writeSet, isUnbound)
+	return slices.ContainsFunc(t.head.Membership.Current, t.isUnbound) || slices.ContainsFunc(t.head.Membership.Next, t.isUnbound) ||
+		slices.ContainsFunc(t.plan.writeSet, t.isUnbound)
 }
 
 // findSuccessor returns the first other standby that seems to work, or "".

@@ -53,7 +53,7 @@ func (t *term) takeOver() error {
 	if err := t.checkForRollback(reports, adopted); err != nil {
 		return err
 	}
-	if err := t.commitAdoptedTail(reports, adopted); err != nil {
+	if err := t.commitAdoptedTail(reports, adopted); err != nil || t.window != nil {
 		return err
 	}
 	return t.loadWindow()
@@ -61,6 +61,9 @@ func (t *term) takeOver() error {
 
 // readRecord sets t.record. Only an operator's command proceeds without one.
 func (t *term) readRecord() error {
+	if t.record.Exists() {
+		return nil // It is inherited, and claimEpoch finds any change.
+	}
 	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
 	encoded, err := awaitResult(t, func(callback func([]byte, error)) { t.env.GetRecord(t.signer.ID, callTimeout, callback) })
 	if err != nil {
@@ -212,8 +215,8 @@ func (t *term) bindFollowers(reports protocol.Reports) error {
 	return nil
 }
 
-// commitAdoptedTail commits and publishes an empty batch on top of adopted. The
-// commit path copies the tail to the followers that lack it.
+// commitAdoptedTail commits and publishes a batch on top of adopted, which is empty unless
+// the window is inherited. The commit path copies the tail to the followers that lack it.
 func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head) error {
 	for _, f := range t.followers {
 		frontier, err := tree.ParseFrontier(adopted.Size, f.frontier)
@@ -231,6 +234,10 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 		fenced := slices.DeleteFunc(adopted.Membership.Members(), func(member topology.NodeName) bool { return !reports.Contains(member) })
 		t.head.Membership = protocol.Membership{Current: fenced}
 	}
+	if adopted.TreeHead == t.inheritedHead {
+		t.window = t.inheritedWindow
+	}
+	t.inheritedWindow = nil
 	t.cutBatch()
 	for !t.published.Exists() {
 		progress := t.countCopiedChunks()

@@ -80,8 +80,13 @@ type term struct {
 	swapStartTime time.Time
 	// sentIssuers are part of an earlier batch of this term.
 	sentIssuers map[ct.Fingerprint]bool
-	// window is nil until the takeover has completed.
+	// window is nil until it is loaded or inherited.
 	window *window
+	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
+	inheritedWindow *window
+	inheritedHead   ct.TreeHead
+	// isFlushing prevents further batches before a renewal.
+	isFlushing bool
 }
 
 func newTerm(s *shard, cause Cause, onTakeover func(error)) *term {
@@ -110,7 +115,7 @@ func (t *term) advance() {
 	}
 }
 
-func (t *term) hasTakenOver() bool { return t.window != nil }
+func (t *term) hasTakenOver() bool { return t.window != nil && t.published.Exists() }
 
 func (t *term) isLockStalled() bool {
 	return !t.swapStartTime.IsZero() && t.env.Now().Sub(t.swapStartTime) > lockStallTimeout
