@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"navarretrust.example/tilelog/internal/sequencer/machine"
 )
 
 // pause stops the hosts without closing their connections.
@@ -83,4 +85,17 @@ func TestRenewalDiscardsWindowOfLostBatch(t *testing.T) {
 	w.expect(a.getStatus().IsServing && a.getStatus().Epoch != epoch, "a new epoch")
 	a.submit(1000, 0)
 	w.expectRecovery()
+}
+
+func TestTakeoverAnswersProbeAndAsksOneMemberAtATimeForKeys(t *testing.T) {
+	w, a, b, _ := startSchedule(t, 3)
+	a.crash()
+	held := w.holdMessages(func(m message) bool { return m.request.GetReadKeys() != nil })
+	w.runUntil(time.Second, func() bool { return len(*held) > 0 })
+	w.expect(len(*held) == 1 && (*held)[0].to == b, "one read of the keys, from the local member")
+	isAnswered := false
+	b.process.machine.Submit(shardName, nil, nil, func(_ []machine.Result, err error) { isAnswered = err == nil })
+	w.expect(isAnswered, "an answer to the probe")
+	w.network.intercept = nil
+	w.expectTakeoverWithin(200 * time.Millisecond)
 }

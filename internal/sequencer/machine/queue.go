@@ -82,8 +82,9 @@ type request struct {
 // an error.
 func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
 	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
-		// An empty request is a probe. It waits for a commit only while commits are stalled.
-		if len(submissions) == 0 && s.isServing() && !s.term.isLockStalled() {
+		// An empty request is a probe. It is answered during the last steps of a takeover,
+		// so that submissions are queued when it ends, but not while the lock is stalled.
+		if len(submissions) == 0 && s.isLeading() {
 			done(nil, nil)
 			return nil
 		}

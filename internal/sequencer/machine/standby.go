@@ -26,13 +26,17 @@ const (
 	lockStallTimeout = 800 * time.Millisecond
 )
 
-// encodeHeartbeat returns the term's epoch while it can reach the lock, or nil.
+// isLeading reports whether this node has fenced a quorum and can reach the lock.
+func (s *shard) isLeading() bool {
+	return s.term != nil && s.term.bindings != nil && !s.term.isLockStalled()
+}
+
+// encodeHeartbeat returns the term's epoch, or nil unless isLeading.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
-	t := s.term
-	if t == nil || t.bindings == nil || t.isLockStalled() {
+	if !s.isLeading() {
 		return nil
 	}
-	return t.epoch.Encode()
+	return s.term.epoch.Encode()
 }
 
 // encodeComplaint returns the latest epoch if its owner fails this node's polls, or

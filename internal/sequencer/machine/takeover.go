@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
@@ -253,7 +254,11 @@ func (t *term) loadWindow() error {
 	start := t.head.Size - min(t.head.Size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))
 	read := &protocolpb.Request_ReadKeys{ReadKeys: &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(t.head.Size - start)}}
 	var loaded *window
-	for _, f := range t.filterFollowers(t.holdsCheckpoint(t.published)) {
+	// The keys delay later responses on their connection, so the members are asked one by one, from the local one on.
+	const hedgeDelay = 50 * time.Millisecond
+	sources := t.filterFollowers(t.holdsCheckpoint(t.published))
+	localIndex := max(0, slices.Index(sources, t.findFollower(t.machine.Name)))
+	for _, f := range slices.Concat(sources[localIndex:], sources[:localIndex]) {
 		t.callFollower(f, &protocolpb.Request{Operation: read}, func(response *protocolpb.Response, err error) {
 			if err != nil || loaded != nil {
 				return
@@ -263,6 +268,9 @@ func (t *term) loadWindow() error {
 				loaded = newWindow(t.machine.Limits.WindowKeys, first, records)
 			}
 		})
+		if t.waitUntil(hedgeDelay, func() bool { return loaded != nil }) || t.err != nil {
+			break
+		}
 	}
 	if !t.waitUntil(heartbeatTimeout, func() bool { return loaded != nil }) {
 		return errors.New("waiting for a member to supply the recent deduplication keys")
