@@ -442,8 +442,10 @@ func (x *ProbeResponse) GetHasFailed() bool {
 }
 
 type CampaignRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RaftTerm      uint64                 `protobuf:"varint,1,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RaftTerm uint64                 `protobuf:"varint,1,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	// The term of the leader that has failed. Earlier releases leave it zero.
+	FailedTerm    uint64 `protobuf:"varint,2,opt,name=failed_term,json=failedTerm,proto3" json:"failed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (*CampaignRequest) Descriptor() ([]byte, []int) {
 func (x *CampaignRequest) GetRaftTerm() uint64 {
 	if x != nil {
 		return x.RaftTerm
+	}
+	return 0
+}
+
+func (x *CampaignRequest) GetFailedTerm() uint64 {
+	if x != nil {
+		return x.FailedTerm
 	}
 	return 0
 }
@@ -555,9 +564,11 @@ const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\".\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x01 \x01(\bR\thasFailed\".\n" +
+	"has_failed\x18\x01 \x01(\bR\thasFailed\"O\n" +
 	"\x0fCampaignRequest\x12\x1b\n" +
-	"\traft_term\x18\x01 \x01(\x04R\braftTerm\"\x12\n" +
+	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x1f\n" +
+	"\vfailed_term\x18\x02 \x01(\x04R\n" +
+	"failedTerm\"\x12\n" +
 	"\x10CampaignResponse2\xf2\x02\n" +
 	"\x06Member\x12D\n" +
 	"\tGetStatus\x12\x1e.tilelog.lock.v1.StatusRequest\x1a\x17.tilelog.lock.v1.Status\x12C\n" +

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"navarretrust.example/tilelog/internal/lock/lockpb"
@@ -20,7 +21,8 @@ const (
 	// stallTimeout is the age of a transaction at which the voters probe the leader.
 	stallTimeout = 100 * time.Millisecond
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
-	probeTimeout = 400 * time.Millisecond
+	// With stallTimeout it equals the shortest silence after which Raft replaces a leader.
+	probeTimeout = 300 * time.Millisecond
 	// campaignTimeout is how long each candidate has before the next one is asked.
 	campaignTimeout = 100 * time.Millisecond
 )
@@ -32,17 +34,38 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 		return
 	}
 	defer m.electionMutex.Unlock()
-	term, leader, voters := current.Server.Term(), current.Server.Cluster().Member(current.Server.Leader()), current.listVoters()
+	// The election outlives the transaction that started it, whose caller may try another member.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	term, committedIndex, leader := current.Server.Term(), current.Server.CommittedIndex(), current.Server.Cluster().Member(current.Server.Leader())
 	if leader == nil || current.isLeader() {
 		return
 	}
+	candidates := m.listCandidates(ctx, current.listVoters(), leader)
+	// A candidate whose log is behind loses, and raises the term by one. It can also depose
+	// a leader that has not committed yet, so a second, slower round follows. The first term
+	// is a new one, because Raft otherwise ignores the request during its own pre-vote.
+	for i, name := range slices.Repeat(candidates, 2) {
+		if current.Server.CommittedIndex() > committedIndex {
+			return
+		}
+		if elected := current.Server.Leader(); elected == 0 || elected == leader.ID {
+			request := &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i), FailedTerm: term}
+			go m.peers.newClient(name).Campaign(ctx, request) //nolint:errcheck // The next candidate follows any failure.
+		}
+		wait.Sleep(ctx, campaignTimeout<<(i/len(candidates)))
+	}
+}
+
+// listCandidates returns the sorted voters that fail to reach leader, or nil unless they are a majority.
+func (m *Member) listCandidates(ctx context.Context, voters []*membership.Member, leader *membership.Member) []topology.NodeName {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+campaignTimeout)
+	defer cancel()
 	candidates := make([]topology.NodeName, len(voters))
 	var probes sync.WaitGroup
 	for i, voter := range voters {
 		if name := topology.NodeName(voter.Name); voter.ID != leader.ID {
 			probes.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, probeTimeout+campaignTimeout)
-				defer cancel()
 				if response, _ := m.peers.newClient(name).Probe(ctx, &lockpb.ProbeRequest{Node: leader.Name}); response.GetHasFailed() {
 					candidates[i] = name
 				}
@@ -51,18 +74,10 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 	}
 	probes.Wait()
 	if candidates = slices.DeleteFunc(candidates, func(name topology.NodeName) bool { return name == "" }); len(candidates) <= len(voters)/2 {
-		return
+		return nil
 	}
 	slices.Sort(candidates)
-	// A candidate whose log is behind loses, and raises the term by one. The first term is
-	// a new one, because Raft otherwise ignores the request during its own pre-vote.
-	for i, name := range candidates {
-		if elected := current.Server.Leader(); elected != 0 && elected != leader.ID {
-			return
-		}
-		go m.peers.newClient(name).Campaign(ctx, &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i)}) //nolint:errcheck // The next candidate follows any failure.
-		wait.Sleep(ctx, campaignTimeout)
-	}
+	return candidates
 }
 
 // startCampaign starts an election as a leadership transfer does, unless Raft has passed term.

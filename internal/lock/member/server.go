@@ -75,5 +75,8 @@ func (s *memberServer) Campaign(ctx context.Context, request *lockpb.CampaignReq
 	if current == nil {
 		return nil, errNotServing
 	}
+	if request.FailedTerm != 0 && current.Server.Term() > request.FailedTerm {
+		return &lockpb.CampaignResponse{}, nil // Another leader has committed since.
+	}
 	return &lockpb.CampaignResponse{}, current.startCampaign(ctx, request.RaftTerm)
 }
