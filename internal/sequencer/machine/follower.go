@@ -122,7 +122,8 @@ func (t *term) finishCall(callCount *int, err error) bool {
 
 // sendFence fences f. A head without a valid MAC counts as a damaged disk.
 func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
-	fence := &protocolpb.Fence{Epoch: t.epoch.Encode(), Bindings: t.bindings.Encode()}
+	bindings := t.bindings
+	fence := &protocolpb.Fence{Epoch: t.epoch.Encode(), Bindings: bindings.Encode()}
 	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_Fence{Fence: fence}}, func(response *protocolpb.Response, err error) {
 		var report protocol.Report
 		if err == nil {
@@ -133,7 +134,7 @@ func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
 			report = protocol.Report{Member: f.name, BootID: f.bootID, Suspect: true}
 		}
 		t.observe(report.Promised, report.Head)
-		if err == nil && !f.isBound && len(fence.Bindings) > 0 {
+		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, t.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
 			if t.adopted.Exists() && report.Head.TreeHead == t.adopted.TreeHead && report.Head.Checksum == t.adopted.Checksum {
 				f.verifiedSize, f.nextSize = t.adopted.Size, t.adopted.Size // It answered after the quorum, and needs no copy.

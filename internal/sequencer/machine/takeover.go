@@ -32,16 +32,8 @@ func (t *term) takeOver() error {
 		return err
 	}
 	// From here on it cannot reach a majority either, even if the lock rolls back.
-	// A member could promise and then roll back while the others are still being
-	// asked, so a second round shows that the whole quorum held the promise at once.
-	reports, err := t.fenceFollowers(t.followers)
+	reports, err := t.fenceTwice()
 	if err != nil {
-		return err
-	}
-	if err := t.bindFollowers(reports); err != nil {
-		return err
-	}
-	if reports, err = t.fenceFollowers(t.filterFollowers(reports.Contains)); err != nil {
 		return err
 	}
 	// The latest tail is adopted, committed or not: the lock may have been rolled back.
@@ -171,31 +163,68 @@ func (t *term) claimEpoch() error {
 	return nil
 }
 
-// fenceFollowers fences followers and returns the reports of a takeover quorum of
-// the latest head's membership.
-func (t *term) fenceFollowers(followers []*follower) (protocol.Reports, error) {
-	var reports protocol.Reports
-	pendingCount := len(followers)
+// fenceTwice returns the reports of a takeover quorum of the latest head's membership.
+// A member could promise and then roll back while the others are still being asked,
+// so a second round shows that the whole quorum held the promise at once.
+func (t *term) fenceTwice() (protocol.Reports, error) {
+	first := t.startFenceRound(t.followers)
+	for {
+		reports, err := t.awaitQuorum(first)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.bindFollowers(reports); err != nil {
+			return nil, err
+		}
+		second, startTime := t.startFenceRound(t.filterFollowers(reports.Contains)), t.env.Now()
+		// If a member fails between the rounds, the second is repeated with those that answered the first one late.
+		isRepeatDue := func() bool {
+			return !t.hasQuorum(second.reports) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(startTime) >= pollInterval)
+		}
+		t.waitUntil(callTimeout, func() bool {
+			return t.hasQuorum(second.reports) || isRepeatDue() || first.pendingCount+second.pendingCount == 0
+		})
+		if !isRepeatDue() {
+			return t.awaitQuorum(second)
+		}
+	}
+}
+
+// fenceRound collects the answers to one fence per follower.
+type fenceRound struct {
+	reports      protocol.Reports
+	pendingCount int
+}
+
+func (t *term) startFenceRound(followers []*follower) *fenceRound {
+	round := &fenceRound{pendingCount: len(followers)}
 	for _, f := range followers {
 		t.sendFence(f, func(report protocol.Report, err error) {
-			pendingCount--
+			round.pendingCount--
 			if err == nil {
-				reports = append(reports, report)
+				round.reports = append(round.reports, report)
 			}
 		})
 	}
-	getMembership := func() protocol.Membership { return reports.FindLatestHead(t.record.Head).Membership }
-	hasQuorum := func() bool { return getMembership().HasTakeoverQuorum(reports.IsTrusted, reports.Contains) }
-	t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 || hasQuorum() })
+	return round
+}
+
+func (t *term) hasQuorum(reports protocol.Reports) bool {
+	return reports.FindLatestHead(t.record.Head).Membership.HasTakeoverQuorum(reports.IsTrusted, reports.Contains)
+}
+
+// awaitQuorum returns the round's reports so far, once they form a takeover quorum.
+func (t *term) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
+	t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 || t.hasQuorum(round.reports) })
 	// An operator's recovery is judged by checkForRollback alone.
-	if t.err == nil && !hasQuorum() && t.cause != CauseOperatorRecovery {
+	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
 		// The head that selected the followers may be lost, or survive only on a
 		// node that it no longer names.
-		t.latestHead = reports.FindLatestHead(t.record.Head)
+		t.latestHead = round.reports.FindLatestHead(t.record.Head)
 		t.requiredMembers = t.latestHead.Membership.Members()
-		return nil, newQuorumError(getMembership(), reports.Contains)
+		return nil, newQuorumError(t.latestHead.Membership, round.reports.Contains)
 	}
-	return slices.Clip(reports), t.err
+	return slices.Clip(round.reports), t.err
 }
 
 // bindFollowers sets t.bindings, which every later fence carries: all that the
@@ -210,6 +239,7 @@ func (t *term) bindFollowers(reports protocol.Reports) error {
 	}
 	t.followers = t.filterFollowers(func(member topology.NodeName) bool { return !t.findFollower(member).hasRestarted })
 	for _, f := range t.followers {
+		f.isBound = false
 		bindings = append(bindings, protocol.Binding{Member: f.name, BootID: f.bootID, Counter: t.epoch.Counter})
 	}
 	t.bindings = bindings.Merge(nil)
