@@ -35,6 +35,7 @@ type Client struct {
 	// router and getMember are nil for an external lock.
 	router    *router
 	getMember func(index int) topology.NodeName
+	isHedged  bool
 }
 
 // LocalMember is the embedded member in this process.
@@ -81,6 +82,14 @@ func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local L
 	c.etcd.KV = clientv3.NewKVFromKVClient(c.kv, c.etcd)
 	c.etcd.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), c.etcd)
 	return c
+}
+
+// WithHedging returns a client for a sequencer, whose transactions do not wait for a silent
+// embedded member. Thousands of other clients must not multiply the load of a slow lock.
+func (c *Client) WithHedging() *Client {
+	hedged := *c
+	hedged.isHedged = c.router != nil
+	return &hedged
 }
 
 // SelectMember returns the embedded member that gets this client's calls, after moving
@@ -149,10 +158,12 @@ func (c *Client) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next
 
 func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	if c.local == nil || !c.local.IsServing() {
+		if c.isHedged {
+			return c.router.hedgeTransaction(ctx, request)
+		}
 		return c.kv.Txn(ctx, request)
 	}
 	// The local member answers only after its own fsync, and only while it reaches the leader.
-	const hedgeDelay = 100 * time.Millisecond
 	return hedge.Read(ctx, []bool{true, false}, hedgeDelay, func(ctx context.Context, isLocal bool) (*etcdserverpb.TxnResponse, error) {
 		if isLocal {
 			return c.local.RunTransaction(ctx, request)

@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/wait"
 )
 
@@ -25,6 +27,9 @@ var (
 	// SlowRetries is for the others. Thousands of them must not overload a lock that is starting.
 	SlowRetries = RetryPolicy{firstTimeout: 800 * time.Millisecond, firstDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second}
 )
+
+// hedgeDelay is the wait for one member before another gets the same transaction.
+const hedgeDelay = 100 * time.Millisecond
 
 // router sends calls to one member until it fails, and then to the next.
 type router struct {
@@ -52,6 +57,21 @@ func (r *router) Invoke(ctx context.Context, method string, request, response an
 			return err
 		}
 	}
+}
+
+// hedgeTransaction asks up to three members, of which two may have failed. The one
+// that answers gets the later calls.
+func (r *router) hedgeTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	first := r.index.Load()
+	return hedge.Read(ctx, []int64{first, first + 1, first + 2}, hedgeDelay, func(ctx context.Context, index int64) (*etcdserverpb.TxnResponse, error) {
+		attempt := &router{getConnection: r.getConnection, policy: r.policy}
+		attempt.index.Store(index)
+		response, err := etcdserverpb.NewKVClient(attempt).Txn(ctx, request)
+		if err == nil {
+			r.index.CompareAndSwap(first, attempt.index.Load())
+		}
+		return response, err
+	})
 }
 
 // NewStream opens a watch stream. Its errors are final: etcd's client would

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/wait"
 )
 
@@ -51,4 +52,18 @@ func TestRouterChangesMemberOnlyAfterTransientFailure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHedgedTransactionSkipsTwoSilentMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := []fakeMember{{latency: time.Hour}, {latency: time.Hour}, {}}
+		r := &router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return &members[index] }}
+		client := (&Client{router: r}).WithHedging()
+		for _, expectedDuration := range []time.Duration{2 * hedgeDelay, 0} {
+			startTime := time.Now()
+			_, err := client.Get(t.Context(), ct.LogID{})
+			require.NoError(t, err)
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		}
+	})
 }

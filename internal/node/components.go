@@ -177,7 +177,7 @@ func (n *node) openWriteSets(c *components) error {
 			Signers:       n.keys.Signers,
 			WriteSetSize:  n.config.WriteSetSize,
 			FreezeTimes:   n.listFreezeTimes(),
-			Lock:          c.lock,
+			Lock:          c.lock.WithHedging(),
 			Transport:     transport,
 			Nodes:         c.registry.ListJoinedNodes,
 			WallClock:     n.options.Now,
