@@ -45,7 +45,7 @@ var (
 type WriteSet interface {
 	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
 	LatestCheckpoint(ct.ShardName) ct.Checkpoint
-	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	ReadEncodedTile(context.Context, ct.ShardName, ct.Tile) (content []byte, isCompressed bool, err error)
 	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
 }
 
@@ -210,14 +210,14 @@ func extractPrefix(tile ct.Tile, compressed []byte) ([]byte, error) {
 	return ct.TruncateTile(tile, content)
 }
 
-// fetchTile returns the uncompressed tile at its exact width, or the stored gzip
+// fetchTile returns the uncompressed tile at its exact width, or the gzip
 // bytes of the full data tile.
 func (r *Reader) fetchTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
-	content, isSealed, err := r.fetchFromSources(ctx, shard, tile)
+	content, isCompressed, err = r.fetchFromSources(ctx, shard, tile)
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w", tile.Path(), err)
 	}
-	if isSealed && tile.Kind == ct.DataTile {
+	if isCompressed {
 		return content, true, nil
 	}
 	content, err = ct.TruncateTile(tile, content)
@@ -226,23 +226,23 @@ func (r *Reader) fetchTile(ctx context.Context, shard ct.ShardName, tile ct.Tile
 
 // fetchFromSources tries both sources, the likelier one first. The write set
 // trims a segment only after it is sealed, so sealing never hides a tile.
-func (r *Reader) fetchFromSources(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isSealed bool, err error) {
+func (r *Reader) fetchFromSources(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
 	sealedSize := &r.shards[shard].sealedSize
 	segmentEnd := uint64(tile.Start().Segment().End())
 	isSealable := tile.Level < ct.SegmentLevel
 	var segmentErr error
 	if isSealable && segmentEnd <= sealedSize.Load() {
 		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
-			return content, true, nil
+			return content, tile.Kind == ct.DataTile, nil
 		}
 	}
-	if content, err = r.writeSet.ReadTile(ctx, shard, tile); err == nil || !isSealable {
-		return content, false, err
+	if content, isCompressed, err = r.writeSet.ReadEncodedTile(ctx, shard, tile); err == nil || !isSealable {
+		return content, isCompressed, err
 	}
 	if segmentErr == nil {
 		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
 			sealedSize.Store(max(segmentEnd, sealedSize.Load()))
-			return content, true, nil
+			return content, tile.Kind == ct.DataTile, nil
 		}
 	}
 	return nil, false, fmt.Errorf("write set: %w; segments: %w", err, segmentErr)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/replica"
 	"navarretrust.example/tilelog/internal/topology"
@@ -54,6 +55,8 @@ type shard struct {
 	local *replica.Replica
 	// sampleSeed is the same for all shards of a client.
 	sampleSeed maphash.Seed
+	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
+	dataTileDelay hedge.DelayEstimator
 
 	mutex sync.Mutex
 	// last is the most recent query that has finished.

@@ -53,7 +53,11 @@ func (s *shard) readFromAnyMember(
 	defer cancel()
 	request.Shard = string(s.log.Name)
 	readFromMember := func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
+		startedAt := time.Now()
 		response, err := s.Transport.Call(ctx, member, request)
+		if request.AcceptsGzip && len(response.GetContent()) > 0 {
+			s.dataTileDelay.RecordLatency(time.Since(startedAt))
+		}
 		if err == nil && (response.Refusal == protocolpb.Refusal_REFUSAL_UNPUBLISHED || !isFinal(response)) {
 			err = fmt.Errorf("write set member %s is behind", member)
 		}
@@ -67,26 +71,6 @@ func (s *shard) readFromAnyMember(
 		return nil, result.err
 	}
 	return hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
-}
-
-// ReadTile returns an uncompressed tile that is published and not sealed, or any
-// published tile from ct.SegmentLevel up.
-func (c *Client) ReadTile(ctx context.Context, name ct.ShardName, tile ct.Tile) ([]byte, error) {
-	s, err := c.findShard(name)
-	if err != nil {
-		return nil, err
-	}
-	if s.local != nil {
-		if content, err := s.local.ReadTile(tile); err == nil || errors.Is(err, ErrSealed) {
-			return content, err
-		}
-	}
-	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadTilePath{ReadTilePath: tile.Path()}}
-	response, err := s.readFromAnyMember(ctx, request, hedgeDelay, func(*protocolpb.Response) bool { return true })
-	if response.GetRefusal() == protocolpb.Refusal_REFUSAL_SEALED {
-		return nil, ErrSealed
-	}
-	return response.GetContent(), err
 }
 
 // ReadIssuer returns an issuer's DER encoding. ErrNotFound comes from a member

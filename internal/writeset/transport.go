@@ -64,18 +64,24 @@ func handleRequest(ctx context.Context, replicas *replica.Set, request *protocol
 
 // RegisterServer serves replicas to other nodes.
 func RegisterServer(registrar grpc.ServiceRegistrar, replicas *replica.Set) {
-	protocolpb.RegisterReplicaServer(registrar, &server{replicas: replicas})
+	protocolpb.RegisterReplicaServer(registrar, &server{replicas: replicas, compressor: newTileCompressor()})
 }
 
 type server struct {
 	protocolpb.UnimplementedReplicaServer
-	replicas *replica.Set
+	replicas   *replica.Set
+	compressor tileCompressor
 }
 
 func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
 	if !request.IsPublishedRead() {
 		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
 			return nil, err
+		}
+	}
+	if local := s.replicas.Get(ct.ShardName(request.Shard)); local != nil && request.AcceptsGzip {
+		if content, err := s.compressor.readTile(ctx, local, request.GetReadTilePath()); content != nil || err != nil {
+			return &protocolpb.Response{Content: content, IsGzip: true}, err
 		}
 	}
 	return handleRequest(ctx, s.replicas, request)

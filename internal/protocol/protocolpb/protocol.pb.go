@@ -603,7 +603,9 @@ type Request struct {
 	//	*Request_ReadTilePath
 	//	*Request_ReadIssuerFingerprint
 	//	*Request_ReadKeys
-	Operation     isRequest_Operation `protobuf_oneof:"operation"`
+	Operation isRequest_Operation `protobuf_oneof:"operation"`
+	// For read_tile_path: the member may compress a full data tile.
+	AcceptsGzip   bool `protobuf:"varint,13,opt,name=accepts_gzip,json=acceptsGzip,proto3" json:"accepts_gzip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *Request) GetReadKeys() *ReadKeys {
 		}
 	}
 	return nil
+}
+
+func (x *Request) GetAcceptsGzip() bool {
+	if x != nil {
+		return x.AcceptsGzip
+	}
+	return false
 }
 
 type isRequest_Operation interface {
@@ -1172,7 +1181,9 @@ type Response struct {
 	// The index of the first key record, which skips trimmed entries.
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
 	// For read_keys: the member hears from the sequencer and keeps up with it.
-	IsFollowing   bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	// For accepts_gzip: content is compressed.
+	IsGzip        bool `protobuf:"varint,9,opt,name=is_gzip,json=isGzip,proto3" json:"is_gzip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1270,13 @@ func (x *Response) GetStart() uint64 {
 func (x *Response) GetIsFollowing() bool {
 	if x != nil {
 		return x.IsFollowing
+	}
+	return false
+}
+
+func (x *Response) GetIsGzip() bool {
+	if x != nil {
+		return x.IsGzip
 	}
 	return false
 }
@@ -1694,7 +1712,7 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x04base\x18\x01 \x01(\v2\x19.tilelog.protocol.v1.BaseR\x04base\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12\x18\n" +
-	"\aissuers\x18\x04 \x03(\fR\aissuers\"\xda\x04\n" +
+	"\aissuers\x18\x04 \x03(\fR\aissuers\"\xfd\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
@@ -1708,7 +1726,8 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0eread_tile_path\x18\n" +
 	" \x01(\tH\x00R\freadTilePath\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
-	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeysB\v\n" +
+	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeys\x12!\n" +
+	"\faccepts_gzip\x18\r \x01(\bR\vacceptsGzipB\v\n" +
 	"\toperation\"\xed\x01\n" +
 	"\x04Poll\x127\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x12\x16\n" +
@@ -1734,7 +1753,7 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
-	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\"\xad\x02\n" +
+	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\"\xc6\x02\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -1743,7 +1762,8 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
-	"\fis_following\x18\b \x01(\bR\visFollowing\"\xaf\x03\n" +
+	"\fis_following\x18\b \x01(\bR\visFollowing\x12\x17\n" +
+	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xaf\x03\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +

@@ -4,32 +4,25 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"navarretrust.example/tilelog/internal/hedge"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
-	// The hedge delay is hedgeFactor times the mean latency, within these bounds.
-	minHedgeDelay = 50 * time.Millisecond
-	maxHedgeDelay = time.Second
-	hedgeFactor   = 4
-	// meanWindow is the reciprocal of a sample's weight in the moving mean.
-	meanWindow = 8
 	// slowNodePenalty is how long a node that lost to a hedge is asked after the others.
 	slowNodePenalty = 5 * time.Second
 	maxSlowNodes    = 64
 )
 
 // latencyTracker decides when to hedge a read, and which nodes to ask first.
-// Concurrent updates may overwrite each other, which only drops samples.
 type latencyTracker struct {
-	meanNanoseconds atomic.Int64
-	slowNodes       *lru.Cache[topology.NodeName, slowNode]
+	hedge.DelayEstimator
+	slowNodes *lru.Cache[topology.NodeName, slowNode]
 }
 
 type slowNode struct {
@@ -43,14 +36,8 @@ func newLatencyTracker() *latencyTracker {
 	return &latencyTracker{slowNodes: slowNodes}
 }
 
-// getHedgeDelay returns the wait for one replica before the next is asked as well.
-func (t *latencyTracker) getHedgeDelay() time.Duration {
-	return min(max(minHedgeDelay, hedgeFactor*time.Duration(t.meanNanoseconds.Load())), maxHedgeDelay)
-}
-
 func (t *latencyTracker) recordSuccess(name topology.NodeName, latency time.Duration) {
-	mean := t.meanNanoseconds.Load()
-	t.meanNanoseconds.Store(mean + (latency.Nanoseconds()-mean)/meanWindow)
+	t.RecordLatency(latency)
 	t.slowNodes.Remove(name)
 }
 

@@ -77,7 +77,7 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	hedgeDelay := c.latencies.getHedgeDelay()
+	hedgeDelay := c.latencies.GetDelay()
 	state := &search{client: c, id: id, hedgeDelay: hedgeDelay}
 	readNode := func(ctx context.Context, name topology.NodeName) (value T, err error) {
 		err = state.runAttempt(ctx, name, func() error {

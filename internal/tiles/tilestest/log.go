@@ -187,7 +187,16 @@ func (l *Log) ReadIssuer(_ context.Context, _ ct.ShardName, fingerprint ct.Finge
 	return nil, writeset.ErrNotFound
 }
 
-// ReadTile implements tiles.WriteSet.
+// ReadEncodedTile implements tiles.WriteSet. It compresses every second full data tile.
+func (l *Log) ReadEncodedTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
+	content, err = l.ReadTile(ctx, shard, tile)
+	if err == nil && tile.Kind == ct.DataTile && tile.Width == ct.TileWidth && tile.Index%2 == 0 {
+		return segment.CompressTile(content), true, nil
+	}
+	return content, false, err
+}
+
+// ReadTile returns an uncompressed tile that is published and not sealed.
 func (l *Log) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]byte, error) {
 	checkpoint, sealedSize := l.getState()
 	if tile.End() > checkpoint.Size {
