@@ -18,14 +18,16 @@ import (
 )
 
 const (
-	healthyInterval, suspectInterval = time.Second, 200 * time.Millisecond
+	healthyInterval = time.Second
 	// measurementTimeout is also the latency of a node whose disk has stalled.
 	measurementTimeout = 300 * time.Millisecond
-	// A round is slow if the latency exceeds both minLatency and minRatio times a
-	// peer's. A busy node's latency varies widely, so requiredRounds in a row must be.
+	// A node is slow if its least latency exceeds both minLatency and minRatio times a
+	// peer's in requiredRounds consecutive rounds.
 	minLatency     = 8 * time.Millisecond
 	minRatio       = 4
 	requiredRounds = 6
+	// Each round after the first takes a sample every sampleInterval for roundDuration.
+	sampleInterval, roundDuration = 10 * time.Millisecond, 200 * time.Millisecond
 )
 
 // Options configures a Detector.
@@ -59,39 +61,54 @@ func New(options Options) *Detector {
 
 // Run compares the node with its peers until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
-	for slowRoundCount, interval := 0, healthyInterval; ; {
-		if !wait.Sleep(ctx, interval) {
-			return nil
-		}
-		latency, peerLatency, isSlow := d.compareWithPeers(ctx)
-		if slowRoundCount++; isSlow && slowRoundCount < requiredRounds {
-			interval = suspectInterval
+	for wait.Sleep(ctx, healthyInterval) {
+		if !d.options.IsLeading() {
 			continue
 		}
-		slowRoundCount, interval = 0, healthyInterval
-		if isSlow {
+		if latency, peerLatency, isSlow := compareLatencies(ctx, d.measureSample, d.measurePeerLatency); isSlow && d.options.IsLeading() {
 			d.options.TransferLeadership(ctx, latency, peerLatency)
 		}
 	}
+	return nil
 }
 
-func (d *Detector) compareWithPeers(ctx context.Context) (latency, peerLatency time.Duration, isSlow bool) {
-	if !d.options.IsLeading() {
-		return 0, 0, false
+// sample times the two operations that a commit repeats.
+type sample struct{ fsync, roundTrip time.Duration }
+
+func (s sample) getLatency() time.Duration { return s.fsync + s.roundTrip }
+
+// compareLatencies uses the minimum of each operation over all samples. A slow device
+// raises the minimum. Queueing behind the node's own work does not, and would move
+// to the successor along with that work. See journal/stall-recovery.md.
+func compareLatencies(ctx context.Context, measureSample func(context.Context) sample,
+	measurePeerLatency func(context.Context) (time.Duration, error),
+) (latency, peerLatency time.Duration, isSlow bool) {
+	least := measureSample(ctx)
+	for round := 1; least.getLatency() >= minLatency; round++ {
+		peerLatency, err := measurePeerLatency(ctx)
+		if err != nil || least.getLatency() <= minRatio*peerLatency {
+			break
+		}
+		if round == requiredRounds {
+			return least.getLatency(), peerLatency, true
+		}
+		for end := time.Now().Add(roundDuration); time.Now().Before(end) && wait.Sleep(ctx, sampleInterval); {
+			next := measureSample(ctx)
+			least = sample{min(least.fsync, next.fsync), min(least.roundTrip, next.roundTrip)}
+		}
 	}
-	if latency = d.measureLatency(ctx); latency < minLatency {
-		return latency, 0, false
-	}
+	return 0, 0, false
+}
+
+func (d *Detector) measurePeerLatency(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*measurementTimeout)
 	defer cancel()
 	response, err := d.probeFastestPeer(ctx, &stragglerpb.ProbeRequest{Measure: true})
-	peerLatency = time.Duration(response.GetLatencyNanoseconds())
-	return latency, peerLatency, err == nil && latency > minRatio*peerLatency
+	return time.Duration(response.GetLatencyNanoseconds()), err
 }
 
-// measureLatency times one fsync and a round trip to the nearest peer, the two
-// operations that a commit repeats.
-func (d *Detector) measureLatency(ctx context.Context) time.Duration {
+// measureSample times one fsync and a round trip to the nearest peer.
+func (d *Detector) measureSample(ctx context.Context) sample {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
 	startTime := time.Now()
@@ -99,10 +116,11 @@ func (d *Detector) measureLatency(ctx context.Context) time.Duration {
 	case <-d.syncs.DoChan("", func() (any, error) { return nil, d.options.SyncDisk() }):
 	case <-ctx.Done():
 	}
+	fsync := time.Since(startTime)
 	if _, err := d.probeFastestPeer(ctx, &stragglerpb.ProbeRequest{}); err != nil {
-		return measurementTimeout
+		return sample{fsync, max(0, measurementTimeout-fsync)}
 	}
-	return time.Since(startTime)
+	return sample{fsync, time.Since(startTime) - fsync}
 }
 
 func (d *Detector) probeFastestPeer(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
@@ -116,5 +134,5 @@ func (d *Detector) Probe(ctx context.Context, request *stragglerpb.ProbeRequest)
 	if !request.Measure {
 		return &stragglerpb.ProbeResponse{}, nil
 	}
-	return &stragglerpb.ProbeResponse{LatencyNanoseconds: int64(d.measureLatency(ctx))}, nil
+	return &stragglerpb.ProbeResponse{LatencyNanoseconds: int64(d.measureSample(ctx).getLatency())}, nil
 }

@@ -2,7 +2,9 @@ package straggler
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"navarretrust.example/tilelog/internal/peer/peertest"
@@ -41,7 +43,39 @@ func TestNodeThatIsSlowerThanItsPeerTransfersLeadership(t *testing.T) {
 }
 
 func TestNodeThatIsAsSlowAsItsPeerStays(t *testing.T) {
-	if latency, peerLatency, isSlow := startDetectors(t, [2]bool{true, true}, nil).compareWithPeers(t.Context()); isSlow {
+	detector := startDetectors(t, [2]bool{true, true}, nil)
+	if latency, peerLatency, isSlow := compareLatencies(t.Context(), detector.measureSample, detector.measurePeerLatency); isSlow {
 		t.Errorf("latency %v counts as slower than %v", latency, peerLatency)
+	}
+}
+
+func TestOnlyAHighMinimumIsSlow(t *testing.T) {
+	const healthy, queued, peerLatency = 2 * time.Millisecond, 40 * time.Millisecond, 4 * time.Millisecond
+	for name, test := range map[string]struct {
+		// samples repeat.
+		samples []sample
+		isSlow  bool
+	}{
+		"healthy":                  {[]sample{{healthy, healthy}}, false},
+		"slow disk":                {[]sample{{130 * time.Millisecond, healthy}}, true},
+		"slow link":                {[]sample{{healthy, 50 * time.Millisecond}}, true},
+		"slow link on a busy node": {[]sample{{queued, 90 * time.Millisecond}, {healthy, 50 * time.Millisecond}}, true},
+		"alternating queues":       {[]sample{{queued, healthy}, {healthy, queued}}, false},
+		"queues that rarely drain": {append(slices.Repeat([]sample{{queued, queued}}, 10), sample{healthy, healthy}), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime, sampleCount := time.Now(), 0
+				_, _, isSlow := compareLatencies(t.Context(), func(context.Context) sample {
+					next := test.samples[sampleCount%len(test.samples)]
+					sampleCount++
+					time.Sleep(next.getLatency())
+					return next
+				}, func(context.Context) (time.Duration, error) { return peerLatency, nil })
+				if elapsed := time.Since(startTime); isSlow != test.isSlow || elapsed > 2*time.Second {
+					t.Errorf("isSlow is %v after %v, expected %v within 2s", isSlow, elapsed, test.isSlow)
+				}
+			})
+		})
 	}
 }
