@@ -54,6 +54,9 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
+	if s.isVerified {
+		s.shard.held.removeRequest()
+	}
 	if err != nil || logged.signature != nil {
 		return logged, err
 	}
@@ -87,7 +90,7 @@ func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 
 func isRetryable(err error) bool {
 	refused, ok := errors.AsType[*refusal.Error](err)
-	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
+	return ok && !errors.Is(err, errStalled) && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
 		refused.Kind == refusal.DuplicateUnverified)
 }
 
@@ -113,9 +116,13 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		s.miss, s.isMiss = found, true
 	}
 	if !s.isVerified {
+		if err := s.shard.held.checkLimit(); err != nil {
+			return receipt{}, err
+		}
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
 		}
+		s.shard.held.addRequest()
 	}
 	return s.forwardEntry(ctx)
 }
