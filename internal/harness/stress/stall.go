@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -32,6 +33,7 @@ func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration
 		return err
 	}
 	var residentMiB [memorySampleCount]int
+	restoreCollection := func() {}
 	result, err := b.runPhase(ctx, options, func(ctx context.Context) error {
 		wait.Sleep(ctx, healthyPeriod)
 		start := time.Now()
@@ -40,8 +42,14 @@ func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration
 			wait.Sleep(ctx, b.Duration*time.Duration(i+1)/memorySampleCount-time.Since(start))
 			residentMiB[i], err = b.readMaxResidentMiB()
 		}
-		return errors.Join(err, b.setStalled(false))
+		err = errors.Join(err, b.setStalled(false))
+		// This process's first collection after the stall shrinks the stacks of all retrying
+		// clients. That stops the schedule and the proxies between the nodes for about 200 ms.
+		percent := debug.SetGCPercent(-1)
+		restoreCollection = func() { debug.SetGCPercent(percent) }
+		return err
 	})
+	restoreCollection()
 	if err != nil {
 		return err
 	}
