@@ -16,11 +16,16 @@ var (
 
 // Memory bounds the bytes that requests in flight retain.
 type Memory struct {
+	// OnBurstEnd, if set before the first reservation, runs in a new goroutine whenever
+	// a burst of requests has drained.
+	OnBurstEnd func()
+
 	capacity int
 
 	mutex        sync.Mutex
 	used         int
 	usedByClient [bucketCount]int
+	bursts       burstDetector
 }
 
 // NewMemory returns a budget of capacity bytes.
@@ -72,7 +77,11 @@ func (r *Reservation) Release() {
 }
 
 func (r *Reservation) addBytes(size int) {
+	m := r.memory
 	r.size += size
-	r.memory.used += size
-	r.memory.usedByClient[r.bucket] += size
+	m.used += size
+	m.usedByClient[r.bucket] += size
+	if m.OnBurstEnd != nil && m.bursts.observeUsage(m.used) {
+		go m.OnBurstEnd()
+	}
 }
