@@ -21,3 +21,27 @@ varied between 31 and 47 MiB.
 
 All 7,132,156 valid submissions got a receipt at the first attempt, with a p99 of 164 ms. `verify-history` passed in 210 s
 with a peak of 523 MiB. In a smaller run's profile, 63% of its CPU time was the receipts' signatures, so it was left as it is.
+
+## A soft memory limit
+
+In the [final soak](promise-check.md) a node still reached 1,072 MiB, while two of five had failed. No profile was taken then. With the
+default collector, half of any peak is garbage, so about 550 MiB of live data explains it.
+
+| Option | Verdict |
+|---|---|
+| Smaller caches and windows | Each costs speed all the time, and a larger tree's filters would use the room again. Not built. |
+| `GOGC=50` | Every node collects twice as often, also a small one. Not built. |
+| A fixed `GOMEMLIMIT` | A node whose live data nears it collects continuously, during an overload. Not built. |
+| A limit of 832 MiB, or 1.5 times the live heap and stacks if that is more, updated each second | Chosen. |
+
+Five nodes with 8 shards shared a busy machine. Two of them got 3,000/s and 40 monitors for 16 s, and two others were paused after 4 s.
+A test build **retained an extra allocation in place of an old node's caches**. The two loaded nodes differed only in the limit, and changed sides between runs.
+
+| Extra MiB | Most live MiB | Peak resident MiB, no limit | With the limit | CPU seconds, no limit | With the limit |
+|---|---|---|---|---|---|
+| 300 | 455 to 474 | 862, 873 | 766, 760 | 25.1, 23.5 | 24.4, 27.5 |
+| 400 | 561 to 581 | 1,116, 1,146, 1,061 | 837, 852, 802 | 23.6, 23.4, 24.1 | 21.5, 24.1, 25.2 |
+| 900 | 1,090 | 1,922 | 1,495 | 22.2 | 25.5 |
+
+The limit raised the number of collections from 11 to 13 or 14. The extra allocation has no pointers, so real caches make each collection
+cost more. The limit is soft: with more than about 650 MiB live, a node exceeds 1 GB.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -21,6 +22,12 @@ const (
 	idleCheckInterval      = 10 * time.Second
 	// maxIdleGarbageBytes is the allocation after which an idle node collects.
 	maxIdleGarbageBytes = 8 << 20
+
+	// minMemoryLimitBytes leaves room within 1 GB for the program's text.
+	minMemoryLimitBytes = 832 << 20
+	// Each change of the limit stops the world, so it changes in steps.
+	memoryLimitStepBytes = 16 << 20
+	memoryLimitInterval  = time.Second
 )
 
 // manageHeap holds the ballast, and returns the garbage that it permits to the
@@ -41,4 +48,26 @@ func manageHeap(ctx context.Context) {
 		}
 		bytesAtCheck = allocatedBytes
 	}
+}
+
+// limitMemory keeps the runtime's soft memory limit current, unless GOMEMLIMIT sets it.
+// Without a limit, garbage doubles the heap. See journal/soak.md.
+func limitMemory(ctx context.Context) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for previousLimit := int64(0); wait.Sleep(ctx, memoryLimitInterval); {
+		metrics.Read(samples)
+		if limit := computeMemoryLimit(samples[0].Value.Uint64() + samples[1].Value.Uint64()); limit != previousLimit {
+			debug.SetMemoryLimit(limit)
+			previousLimit = limit
+		}
+	}
+}
+
+// computeMemoryLimit rises with liveBytes, since a fixed limit would make a node
+// that needs more collect continuously.
+func computeMemoryLimit(liveBytes uint64) int64 {
+	return int64(max(minMemoryLimitBytes, (liveBytes+liveBytes/2)/memoryLimitStepBytes*memoryLimitStepBytes))
 }

@@ -43,6 +43,7 @@ func Serve(ctx context.Context, options Options) error {
 		options.FS = vfs.Default
 	}
 	go manageHeap(ctx)
+	go limitMemory(ctx)
 	earliestRestart := time.After(minRestartInterval)
 
 	n, err := loadNode(options)
