@@ -77,8 +77,30 @@ stayed only because it removes a feedback loop. The next series alternated:
    to 100 ms. This layout was not measured again, and the queries are only the suspected cause.
 3. Signing moved to larger machines, and each shard got 400,000 entries. That gave the documented figures.
 
-Unsealed tiles remain a weak point. They travel uncompressed, a slow read is hedged after 50 ms without a budget, and a member does not
-limit them. Many read nodes that fetch one shard's tail at once can therefore saturate small members.
+In those logs 98% of the entries were sealed, so unsealed tiles do not explain the 67% of linear scaling.
+
+## Unsealed tiles
+
+They traveled uncompressed, and a read was hedged after a fixed 50 ms. To measure that, 20 nodes each read the same 64 full tiles, four at a time,
+from five members that were pinned to one core. All were processes with `GOMAXPROCS=1` on a shared machine at a load average near 30, so
+the bytes are reliable and the times are not. The variants alternated. Figures are sums over the processes; the clients received 195 MB.
+
+| Variant | Members sent, MB | Members' CPU, s | Readers' CPU, s |
+|---|---|---|---|
+| Before | 1,448, 1,678, 1,506 | 5.6, 7.2, 5.9 | 13.0, 15.0, 10.6 |
+| Hedge after four times the mean latency, as for segments | 701, 716, 723 | 2.7, 4.4, 3.8 | 9.0, 10.6, 9.5 |
+| The member compresses a full tile once, and caches it | 330, 380, 426 | 2.1, 3.3, 5.1 | 4.6, 5.2, 7.6 |
+| Both | 204, 201, 202 | 2.5, 1.7, 2.1 | 4.5, 2.9, 3.5 |
+| Both, with one compression at a time (kept; run afterwards) | 202, 209, 205 | 1.6, 2.5, 2.3 | 2.6, 4.4, 4.6 |
+
+Hedging had more than doubled the load of members that were already saturated. Readers gain too, because they serve the member's gzip bytes unchanged.
+A reader asks for compression in an optional field. With old members and a new reader, and the reverse, six nodes served identical tiles.
+
+- The cost is up to 32 MiB per member, and 5 µs per entry that moves to the member even if one node reads the tile. Reads spread over
+  more tiles than the cache holds were not measured; they can use one core.
+- A budget of hedges per reader was not built: hundreds of readers multiply it. Nor was gRPC's compression, which would run for every response.
+- Partial tiles still travel uncompressed, since nearly every read has another width. With 200 tailing monitors at 400 entries/s, the members wrote 259 MB
+  before and 272 MB after, in one run of 8 s each, so that workload shows no gain. Sending only the entries that a reader lacks would be the next step.
 
 ## The run on 1,000 machines
 
