@@ -34,6 +34,8 @@ type follower struct {
 	source            *follower
 	copiedIssuerCount uint64
 	copiedChunkCount  int
+	// isCopying means that the last replication call is a copy.
+	isCopying bool
 
 	acceptedTimestamp, checkpointTimestamp ct.Timestamp
 	// pendingTime is when the first call since its last durable write was sent, or zero.
@@ -161,7 +163,7 @@ func (t *term) replicate(f *follower) {
 		t.extendPipeline(f)
 		return
 	}
-	f.replicationCount, f.sentTimestamp = 1, 0
+	f.replicationCount, f.sentTimestamp, f.isCopying = 1, 0, false
 	if !f.isBound {
 		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.replicationCount, err) })
 		return
@@ -174,11 +176,31 @@ func (t *term) replicate(f *follower) {
 	if len(batches) == 0 {
 		batches = []*batch{{start: t.head.Size, head: t.head}}
 	}
-	if f.nextSize == batches[0].start {
+	switch {
+	case f.nextSize == batches[0].start:
 		t.sendBatches(f, batches)
-	} else {
+	case t.isCopyDeferred(f):
+		f.replicationCount, f.pendingTime = 0, time.Time{}
+	default:
 		t.copyChunk(f, batches[0].start)
 	}
+}
+
+// isCopyDeferred keeps a returned member's catch-up from delaying commits. Unless a majority
+// needs f, its copy follows the first publication, and that of any other shard.
+func (t *term) isCopyDeferred(f *follower) bool {
+	holdsTail := func(name topology.NodeName) bool {
+		other := t.findFollower(name)
+		return other != nil && other != f && other.isBound && other.verifiedSize >= t.head.CommittedSize && other.verifiedSize >= t.adopted.Size &&
+			!t.machine.isSilent(name, standbyStagger)
+	}
+	isCopying := func(s *shard) bool {
+		return s.term != nil && slices.ContainsFunc(s.term.followers, func(other *follower) bool {
+			return other.name == f.name && other.isCopying && other.replicationCount > 0
+		})
+	}
+	isFirstCommit := !t.published.Exists() && t.env.Now().Sub(t.lastBatchTime) < crashTimeout
+	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || slices.ContainsFunc(t.machine.shards, isCopying))
 }
 
 // extendPipeline transfers further batches while f still writes the earlier ones.
@@ -235,6 +257,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 	if len(t.batches) > 0 && end == t.batches[0].start {
 		end = f.source.verifiedSize
 	}
+	f.isCopying = true
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
 	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
 		chunk := response.GetChunk()
