@@ -118,3 +118,23 @@ func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 		w.expectTakeoverWithin(250 * time.Millisecond)
 	}
 }
+
+func TestCatchUpFollowsFirstCommitAndReadsLocalMember(t *testing.T) {
+	w, a, _, c := startSchedule(t, 3)
+	readCount := 0
+	w.network.intercept = func(m message) bool {
+		if m.request.GetReadTail() != nil {
+			readCount++
+			w.expect(a.getStatus().IsServing, "the copy to follow the first commit")
+			w.expect(m.to == a, "the local member as the source")
+		}
+		return false
+	}
+	for range 10 {
+		c.crash()
+		w.expectReceipts(3)
+		c.start()
+		w.runFor(time.Second)
+	}
+	w.expect(readCount >= 10, "a copy after each return")
+}

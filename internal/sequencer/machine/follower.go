@@ -33,6 +33,7 @@ type follower struct {
 	// into the issuers of that source.
 	source            *follower
 	copiedIssuerCount uint64
+	hasHadSource      bool
 	copiedChunkCount  int
 	// isCopying means that the last replication call is a copy.
 	isCopying bool
@@ -252,6 +253,11 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			return
 		}
 		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
+		// The local member saves a round trip. Later choices are random, in case it is faulty.
+		if local := t.findFollower(t.machine.Name); !f.hasHadSource && slices.Contains(sources, local) {
+			f.source = local
+		}
+		f.hasHadSource = true
 	}
 	// The oldest retained batch may be freed during the copy, so aim beyond it.
 	if len(t.batches) > 0 && end == t.batches[0].start {
