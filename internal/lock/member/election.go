@@ -1,11 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,16 +39,22 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 	// The election outlives the transaction that started it, whose caller may try another member.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	term, committedIndex, leader := current.Server.Term(), current.Server.CommittedIndex(), current.Server.Cluster().Member(current.Server.Leader())
+	term, leader := current.Server.Term(), current.Server.Cluster().Member(cmp.Or(current.Server.Leader(), types.ID(current.lastLeaderID.Load())))
 	if leader == nil || current.isLeader() {
 		return
 	}
+	// The last messages of a failed leader arrive within stallTimeout. One that commits later is only slow.
+	committedIndexes := make(chan uint64, 1)
+	timer := time.AfterFunc(stallTimeout, func() { committedIndexes <- current.Server.CommittedIndex() })
 	candidates := m.listCandidates(ctx, current.listVoters(), leader)
+	if !timer.Stop() && <-committedIndexes < current.Server.CommittedIndex() && current.Server.Leader() == leader.ID {
+		return
+	}
 	// A candidate whose log is behind loses, and raises the term by one. It can also depose
 	// a leader that has not committed yet, so a second, slower round follows. The first term
 	// is a new one, because Raft otherwise ignores the request during its own pre-vote.
 	for i, name := range slices.Repeat(candidates, 2) {
-		if current.Server.CommittedIndex() > committedIndex {
+		if current.Server.Term() > term { // It is the term of the last applied entry.
 			return
 		}
 		if elected := current.Server.Leader(); elected == 0 || elected == leader.ID {

@@ -38,6 +38,7 @@ type instance struct {
 	foundingTime, voterTime time.Time
 	rewriteTime             time.Time
 	lastLeaderTime          atomic.Pointer[time.Time]
+	lastLeaderID            atomic.Uint64
 	// isOpen is set once a majority of the lock nodes votes in the cluster. Until
 	// then a write would be on too few disks, and another founder might be at work.
 	isOpen atomic.Bool
@@ -172,6 +173,7 @@ func (i *instance) listVoters() []*membership.Member {
 func (i *instance) refreshState(majority int) {
 	if i.hasLeader() {
 		i.lastLeaderTime.Store(new(time.Now()))
+		i.lastLeaderID.Store(i.Server.Lead())
 	}
 	if len(i.listVoters()) >= majority {
 		i.isOpen.Store(true)
