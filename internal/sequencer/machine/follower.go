@@ -139,7 +139,7 @@ func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
 		t.observe(report.Promised, report.Head)
 		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, t.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
-			if t.adopted.Exists() && report.Head.TreeHead == t.adopted.TreeHead && report.Head.Checksum == t.adopted.Checksum {
+			if f.mismatchCount == 0 && t.adopted.Exists() && report.Head.TreeHead == t.adopted.TreeHead && report.Head.Checksum == t.adopted.Checksum {
 				f.verifiedSize, f.nextSize = t.adopted.Size, t.adopted.Size // It answered after the quorum, and needs no copy.
 			}
 		}

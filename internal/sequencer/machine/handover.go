@@ -69,7 +69,7 @@ func (t *term) hasUnboundMember() bool {
 // findSuccessor returns the first other standby that seems to work, or "".
 func (s *shard) findSuccessor() topology.NodeName {
 	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
-		if _, isFailing := s.machine.getFailureDuration(name); name != s.machine.Name && !isFailing {
+		if name != s.machine.Name && !s.machine.isSilent(name, silenceTimeout) {
 			return name
 		}
 	}

@@ -154,6 +154,9 @@ func (t *term) claimEpoch() error {
 		if t.record, err = t.observeRecord(encoded); err != nil {
 			return err
 		}
+		if t.record.Exists() && t.record.Epoch == previous && next.Head.IsAfter(t.record.Head) {
+			t.logger.Error("the lock was rolled back; rolling it forward", "lock_size", t.record.Head.Size, "committed_size", next.Head.Size)
+		}
 		// Within the previous epoch, its sequencer has merely committed again.
 		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
 			return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
