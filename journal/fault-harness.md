@@ -72,11 +72,3 @@ The first run with the embedded lock violated no safety check, and hit two liven
 - `cold-starts --count 50 --seed 85` exited with 75 of 856,235 submissions unanswered. For the one traced in the record, the
   client's exponential backoff had placed its attempts in later total outages, until it gave up after 60 s; all 75 ended
   on a refused connection. The history verified. The harness still reports that as a failure.
-
-## The upgrade test failed once on 2 cores (open)
-
-At `56c4bc3`, with `e2e/deploy` pinned to 2 cores, `TestRollingUpgradeAndRevert` counted 38 refusals. Its history verified. Takeovers
-took up to 0.7 s in that run, so the guess was load shedding caused by the parallel Chromium test. That did not reproduce: the test passed once beside
-Chromium, three times alone, and twice with the Chromium test made serial. The cause is unknown, and the tests are unchanged.
-An independent review rejected the serial variant, because it could hide a fault that needs contention. The next step is to log each refusal's
-cause: `queue_delay` would mean shedding, and any other a fault in the handover.

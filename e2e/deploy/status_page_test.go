@@ -50,9 +50,9 @@ func (page browserPage) waitForText(selector, pattern string) {
 	}))
 }
 
+// This test is serial, because Chromium's startup starves other clusters on 2 cores.
 func TestStatusPageShowsFailover(t *testing.T) {
 	requireProgram(t, "chromium")
-	t.Parallel()
 	cluster := startCluster(t, 2)
 	sequencer := findSequencer(t, cluster.Nodes)
 	survivors := cluster.Exclude(sequencer)

@@ -1,0 +1,29 @@
+# Intermittent test failures
+
+## HTTP/2 shutdown: a fault in the server
+
+`TestShutdownWaitsForRequestsInProgress` failed once under the race detector: the client got GOAWAY and no response. The first guess was that
+fasthttp had closed the connection as idle, but it does not track HTTP/2 connections.
+
+Each HTTP/2 connection is passed to `http.Server.Serve` by a listener that returns it once. If `Shutdown` began before the second `Accept`, `Serve`
+returned `ErrServerClosed`, which was taken to mean that the connection had been refused. A delay of 200 ms in that `Accept` reproduced the
+failure. The server now tests whether the connection was accepted, and passes with the same delay.
+
+## The upgrade test: starved by another test
+
+With `e2e/deploy` pinned to 2 cores, `TestRollingUpgradeAndRevert` once counted 38 refusals. The guess was contention with the parallel Chromium
+test. An independent review rejected making that test serial, as the cause was unproven and the change could hide a fault in the handover.
+
+With other work on the same cores (load average 27 to 53), the failure reproduced. A control run kept the load and the assertion, but restarted no node:
+
+| Variant | Refusals in six runs | Longest write gap, s |
+|---|---|---|
+| Restarts, beside Chromium | 33, 0, 212, 2, 0, 89 | 1.42 |
+| **No restarts**, beside Chromium | 0, 54, 248, 0, 0, 0 | 2.91 |
+| Restarts, alone | 0, 0, 0, 0, 0, 0 | 0.46 |
+
+Six more runs alone passed at load averages of up to 81. While Chromium started, the three nodes together got 0.27 to 0.44 cores; afterwards they used
+0.9 to 1.5. Most refusals were HAProxy's timeouts, not `queue_delay`, so the expectation that any other cause would prove a fault in the handover was wrong.
+
+The assertion therefore measured the neighboring test. The Chromium test is now serial. The upgrade test keeps its workload, its limit of zero
+refusals and its other parallel neighbors, and logs each failed attempt.
