@@ -22,8 +22,13 @@ With other work on the same cores (load average 27 to 53), the failure reproduce
 | **No restarts**, beside Chromium | 0, 54, 248, 0, 0, 0 | 2.91 |
 | Restarts, alone | 0, 0, 0, 0, 0, 0 | 0.46 |
 
-Six more runs alone passed at load averages of up to 81. While Chromium started, the three nodes together got 0.27 to 0.44 cores; afterwards they used
+Seven earlier runs beside Chromium had 0, 446, 62, 0, 59, 477 and 99 refusals, with a gap of up to 3.97 s. Six more alone had none, at load averages of
+up to 81 and with gaps of up to 1.03 s. So 9 of 13 runs failed with restarts and 2 of 6 without, which does not show that restarts add nothing.
+In both variants HAProxy also closed up to 27 client connections without a response, for a reason that was not established.
+
+While Chromium started, the three nodes together got 0.27 to 0.44 cores; afterwards they used
 0.9 to 1.5. Most refusals were HAProxy's timeouts, not `queue_delay`, so the expectation that any other cause would prove a fault in the handover was wrong.
 
 The assertion therefore measured the neighboring test. The Chromium test is now serial. The upgrade test keeps its workload, its limit of zero
-refusals and its other parallel neighbors, and logs each failed attempt.
+refusals and its other parallel neighbors, and logs each failed attempt. A second independent review accepted that as equally strict. The whole package
+then passed 4 of 4 times on 2 cores, at a load average of 25 to 30.
