@@ -44,7 +44,7 @@ func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration
 		}
 		err = errors.Join(err, b.setStalled(false))
 		// This process's first collection after the stall shrinks the stacks of all retrying
-		// clients. That stops the schedule and the proxies between the nodes for about 200 ms.
+		// clients. That delays its requests and responses by about 200 ms.
 		percent := debug.SetGCPercent(-1)
 		restoreCollection = func() { debug.SetGCPercent(percent) }
 		return err
