@@ -73,6 +73,8 @@ type Options struct {
 	RecordFile string
 	// Progress, if set, receives one line per second.
 	Progress io.Writer
+	// Retries, if set, tracks the submissions that are being retried.
+	Retries *RetryTracker
 	// OnStart, if set, is called when the schedule starts. It must not block.
 	OnStart func(start time.Time)
 }

@@ -26,6 +26,10 @@ func (r *run) submit(ctx context.Context, s *submission) {
 	policy := retryPolicy{endpoint: s.firstEndpoint, endpointCount: len(r.logs[0].Endpoints)}
 	firstStart := time.Since(r.start)
 	deadline := firstStart + r.options.RetryTimeout
+	retries := r.options.Retries
+	if retries != nil {
+		defer retries.removeSubmission(s)
+	}
 	for {
 		timeout := r.options.AttemptTimeout
 		if policy.endpointCount == 1 {
@@ -34,6 +38,9 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		event := r.sendAttempt(s, policy.endpoint, timeout)
 		r.statistics.addAttempt(s, event)
 		if event.Receipt == nil && !event.IsFinalError() {
+			if retries != nil {
+				retries.addSubmission(s, r.start.Add(firstStart))
+			}
 			if delay := policy.planRetry(event); delay < deadline-event.End && wait.Sleep(ctx, delay) {
 				r.recordEvent(event)
 				continue

@@ -28,6 +28,8 @@ type Fault struct {
 	Seed uint64
 }
 
+func (fault Fault) isColdStart() bool { return fault.Kind == ColdStart }
+
 // Round is a set of concurrent faults. It injects them, waits for writes on all
 // other nodes, holds, removes the causes, and waits until every node is ready.
 type Round struct {
@@ -62,7 +64,7 @@ func PlanRandomFaults(seed uint64, nodeCount, faultCount int, kinds []Kind) ([]R
 			}
 			round.Faults = append(round.Faults, fault)
 		}
-		if index := slices.IndexFunc(round.Faults, func(fault Fault) bool { return fault.Kind == ColdStart }); index >= 0 {
+		if index := slices.IndexFunc(round.Faults, Fault.isColdStart); index >= 0 {
 			round.Faults = round.Faults[index : index+1] // It uses the whole fault tolerance.
 		} else if random.IntN(longHoldOdds) == 0 {
 			round.Hold = longHold

@@ -38,22 +38,31 @@ type Options struct {
 type runner struct {
 	cluster   *harness.Cluster
 	snapshots map[*harness.Node]*disk.Snapshot // the latest of each node
+	retries   load.RetryTracker
 }
 
 // Run executes the rounds under load and verifies the history. If only the
 // verification fails, it returns the report with the error.
 func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Report, error) {
+	run := &runner{cluster: cluster, snapshots: map[*harness.Node]*disk.Snapshot{}}
+	options.Load.Retries = &run.retries
 	traffic, err := cluster.StartLoad(ctx, options.Load)
 	if err != nil {
 		return nil, err
 	}
-	run := &runner{cluster: cluster, snapshots: map[*harness.Node]*disk.Snapshot{}}
 	report := &Report{traffic: traffic}
 	// Timed rounds start just after a boundary of the load's per-second series.
 	next := time.Now().Add(time.Second + 100*time.Millisecond)
+	var lastColdStartEnd time.Time
 	for index, round := range options.Rounds {
 		if err := sleepUntil(ctx, next); err != nil {
 			return nil, err
+		}
+		isColdStart := slices.ContainsFunc(round.Faults, Fault.isColdStart)
+		if isColdStart {
+			if err := run.waitForRetries(ctx, func() time.Time { return time.Now().Add(-maxRetryAgeAtColdStart) }); err != nil {
+				return nil, fmt.Errorf("before round %d: %w", index+1, err)
+			}
 		}
 		start := time.Now()
 		if options.MoveToLockLeader {
@@ -69,8 +78,15 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 			index+1, len(options.Rounds), event, event.WriteDelay.Seconds(), event.ReadyDelay.Seconds())
 		report.Events = append(report.Events, event)
 		next = start.Add(round.MinDuration)
+		if isColdStart {
+			lastColdStartEnd = time.Now()
+		}
 	}
 	if err := sleepUntil(ctx, next); err != nil {
+		return nil, err
+	}
+	// A backoff from consecutive cold starts can exceed the load's DrainTimeout.
+	if err := run.waitForRetries(ctx, func() time.Time { return lastColdStartEnd }); err != nil {
 		return nil, err
 	}
 	if report.Load, err = traffic.Stop(); err != nil {
