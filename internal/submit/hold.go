@@ -4,37 +4,55 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/refusal"
 )
 
-// maxHeldInStall exceeds a healthy node's requests in flight at the peak rate, so that a
-// load balancer that counts connections does not prefer a node that refuses.
-const maxHeldInStall = 256
+const (
+	// maxHeldInStall exceeds a healthy node's requests in flight at the peak rate, so that a
+	// load balancer that counts connections does not prefer a node that refuses.
+	maxHeldInStall = 256
+	// After a stall, the refused clients retry at several times the usual rate. For
+	// recoveryPeriod, a node admits only enough entries at once to keep its processors busy.
+	maxAdmittedInRecovery = 512
+	recoveryPeriod        = 5 * time.Second
+)
 
-var errStalled = refusal.SequencerUnavailable.Errorf("the sequencer has not answered for over %s, and %d requests already wait for it", holdTimeout, maxHeldInStall)
+var (
+	errStalled    = refusal.SequencerUnavailable.Errorf("the sequencer has not answered for over %s, and %d requests already wait for it", holdTimeout, maxHeldInStall)
+	errRecovering = refusal.SequencerOverloaded.Errorf("the shard is recovering from a stall: entries in flight exceed the limit for this request's priority")
+)
 
 // holdLimiter is a shard's circuit breaker. Holding every request hides a takeover. In a
 // longer stall it only builds a backlog that delays the recovery, so then just enough
 // are held to detect the end. See journal/stall-recovery.md.
 type holdLimiter struct {
 	mutex sync.Mutex
-	// heldCount counts verified entries only, so invalid chains cannot cause refusals.
-	heldCount int
+	// heldCount counts the admitted entries that are verified, so invalid chains cannot simulate a stall.
+	admittedCount, heldCount int
 	// progressAt is the later of the sequencer's last answer and the last time at which heldCount was 0.
 	progressAt time.Time
+	// stalledAt is the time of the last errStalled.
+	stalledAt time.Time
 }
 
-// checkLimit returns errStalled if a new entry must be refused.
-func (l *holdLimiter) checkLimit() error {
+// admitEntry refuses a new entry, or counts it until releaseEntry.
+func (l *holdLimiter) admitEntry(priority admission.Priority) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.heldCount >= maxHeldInStall && time.Since(l.progressAt) > holdTimeout {
+	switch {
+	case l.heldCount >= maxHeldInStall && time.Since(l.progressAt) > holdTimeout:
+		l.stalledAt = time.Now()
 		return errStalled
+	case l.admittedCount >= maxAdmittedInRecovery*memoryLimitPercents[priority]/100 && time.Since(l.stalledAt) < recoveryPeriod:
+		return errRecovering
 	}
+	l.admittedCount++
 	return nil
 }
 
-func (l *holdLimiter) addRequest() {
+// holdEntry records that an admitted entry now waits for the sequencer.
+func (l *holdLimiter) holdEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.heldCount++; l.heldCount == 1 {
@@ -42,10 +60,12 @@ func (l *holdLimiter) addRequest() {
 	}
 }
 
-func (l *holdLimiter) removeRequest() {
+func (l *holdLimiter) releaseEntry(isHeld bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.heldCount--
+	if l.admittedCount--; isHeld {
+		l.heldCount--
+	}
 }
 
 func (l *holdLimiter) recordAnswer() {

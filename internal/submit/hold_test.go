@@ -56,6 +56,7 @@ func TestLongStallLimitsHeldRequests(t *testing.T) {
 		h := &Handler{index: backend, sequencer: backend, processors: newProcessorQueue(), shards: map[ct.ShardName]*shardState{signer.Name: shard}}
 		shard.submissions.shard, shard.submissions.send = signer.Name, h.forwardBatch
 		var requests sync.WaitGroup
+		priority := priorityPrecertificate
 		startRequests := func(count int, expectedErr error, expectedDuration time.Duration) {
 			for range count {
 				parsed := testutil.Must(validator.Parse([][]byte{leaf.DER, issuer.Chain[0]}, false, policy))
@@ -63,7 +64,7 @@ func TestLongStallLimitsHeldRequests(t *testing.T) {
 					start := time.Now()
 					ctx, cancel := context.WithTimeout(t.Context(), holdTimeout)
 					defer cancel()
-					pending := submission{handler: h, shard: shard, clientContext: t.Context(), priority: priorityCertificate, parsed: parsed}
+					pending := submission{handler: h, shard: shard, clientContext: t.Context(), priority: priority, parsed: parsed}
 					_, err := pending.obtainReceipt(ctx)
 					assert.ErrorIs(t, err, expectedErr)
 					assert.Equal(t, expectedDuration, time.Since(start))
@@ -84,10 +85,19 @@ func TestLongStallLimitsHeldRequests(t *testing.T) {
 		startRequests(2, errStalled, 0)
 		requests.Wait()
 
-		// A sequencer that is slow but answers causes no refusal.
+		// The recovery is limited too, by priority.
 		close(backend.resumed)
+		startRequests(maxAdmittedInRecovery-1, nil, holdTimeout/2)
+		priority = priorityCertificate
+		startRequests(1, errRecovering, 0)
+		priority = priorityPrecertificate
+		startRequests(1, nil, holdTimeout/2)
+		startRequests(1, errRecovering, 0)
+		time.Sleep(recoveryPeriod)
+
+		// A sequencer that is slow but answers causes no refusal.
 		for range 5 {
-			startRequests(maxHeldInStall, nil, holdTimeout/2)
+			startRequests(maxHeldInStall+1, nil, holdTimeout/2)
 			time.Sleep(holdTimeout / 3)
 		}
 		requests.Wait()

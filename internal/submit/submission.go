@@ -39,9 +39,9 @@ type submission struct {
 	parsed        *chain.Submission
 
 	// miss is valid while isMiss, and forwarded once isVerified.
-	miss               dedup.Result
-	forwarded          sequencer.Submission
-	isMiss, isVerified bool
+	miss                           dedup.Result
+	forwarded                      sequencer.Submission
+	isMiss, isAdmitted, isVerified bool
 }
 
 // receipt is an entry that a published checkpoint contains.
@@ -54,8 +54,8 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
-	if s.isVerified {
-		s.shard.held.removeRequest()
+	if s.isAdmitted {
+		s.shard.held.releaseEntry(s.isVerified)
 	}
 	if err != nil || logged.signature != nil {
 		return logged, err
@@ -116,13 +116,14 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		s.miss, s.isMiss = found, true
 	}
 	if !s.isVerified {
-		if err := s.shard.held.checkLimit(); err != nil {
+		if err := s.shard.held.admitEntry(s.priority); err != nil {
 			return receipt{}, err
 		}
+		s.isAdmitted = true
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
 		}
-		s.shard.held.addRequest()
+		s.shard.held.holdEntry()
 	}
 	return s.forwardEntry(ctx)
 }
