@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -18,6 +18,8 @@ const (
 	// A fault begins after healthyPeriod, and traffic continues for recoveryPeriod after its end.
 	healthyPeriod  = 3 * time.Second
 	recoveryPeriod = 8 * time.Second
+	// clientCollectionDelay is within the 3 s in which latency may be high.
+	clientCollectionDelay = 2500 * time.Millisecond
 
 	memorySampleCount = 6
 )
@@ -33,7 +35,6 @@ func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration
 		return err
 	}
 	var residentMiB [memorySampleCount]int
-	restoreCollection := func() {}
 	result, err := b.runPhase(ctx, options, func(ctx context.Context) error {
 		wait.Sleep(ctx, healthyPeriod)
 		start := time.Now()
@@ -43,13 +44,12 @@ func (b *Benchmark) MeasureStall(ctx context.Context, retryTimeout time.Duration
 			residentMiB[i], err = b.readMaxResidentMiB()
 		}
 		err = errors.Join(err, b.setStalled(false))
-		// This process's first collection after the stall shrinks the stacks of all retrying
-		// clients. That delays its requests and responses by about 200 ms.
-		percent := debug.SetGCPercent(-1)
-		restoreCollection = func() { debug.SetGCPercent(percent) }
+		// The client's first collection after its retries shrinks thousands of stacks, and
+		// delays requests by about 200 ms. Later, that would count as the nodes' latency.
+		wait.Sleep(ctx, clientCollectionDelay)
+		runtime.GC()
 		return err
 	})
-	restoreCollection()
 	if err != nil {
 		return err
 	}
