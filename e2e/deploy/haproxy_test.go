@@ -64,6 +64,10 @@ func planSequencerFaults(kinds ...scenario.Kind) []scenario.Round {
 
 // startHAProxy runs the shipped configuration in front of handlers and returns its URL.
 func startHAProxy(t *testing.T, handlers ...http.HandlerFunc) string {
+	return startEditedHAProxy(t, strings.NewReplacer(), handlers...)
+}
+
+func startEditedHAProxy(t *testing.T, edits *strings.Replacer, handlers ...http.HandlerFunc) string {
 	var nodes []*harness.Node
 	for index, handler := range handlers {
 		server := httptest.NewServer(handler)
@@ -77,7 +81,7 @@ func startHAProxy(t *testing.T, handlers ...http.HandlerFunc) string {
 	require.NoError(t, err)
 	defer socket.Close()
 	configFile := filepath.Join(t.TempDir(), "haproxy.cfg")
-	require.NoError(t, os.WriteFile(configFile, []byte(harness.FormatHAProxyConfig("fd@3", nodes)), 0o600))
+	require.NoError(t, os.WriteFile(configFile, []byte(edits.Replace(harness.FormatHAProxyConfig("fd@3", nodes))), 0o600))
 	command := exec.CommandContext(t.Context(), requireProgram(t, "haproxy"), "-db", "-dW", "-f", configFile)
 	command.ExtraFiles, command.Stderr = []*os.File{socket}, t.Output()
 	require.NoError(t, command.Start())
@@ -131,6 +135,22 @@ func TestHAProxyRetriesSubmissionOnAnotherNode(t *testing.T) {
 	frozen, crashed, healthy := <-addresses, <-addresses, <-addresses
 	require.NotEqual(t, frozen, crashed)
 	require.NotEqual(t, crashed, healthy)
+}
+
+func TestHAProxyMakesOneLongAttemptDuringBacklog(t *testing.T) {
+	var attemptCount atomic.Int32
+	serve := func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			attemptCount.Add(1)
+			_, _ = io.Copy(io.Discard, request.Body)
+			<-request.Context().Done()
+		}
+	}
+	url := startEditedHAProxy(t, strings.NewReplacer("be_conn gt 2000", "be_conn gt 0"), serve, serve, serve)
+	start := time.Now()
+	require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", "{}"))
+	require.Greater(t, time.Since(start), 1500*time.Millisecond, "a node holds a request for up to 1.5 s")
+	require.EqualValues(t, 1, attemptCount.Load())
 }
 
 func TestHAProxyChecksWritesAndReadsSeparately(t *testing.T) {
