@@ -8,32 +8,36 @@ import (
 // RetryTracker holds the submissions that are pending after a failed attempt. The
 // zero value is ready for concurrent use.
 type RetryTracker struct {
-	mutex       sync.Mutex
-	firstStarts map[*submission]time.Time
+	mutex   sync.Mutex
+	pending map[*submission]attemptTimes
 }
 
-func (tracker *RetryTracker) addSubmission(s *submission, firstStart time.Time) {
+// attemptTimes holds the starts of the first attempt and of the latest failed one.
+type attemptTimes struct{ first, latestFailed time.Time }
+
+func (tracker *RetryTracker) recordFailure(s *submission, times attemptTimes) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	if tracker.firstStarts == nil {
-		tracker.firstStarts = map[*submission]time.Time{}
+	if tracker.pending == nil {
+		tracker.pending = map[*submission]attemptTimes{}
 	}
-	tracker.firstStarts[s] = firstStart
+	tracker.pending[s] = times
 }
 
 func (tracker *RetryTracker) removeSubmission(s *submission) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	delete(tracker.firstStarts, s)
+	delete(tracker.pending, s)
 }
 
-// CountStartedBefore returns the number of submissions whose first attempt preceded limit.
-func (tracker *RetryTracker) CountStartedBefore(limit time.Time) int {
+// CountPending returns the number of submissions whose first attempt started before
+// startLimit, and whose latest failed attempt started after failureLimit.
+func (tracker *RetryTracker) CountPending(startLimit, failureLimit time.Time) int {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	count := 0
-	for _, firstStart := range tracker.firstStarts {
-		if firstStart.Before(limit) {
+	for _, times := range tracker.pending {
+		if times.first.Before(startLimit) && times.latestFailed.After(failureLimit) {
 			count++
 		}
 	}

@@ -14,8 +14,9 @@ func TestRetryTrackerCoversFirstFailureToOutcome(t *testing.T) {
 	counts := make(chan int, 2)
 	f.addEndpoint(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
-			assert.Zero(t, tracker.CountStartedBefore(start))
-			if counts <- tracker.CountStartedBefore(time.Now()); len(counts) == 1 {
+			assert.Zero(t, tracker.CountPending(start, start))
+			assert.Zero(t, tracker.CountPending(time.Now(), time.Now()))
+			if counts <- tracker.CountPending(time.Now(), start); len(counts) == 1 {
 				serveStatus(http.StatusServiceUnavailable, "0")(writer, request)
 				return
 			}
@@ -26,5 +27,5 @@ func TestRetryTrackerCoversFirstFailureToOutcome(t *testing.T) {
 	f.options.Retries, f.options.DuplicateShare = tracker, 0
 	require.EqualValues(t, 1, f.runLoad().Receipts)
 	require.Equal(t, []int{0, 1}, []int{<-counts, <-counts})
-	require.Zero(t, tracker.CountStartedBefore(time.Now()))
+	require.Zero(t, tracker.CountPending(time.Now(), start))
 }

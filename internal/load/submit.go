@@ -39,7 +39,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		r.statistics.addAttempt(s, event)
 		if event.Receipt == nil && !event.IsFinalError() {
 			if retries != nil {
-				retries.addSubmission(s, r.start.Add(firstStart))
+				retries.recordFailure(s, attemptTimes{r.start.Add(firstStart), r.start.Add(event.Start)})
 			}
 			if delay := policy.planRetry(event); delay < deadline-event.End && wait.Sleep(ctx, delay) {
 				r.recordEvent(event)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"navarretrust.example/tilelog/internal/harness"
 )
 
@@ -14,13 +16,26 @@ import (
 // starts still follow each other directly. See journal/fault-harness.md.
 const maxRetryAgeAtColdStart = 20 * time.Second
 
-// waitForRetries waits until no submission that started before getLimit() is being retried.
-func (run *runner) waitForRetries(ctx context.Context, getLimit func() time.Time) error {
+// waitForOldRetries waits until no retried submission is older than maxRetryAgeAtColdStart.
+func (run *runner) waitForOldRetries(ctx context.Context) error {
+	return harness.WaitUntil(ctx, func() error { return run.checkAnswered(time.Now().Add(-maxRetryAgeAtColdStart)) })
+}
+
+// waitForLastBackoffs follows the last round. It lets submissions from before startLimit
+// exceed drainTimeout only if no attempt of theirs has failed since that round.
+func (run *runner) waitForLastBackoffs(ctx context.Context, startLimit time.Time, drainTimeout time.Duration) error {
+	recovered := time.Now()
 	return harness.WaitUntil(ctx, func() error {
-		limit := getLimit()
-		if count := run.retries.CountStartedBefore(limit); count > 0 {
-			return fmt.Errorf("%d submissions from before %s are still pending %v after all nodes recovered", count, limit.Format(logTimeLayout), harness.RecoveryTimeout)
+		if count := run.retries.CountPending(startLimit, recovered); count > 0 && time.Since(recovered) > drainTimeout {
+			return backoff.Permanent(fmt.Errorf("%d submissions failed after the last round, and had no receipt within %v", count, drainTimeout))
 		}
-		return nil
+		return run.checkAnswered(startLimit)
 	})
+}
+
+func (run *runner) checkAnswered(startLimit time.Time) error {
+	if count := run.retries.CountPending(startLimit, time.Time{}); count > 0 {
+		return fmt.Errorf("%d submissions from before %s are still pending, although all nodes are ready", count, startLimit.Format(logTimeLayout))
+	}
+	return nil
 }

@@ -60,7 +60,7 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 		}
 		isColdStart := slices.ContainsFunc(round.Faults, Fault.isColdStart)
 		if isColdStart {
-			if err := run.waitForRetries(ctx, func() time.Time { return time.Now().Add(-maxRetryAgeAtColdStart) }); err != nil {
+			if err := run.waitForOldRetries(ctx); err != nil {
 				return nil, fmt.Errorf("before round %d: %w", index+1, err)
 			}
 		}
@@ -86,7 +86,7 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 		return nil, err
 	}
 	// A backoff from consecutive cold starts can exceed the load's DrainTimeout.
-	if err := run.waitForRetries(ctx, func() time.Time { return lastColdStartEnd }); err != nil {
+	if err := run.waitForLastBackoffs(ctx, lastColdStartEnd, options.Load.DrainTimeout); err != nil {
 		return nil, err
 	}
 	if report.Load, err = traffic.Stop(); err != nil {
