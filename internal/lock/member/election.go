@@ -13,7 +13,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/lock/lockpb"
 	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 // Raft's own election starts after a random 400 to 800 ms, and takes as long again
@@ -25,8 +24,8 @@ const (
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
 	// With stallTimeout it equals the shortest silence after which Raft replaces a leader.
 	probeTimeout = 300 * time.Millisecond
-	// campaignTimeout is how long each candidate has before the next one is asked.
-	campaignTimeout = 100 * time.Millisecond
+	// campaignTimeout is how long the first candidate has before the next one is asked.
+	campaignTimeout = 150 * time.Millisecond
 )
 
 // replaceFailedLeader makes one voter at a time campaign, if a majority cannot reach
@@ -50,24 +49,29 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 	if !timer.Stop() && <-committedIndexes < current.Server.CommittedIndex() && current.Server.Leader() == leader.ID {
 		return
 	}
-	// A candidate whose log is behind loses, and raises the term by one. It can also depose
-	// a leader that has not committed yet, so a second, slower round follows. The first term
-	// is a new one, because Raft otherwise ignores the request during its own pre-vote.
-	for i, name := range slices.Repeat(candidates, 2) {
-		if current.Server.Term() > term { // It is the term of the last applied entry.
-			return
-		}
-		if elected := current.Server.Leader(); elected == 0 || elected == leader.ID {
+	runCampaigns(2*len(candidates), func(i int) (isDone bool) {
+		// Term is that of the last applied entry, so it grows only when a new leader commits.
+		isDone = current.Server.Term() > term
+		if elected := current.Server.Leader(); !isDone && (elected == 0 || elected == leader.ID) {
+			// The first term is a new one, because Raft otherwise ignores the request during its own pre-vote.
 			request := &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i), FailedTerm: term}
-			go m.peers.newClient(name).Campaign(ctx, request) //nolint:errcheck // The next candidate follows any failure.
+			go m.peers.newClient(candidates[i%len(candidates)]).Campaign(ctx, request) //nolint:errcheck // The next candidate follows any failure.
 		}
-		wait.Sleep(ctx, campaignTimeout<<(i/len(candidates)))
+		return isDone
+	})
+}
+
+// runCampaigns calls campaign up to count times, until it reports isDone. A candidate whose
+// log is behind loses, and every campaign aborts the previous one, so each gets more time.
+func runCampaigns(count int, campaign func(index int) (isDone bool)) {
+	for i := 0; i < count && !campaign(i); i++ {
+		time.Sleep(time.Duration(i+1)*campaignTimeout)
 	}
 }
 
 // listCandidates returns the sorted voters that fail to reach leader, or nil unless they are a majority.
 func (m *Member) listCandidates(ctx context.Context, voters []*membership.Member, leader *membership.Member) []topology.NodeName {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout+campaignTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+stallTimeout)
 	defer cancel()
 	candidates := make([]topology.NodeName, len(voters))
 	var probes sync.WaitGroup
