@@ -240,12 +240,20 @@ func TestSupersededOriginalFormsNoQuorumWithLaggingMember(t *testing.T) {
 // B promises C's epoch and rolls back, and A recovers it in a lower epoch before C's
 // fence reaches a second member.
 func TestPromiseLostDuringFenceDoesNotCount(t *testing.T) {
+	t.Run("C knows the new boot", func(t *testing.T) { runLostPromiseSchedule(t, true) })
+	t.Run("only the second fence reveals it", func(t *testing.T) { runLostPromiseSchedule(t, false) })
+}
+
+func runLostPromiseSchedule(t *testing.T, deliversBindings bool) {
 	w, a, b, c := startSchedule(t, 4)
 	slow := w.hosts[3]
 	snapshot := b.snapshotDisk()
 	record := testutil.Must(protocol.ParseLockRecord(w.lock.value))
 	slow.staleLock = &lock{value: protocol.NewLockRecord(getSigner(), protocol.Epoch{Counter: 10}, record.Head).Encoded}
-	held := w.holdMessages(func(m message) bool { return m.from == slow && (m.to != b || m.request.GetPoll() != nil) })
+	held := w.holdMessages(func(m message) bool {
+		return m.from == slow && (m.to != b || m.request.GetPoll() != nil) ||
+			!deliversBindings && m.from != slow && m.to == c && len(m.request.GetFence().GetBindings()) > 0
+	})
 	w.network.onResponse = func(m message, _ *protocolpb.Response) {
 		if m.from == slow && m.request.GetFence() != nil {
 			w.network.onResponse = nil
@@ -253,10 +261,14 @@ func TestPromiseLostDuringFenceDoesNotCount(t *testing.T) {
 		}
 	}
 	slow.process.machine.TakeOver(shardName, protocol.Epoch{Counter: 10}, func(error) {})
-	w.expectReceipts(4)
+	if deliversBindings {
+		w.expectReceipts(4)
+	} else {
+		w.obtainReceipts(4, 500*time.Millisecond)
+	}
 	w.setPartition(true, c, a, b)
 	w.setPartition(true, slow, a)
-	*held = slices.DeleteFunc(*held, func(m message) bool { return m.to != c })
+	*held = slices.DeleteFunc(*held, func(m message) bool { return m.from != slow || m.to != c })
 	w.releaseMessages(held)
 	w.runFor(200 * time.Millisecond)
 	w.expect(c.getStatus().Epoch.Counter == 11 && c.getReplica().Head().Epoch.Counter < 11, "C to promise epoch 11, which adopts no tail")
