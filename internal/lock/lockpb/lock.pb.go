@@ -444,10 +444,11 @@ func (x *ProbeResponse) GetHasFailed() bool {
 type CampaignRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RaftTerm uint64                 `protobuf:"varint,1,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
-	// The term of the leader that has failed. Earlier releases leave it zero.
-	FailedTerm    uint64 `protobuf:"varint,2,opt,name=failed_term,json=failedTerm,proto3" json:"failed_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The term and member ID of the leader that has failed. Earlier releases leave them zero.
+	FailedTerm     uint64 `protobuf:"varint,2,opt,name=failed_term,json=failedTerm,proto3" json:"failed_term,omitempty"`
+	FailedLeaderId uint64 `protobuf:"fixed64,3,opt,name=failed_leader_id,json=failedLeaderId,proto3" json:"failed_leader_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CampaignRequest) Reset() {
@@ -490,6 +491,13 @@ func (x *CampaignRequest) GetRaftTerm() uint64 {
 func (x *CampaignRequest) GetFailedTerm() uint64 {
 	if x != nil {
 		return x.FailedTerm
+	}
+	return 0
+}
+
+func (x *CampaignRequest) GetFailedLeaderId() uint64 {
+	if x != nil {
+		return x.FailedLeaderId
 	}
 	return 0
 }
@@ -564,11 +572,12 @@ const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\".\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x01 \x01(\bR\thasFailed\"O\n" +
+	"has_failed\x18\x01 \x01(\bR\thasFailed\"y\n" +
 	"\x0fCampaignRequest\x12\x1b\n" +
 	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x1f\n" +
 	"\vfailed_term\x18\x02 \x01(\x04R\n" +
-	"failedTerm\"\x12\n" +
+	"failedTerm\x12(\n" +
+	"\x10failed_leader_id\x18\x03 \x01(\x06R\x0efailedLeaderId\"\x12\n" +
 	"\x10CampaignResponse2\xf2\x02\n" +
 	"\x06Member\x12D\n" +
 	"\tGetStatus\x12\x1e.tilelog.lock.v1.StatusRequest\x1a\x17.tilelog.lock.v1.Status\x12C\n" +

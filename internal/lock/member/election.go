@@ -52,9 +52,9 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 	runCampaigns(2*len(candidates), func(i int) (isDone bool) {
 		// Term is that of the last applied entry, so it grows only when a new leader commits.
 		isDone = current.Server.Term() > term
-		if elected := current.Server.Leader(); !isDone && (elected == 0 || elected == leader.ID) {
+		if !isDone && !current.hasLeaderOtherThan(uint64(leader.ID)) {
 			// The first term is a new one, because Raft otherwise ignores the request during its own pre-vote.
-			request := &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i), FailedTerm: term}
+			request := &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i), FailedTerm: term, FailedLeaderId: uint64(leader.ID)}
 			go m.peers.newClient(candidates[i%len(candidates)]).Campaign(ctx, request) //nolint:errcheck // The next candidate follows any failure.
 		}
 		return isDone
@@ -65,7 +65,7 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 // log is behind loses, and every campaign aborts the previous one, so each gets more time.
 func runCampaigns(count int, campaign func(index int) (isDone bool)) {
 	for i := 0; i < count && !campaign(i); i++ {
-		time.Sleep(time.Duration(i+1)*campaignTimeout)
+		time.Sleep(time.Duration(i+1) * campaignTimeout)
 	}
 }
 
@@ -90,6 +90,11 @@ func (m *Member) listCandidates(ctx context.Context, voters []*membership.Member
 	}
 	slices.Sort(candidates)
 	return candidates
+}
+
+func (i *instance) hasLeaderOtherThan(id uint64) bool {
+	leader := i.Server.Lead()
+	return leader != 0 && leader != id
 }
 
 // startCampaign starts an election as a leadership transfer does, unless Raft has passed term.

@@ -75,8 +75,8 @@ func (s *memberServer) Campaign(ctx context.Context, request *lockpb.CampaignReq
 	if current == nil {
 		return nil, errNotServing
 	}
-	if request.FailedTerm != 0 && current.Server.Term() > request.FailedTerm {
-		return &lockpb.CampaignResponse{}, nil // Another leader has committed since.
+	if request.FailedLeaderId != 0 && (current.Server.Term() > request.FailedTerm || current.hasLeaderOtherThan(request.FailedLeaderId)) {
+		return &lockpb.CampaignResponse{}, nil // The caller does not know of the new leader yet.
 	}
 	return &lockpb.CampaignResponse{}, current.startCampaign(ctx, request.RaftTerm)
 }
