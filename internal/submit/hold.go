@@ -28,12 +28,20 @@ var (
 // are held to detect the end. See journal/stall-recovery.md.
 type holdLimiter struct {
 	mutex sync.Mutex
-	// heldCount counts the admitted entries that are verified, so invalid chains cannot simulate a stall.
-	admittedCount, heldCount int
-	// progressAt is the later of the sequencer's last answer and the last time at which heldCount was 0.
-	progressAt time.Time
-	// stalledAt is the time of the last errStalled.
-	stalledAt time.Time
+	// admittedCount is the number of new entries in flight.
+	admittedCount int
+	// unansweredAt is when the first entry since the sequencer's last answer was held, or zero.
+	// Only verified entries are held, so invalid chains cannot simulate a stall.
+	unansweredAt time.Time
+	// heldAt is when the last entry was held, and stalledAt the time of the last errStalled.
+	heldAt, stalledAt time.Time
+}
+
+// isIdle tolerates the short interval in which all held entries have timed out together.
+func (l *holdLimiter) isIdle() bool { return time.Since(l.heldAt) > 2*holdTimeout }
+
+func (l *holdLimiter) isStalled() bool {
+	return !l.unansweredAt.IsZero() && time.Since(l.unansweredAt) > holdTimeout && !l.isIdle()
 }
 
 // admitEntry refuses a new entry, or counts it until releaseEntry.
@@ -41,7 +49,7 @@ func (l *holdLimiter) admitEntry(priority admission.Priority) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
-	case l.heldCount >= maxHeldInStall && time.Since(l.progressAt) > holdTimeout:
+	case l.admittedCount >= maxHeldInStall && l.isStalled():
 		l.stalledAt = time.Now()
 		return errStalled
 	case l.admittedCount >= maxAdmittedInRecovery*memoryLimitPercents[priority]/100 && time.Since(l.stalledAt) < recoveryPeriod:
@@ -55,21 +63,21 @@ func (l *holdLimiter) admitEntry(priority admission.Priority) error {
 func (l *holdLimiter) holdEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.heldCount++; l.heldCount == 1 {
-		l.progressAt = time.Now()
+	now := time.Now()
+	if l.unansweredAt.IsZero() || l.isIdle() {
+		l.unansweredAt = now
 	}
+	l.heldAt = now
 }
 
-func (l *holdLimiter) releaseEntry(isHeld bool) {
+func (l *holdLimiter) releaseEntry() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.admittedCount--; isHeld {
-		l.heldCount--
-	}
+	l.admittedCount--
 }
 
 func (l *holdLimiter) recordAnswer() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.progressAt = time.Now()
+	l.unansweredAt = time.Time{}
 }

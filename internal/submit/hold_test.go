@@ -85,8 +85,16 @@ func TestLongStallLimitsHeldRequests(t *testing.T) {
 		startRequests(2, errStalled, 0)
 		requests.Wait()
 
-		// The recovery is limited too, by priority.
+		// The limit still applies after all held requests have timed out together.
+		time.Sleep(holdTimeout / 2)
+		startRequests(maxHeldInStall, context.DeadlineExceeded, holdTimeout)
+		startRequests(1, errStalled, 0)
+		requests.Wait()
+
+		// An answer ends the stall. The recovery is limited too, by priority.
 		close(backend.resumed)
+		startRequests(1, nil, holdTimeout/2)
+		requests.Wait()
 		startRequests(maxAdmittedInRecovery-1, nil, holdTimeout/2)
 		priority = priorityCertificate
 		startRequests(1, errRecovering, 0)

@@ -55,7 +55,7 @@ type receipt struct {
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
 	if s.isAdmitted {
-		s.shard.held.releaseEntry(s.isVerified)
+		s.shard.held.releaseEntry()
 	}
 	if err != nil || logged.signature != nil {
 		return logged, err
