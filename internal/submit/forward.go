@@ -27,7 +27,6 @@ func (h *Handler) forwardBatch(ctx context.Context, name ct.ShardName, submissio
 	if err != nil {
 		return nil, err
 	}
-	h.shards[name].held.recordAnswer()
 	if len(answers) != len(submissions) {
 		return nil, fmt.Errorf("received %d results for %d submissions", len(answers), len(submissions))
 	}

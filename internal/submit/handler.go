@@ -109,7 +109,6 @@ type shardState struct {
 	Shard
 	lookups      batcher[ct.DedupKey, dedup.Result]
 	submissions  batcher[sequencer.Submission, forwardResult]
-	held         holdLimiter
 	progress     progress
 	reachability reachability
 }

@@ -39,9 +39,9 @@ type submission struct {
 	parsed        *chain.Submission
 
 	// miss is valid while isMiss, and forwarded once isVerified.
-	miss                           dedup.Result
-	forwarded                      sequencer.Submission
-	isMiss, isAdmitted, isVerified bool
+	miss               dedup.Result
+	forwarded          sequencer.Submission
+	isMiss, isVerified bool
 }
 
 // receipt is an entry that a published checkpoint contains.
@@ -54,9 +54,6 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
-	if s.isAdmitted {
-		s.shard.held.releaseEntry()
-	}
 	if err != nil || logged.signature != nil {
 		return logged, err
 	}
@@ -90,7 +87,7 @@ func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 
 func isRetryable(err error) bool {
 	refused, ok := errors.AsType[*refusal.Error](err)
-	return ok && !errors.Is(err, errStalled) && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
+	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
 		refused.Kind == refusal.DuplicateUnverified)
 }
 
@@ -116,14 +113,9 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		s.miss, s.isMiss = found, true
 	}
 	if !s.isVerified {
-		if err := s.shard.held.admitEntry(s.priority); err != nil {
-			return receipt{}, err
-		}
-		s.isAdmitted = true
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
 		}
-		s.shard.held.holdEntry()
 	}
 	return s.forwardEntry(ctx)
 }
