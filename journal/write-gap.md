@@ -53,3 +53,5 @@ includes changes to the HTTP server. The 24 moves of the failover run above took
 
 On a contended host, beside a fault run at 10,000/s on the same disk, the worst of 24 gaps each was 0.48 s (crash), 0.94 s (freeze)
 and 0.85 s (silent partition), without lost issuance. Three of 18 planned moves exceeded 50 ms there, the worst with 64 ms.
+
+[Later work](takeover-latency.md) lowered the timeout for a silent node to 400 ms, and changed the election.
