@@ -70,6 +70,9 @@ Two returns stayed slow, because 8 shards copied 2 MB chunks to both members at 
 
 With etcd's logging on and a p50 of 345 ms, ten such returns still cost up to 1.38 s.
 
+**Starved:** three clusters on 4 cores, with a p50 of 650 ms. With all changes, crashes cost 1.94, 1.46 and 1.00 s, power losses 1.69, 1.58 and
+1.12 s, a failed successor up to 2.30 s, and two returns up to 1.59 s. The run of b494549 beside it ended because a node did not rejoin the lock in 30 s.
+
 Three changes have only deterministic tests:
 
 - A member that failed between the two fences cost a 2 s timeout. The second fence is now repeated with the members that answered late.
@@ -93,7 +96,7 @@ counted in the standby's ticks, so a pause of the whole machine does not count. 
   longer, so each campaign aborted the previous one, and Raft's timeouts followed. A plain crash then cost up to 2.4 s on b494549.
   A second round of candidates did not help: 1.4, 2.4 and 2.6 s. Raft's log showed eight campaigns in one second. The waits now grow by 150 ms
   each, and a candidate that knows of a new leader declines. On a shared machine with a load average of up to 77, four crashes then cost
-  0.92 to 1.26 s, against 1.01 to 1.95 s for b494549 beside it. The starved setting was not repeated.
+  0.92 to 1.26 s, against 1.01 to 1.95 s for b494549 beside it. That exact starved setting was not repeated.
   Double pauses in that run cost up to 1.54 s, against 1.70 s.
 - **Ending an election when the committed index grows.** A late message of the failed leader advances it too. That is the
   probable cause of one gap of 1.92 s. The election now ends when a later term is applied. The worst of 14 double pauses went from 1.30 to 1.19 s.
