@@ -69,6 +69,24 @@ The first run with the embedded lock violated no safety check, and hit two liven
 - Schedule 2 failed once in about ten runs. Healing the network delivered a heartbeat that the proxy had held from the
   killed external etcd member, and the restored member panicked (`tocommit out of range`), so the lock had no quorum. The dead
   member's links now stay cut. The assertions and timeouts are unchanged.
-- `cold-starts --count 50 --seed 85` exited with 75 of 856,235 submissions unanswered. For the one traced in the record, the
-  client's exponential backoff had placed its attempts in later total outages, until it gave up after 60 s; all 75 ended
-  on a refused connection. The history verified. The harness still reports that as a failure.
+- `cold-starts --count 50 --seed 85` left 75, and later 13, submissions unanswered. The next section has the cause.
+
+## Unanswered submissions in consecutive cold starts
+
+Of three more runs, two passed with rounds of 6 to 7 s. The third had rounds of 3.3 s and left 14 of 496,805 submissions unanswered, so a faster
+recovery makes the failure likelier. Every attempt for those 14 entries ended in a transport error, at a time when no submission got a receipt. No node refused one.
+They were sent at about 15.8, 16.9, 18.9, 23.0, 31.2 and 47.3 s: the client's backoff of 1, 2, 4, 8 and 16 s met six intervals in which the
+harness had killed every node. The next backoff of 32 s exceeds the client's limit of 60 s. A node already binds its port before it reads its data, so the test was wrong.
+
+| Option | Verdict |
+|---|---|
+| Limit the backoff, or retry for longer | Changes the workload, which follows certificate-transparency-go |
+| Accept unanswered submissions whose attempts all failed in transport | Weakens the check |
+| Wait for all pending submissions between rounds | No cold start would directly follow another |
+| **Wait only for submissions over 20 s old** | Keeps a last attempt out of an outage |
+
+With that, at `2e115da`, seed 85 passed with rounds of 3.2 s: all 476,789 submissions had receipts, 868 of them after more than 28 s. Two of the 50 rounds were
+delayed, by about 11 s each, which left sequences of 13, 10 and 27 consecutive cold starts.
+
+One limit did change. A run could end during a backoff of 16 s, which exceeds the drain timeout of 10 s. After a cold start, the run now waits up to
+30 s for such submissions. One that has a failed attempt after the last round must still complete within 10 s.

@@ -30,8 +30,7 @@ second run, the harness went from 1.6 cores and about 2,500 descriptors to 7 cor
 in the same process as the proxies between the nodes. Delayed peer traffic holds more requests, which open more connections.
 
 Without the proxies, 80 failovers passed, though one freeze lost 1.48 issuance seconds. The client and HAProxy still shared the nodes' cores. Limiting the
-client's connections would have removed the burst under test, so it was not done. **Open:** move the proxies into their own process, and repeat this with
-the load balancer on its own machine.
+client's connections would have removed the burst under test, so it was not done. [Failover behind HAProxy with TLS](tls-failover.md) has the causes and the fixes.
 
 The load generator also had a bug: fasthttp handshakes within its first write, before it sets a read deadline. An attempt on a paused node
 therefore never timed out, which showed as a write gap of 8 s.

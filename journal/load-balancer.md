@@ -23,7 +23,8 @@ were rejected without a run: a crash uses up the first at once, and the second i
 must fail before the first retry, or that retry can go to the frozen node.
 
 **Cost.** A submission that takes over 600 ms is sent up to three times, and may be refused although a node would have
-answered within 1.5 s. A 503 is not retried, so shedding still reduces load.
+answered within 1.5 s. A 503 is not retried, so shedding still reduces load. These retries [prolonged a backlog](tls-failover.md#retries-prolonged-a-backlog),
+so they now stop beyond 2,000 pending requests.
 
 **Wrong guesses.**
 - Slow checks were expected to lose a third of the traffic for 6 s or more. With `leastconn`, a node that does not answer stops receiving requests by itself.
