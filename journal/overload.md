@@ -109,7 +109,7 @@ On this mix the old code did not collapse, and the gain is in latency and memory
 ## Stalls
 
 No change was needed. Before all of the changes above, stalls of 15 s gave a slowest attempt of 1.57 s, a peak of 502 MiB and a
-normal p99 one second after their end. The hold timeout of 1.5 s bounds the requests in flight.
+normal p99 one second after their end. The hold timeout of 1.5 s bounds the requests in flight. [stall-recovery.md](stall-recovery.md) continues on 2-core nodes.
 
 ## Repeating the runs that missed
 
