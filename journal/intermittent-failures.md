@@ -32,3 +32,11 @@ While Chromium started, the three nodes together got 0.27 to 0.44 cores; afterwa
 The assertion therefore measured the neighboring test. The Chromium test is now serial. The upgrade test keeps its workload, its limit of zero
 refusals and its other parallel neighbors, and logs each failed attempt. A second independent review accepted that as equally strict. The whole package
 then passed 4 of 4 times on 2 cores, at a load average of 25 to 30.
+
+## The new node's share: one of several correct results
+
+`TestNewNodeReceivesItsShare` once waited two minutes, without a warning, for an empty fourth node to hold segment 0. Starting one node late did not
+reproduce that, nor did starting its tasks late. Delaying only n3's catalog record by 300 ms did: every segment then seems to have two copies, repair
+gives segment 2 to the new node, and the cluster is balanced without moving segment 0. The failed run recorded no placement, so this is its probable cause.
+
+The test now accepts any segment, and also requires that the node keeps a copy once the surplus ones are removed.

@@ -91,10 +91,13 @@ func TestNewNodeReceivesItsShare(t *testing.T) {
 		writeCopies(index, cluster.nodes[:3]...)
 	}
 	cluster.startAll()
-	testutil.WaitUntil(t, waitTimeout, "the empty node has a copy", func() bool { return cluster.nodes[3].holds(0) })
+	// Which segment the node receives depends on the order of the catalog records.
+	hasCopy := func() bool { return slices.ContainsFunc([]ct.SegmentIndex{0, 1, 2}, cluster.nodes[3].holds) }
+	testutil.WaitUntil(t, waitTimeout, "the empty node has a copy", hasCopy)
 	for index := range ct.SegmentIndex(segmentCount) {
 		cluster.waitForCopies(index, 3)
 	}
+	require.True(t, hasCopy(), "the new copy was removed as surplus")
 }
 
 func TestRemovalNeverLeavesFewerThanThreeCopies(t *testing.T) {
