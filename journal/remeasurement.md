@@ -28,6 +28,16 @@ Only the shorter median gap and the lower peak memory exceed the noise. **In the
 goals in every case.** So those misses mostly follow the host and the node size, and the better totals of `804c862` are no proof of a gain.
 The earlier collection shows in that round only: the third second after a storage stall had a p99 of 68 and 30 ms, against 213 and 287.
 
+Two results suggested a regression, and were repeated on an 8-core machine:
+
+| | `b494549` | `804c862` | Sunlight v0.12.0 |
+|---|---|---|---|
+| CPU µs per receipt, P-256, alternating | 332, 324, 395 | 368, 331, 381 | 641, 662, 628 |
+| Thousand receipts/s | 12.3, 12.6, 10.2 | 11.1, 12.6, 10.4 | 4.6, 4.4, 4.7 |
+| Median / worst write gap of 50 cold starts, s, one run | 2.9 / 8.5 | 2.4 / 7.0 | |
+
+The CPU ranges overlap, so a cost of up to a tenth is neither shown nor excluded. The cold starts' earlier worst gap of 3.1 s was from another machine.
+
 ## Spurious takeovers
 
 The first 30-minute run with the shorter timeouts had no takeover, but one lock election. Its three nodes shared two cores, and a second cluster
