@@ -82,7 +82,7 @@ logged a takeover. Nodes also judged themselves slow and gave up their leading r
 
 ## Resources
 
-![Memory, descriptors, goroutines, etcd's size, latency and write gaps over the hour](../docs/plots/soak.png)
+![Memory, descriptors, goroutines, etcd's size, latency and write gaps over the hour](promise-check.png)
 
 Medians of n3 / n4, which were paused and partitioned but never restarted:
 
