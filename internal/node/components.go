@@ -181,6 +181,7 @@ func (n *node) openWriteSets(c *components) error {
 			Transport:     transport,
 			Nodes:         c.registry.ListJoinedNodes,
 			WallClock:     n.options.Now,
+			IsLockLeader:  c.isLockLeader,
 			FetchEvidence: c.fetchEvidence,
 			Registerer:    n.metrics,
 			Logger:        slog.Default(),

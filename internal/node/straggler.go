@@ -22,6 +22,7 @@ const (
 func (n *node) openStragglerDetector(c *components) error {
 	c.tasks["straggler detector"] = straggler.New(straggler.Options{
 		Pool: c.pool, Server: c.peerServer, IsLeading: c.isLeading, TransferLeadership: c.transferLeadership, SyncDisk: n.syncLatencyProbe,
+		IsStandby: c.isStandby, MarkSlow: c.sequencer.MarkSlow,
 		ListPeers: func() (peers []topology.NodeName) {
 			for _, seed := range n.config.Seeds {
 				if seed.Name != n.config.Name && len(peers) < comparedPeerCount {
@@ -46,6 +47,10 @@ func (n *node) syncLatencyProbe() error {
 func (c *components) isLeading() bool {
 	return c.lockMember != nil && c.lockMember.IsLeader() ||
 		c.sequencer != nil && slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.IsServing })
+}
+
+func (c *components) isStandby() bool {
+	return c.sequencer != nil && slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.IsStandby })
 }
 
 func (c *components) transferLeadership(ctx context.Context, latency, peerLatency time.Duration) {

@@ -59,15 +59,15 @@ func (c *Client) Retire(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Retire_{Retire: &sequencerpb.Command_Retire{}}})
 }
 
-// Move makes successor the shard's sequencer.
+// Move makes successor the shard's sequencer, and exempts the shard from rebalancing.
 func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topology.NodeName) error {
 	const takeoverTimeout = 5 * time.Second
 	previous, err := c.locateSequencer(ctx, shard)
-	if err != nil || previous == successor {
+	if err != nil {
 		return err
 	}
 	command := &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_MoveTo{MoveTo: string(successor)}}
-	if err := sendCommand(ctx, c.options.Pool, previous, command); err != nil {
+	if err := sendCommand(ctx, c.options.Pool, previous, command); err != nil || previous == successor {
 		return err
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, takeoverTimeout)

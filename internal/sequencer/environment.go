@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -19,6 +21,10 @@ func (e environment) Now() time.Time         { return time.Now() }
 func (e environment) WallClock() time.Time   { return e.options.WallClock() }
 func (e environment) Random() uint64         { return rand.Uint64() }
 func (e environment) Nodes() []topology.Node { return e.options.Nodes() }
+
+func (e environment) IsLockLeader() bool {
+	return e.options.IsLockLeader != nil && e.options.IsLockLeader()
+}
 
 func (e environment) After(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { e.postEvent(callback) })
@@ -56,10 +62,23 @@ func (e environment) SwapRecord(id ct.LogID, expected, next []byte, timeout time
 	})
 }
 
-func (e environment) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, timeout time.Duration, callback func(error)) {
-	command := &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_TakeOverFrom{TakeOverFrom: from.Encode()}}
+func (e environment) RequestTakeover(
+	successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error),
+) {
+	command := &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_TakeOverFrom{TakeOverFrom: from.Encode()}, IsAutomatic: !isPinned}
 	startOperation(e, timeout, func(_ struct{}, err error) { callback(err) }, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, sendCommand(ctx, e.options.Transport.Pool, successor, command)
+	})
+}
+
+func (e environment) QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(machine.NodeStatus, error)) {
+	startOperation(e, timeout, callback, func(ctx context.Context) (machine.NodeStatus, error) {
+		client := sequencerpb.NewSequencerClient(e.options.Transport.Pool.Conn(node, peer.Commit))
+		status, err := client.GetNodeStatus(ctx, &sequencerpb.NodeStatusRequest{IsReservation: isReservation})
+		return machine.NodeStatus{
+			Uptime: time.Duration(status.GetUptimeNanoseconds()), Load: machine.Load(status.GetLoad()), Delay: time.Duration(status.GetDelayNanoseconds()),
+			AcceptsShard: status.GetAcceptsShard(), IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
+		}, err
 	})
 }
 

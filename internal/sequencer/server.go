@@ -103,6 +103,19 @@ func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (
 	return response, encodeCommandError(err)
 }
 
+func (s *server) GetNodeStatus(ctx context.Context, request *sequencerpb.NodeStatusRequest) (*sequencerpb.NodeStatus, error) {
+	if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
+		return nil, err
+	}
+	return callMachine(ctx, s.service, func(respond func(*sequencerpb.NodeStatus, error)) {
+		own := s.service.machine.ReportNodeStatus(request.IsReservation)
+		respond(&sequencerpb.NodeStatus{
+			UptimeNanoseconds: int64(own.Uptime), Load: float64(own.Load), DelayNanoseconds: int64(own.Delay),
+			AcceptsShard: own.AcceptsShard, IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
+		}, nil)
+	})
+}
+
 func encodeCommandError(err error) error {
 	for code, sentinel := range errorsByCode {
 		if errors.Is(err, sentinel) {
@@ -132,7 +145,7 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 	case *sequencerpb.Command_MoveTo:
 		m.Move(shard, topology.NodeName(action.MoveTo), done)
 	case *sequencerpb.Command_TakeOverFrom:
-		m.TakeOver(shard, protocol.ParseEpoch(action.TakeOverFrom), done)
+		m.TakeOver(shard, protocol.ParseEpoch(action.TakeOverFrom), !command.IsAutomatic, done)
 	default:
 		done(errors.New("this release does not support the command"))
 	}

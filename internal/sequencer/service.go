@@ -39,6 +39,8 @@ type Options struct {
 	Nodes        func() []topology.Node
 	WallClock    func() time.Time
 	FreezeTimes  map[ct.ShardName]ct.Timestamp
+	// IsLockLeader may be nil.
+	IsLockLeader func() bool
 	// FetchEvidence returns the newest verified tree head known outside the
 	// cluster, or zero. It is nil if no source is configured.
 	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
@@ -122,6 +124,9 @@ func (s *Service) Waiting() (reasons []string) {
 	}
 	return reasons
 }
+
+// MarkSlow calls machine.MarkSlow.
+func (s *Service) MarkSlow() { s.postEvent(s.machine.MarkSlow) }
 
 // HandOverShards hands every shard over. The node remains a standby.
 func (s *Service) HandOverShards() { s.postEvent(s.machine.HandOverShards) }

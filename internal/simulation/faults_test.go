@@ -65,7 +65,7 @@ var allFaults = []fault{
 	}},
 	{"spurious takeover", func(_ *injector, h *host) {
 		if h.isRunning() {
-			h.process.machine.TakeOver(shardName, h.getStatus().Epoch, func(error) {})
+			h.process.machine.TakeOver(shardName, h.getStatus().Epoch, false, func(error) {})
 		}
 	}},
 	{"drain", func(i *injector, h *host) {

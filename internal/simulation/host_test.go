@@ -33,6 +33,9 @@ type host struct {
 
 	pausedUntil time.Duration
 	clockOffset time.Duration
+	// responseDelay precedes the handling of each response, as on a host that is short of CPU time.
+	responseDelay time.Duration
+	isLockLeader  bool
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.
 	writesUntilFault int
 	// usesClones directs this host's requests to a node's clone, if it has one.
@@ -64,9 +67,13 @@ func (h *host) start() {
 	if *traceEvents {
 		logger = slog.New(slog.NewTextHandler(w, nil)).With("node", h.name)
 	}
+	var logs []*ct.Log
+	for _, signer := range w.signers {
+		logs = append(logs, signer.Log)
+	}
 	var err error
 	p.replicas, err = replica.Open(replica.Options{
-		Name: h.name, Logs: []*ct.Log{getSigner().Log}, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
+		Name: h.name, Logs: logs, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
 		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
 		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
 		Fail: func(error) { p.After(w.drawDuration(100*time.Millisecond), h.restart) },
@@ -81,8 +88,10 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
-		Name: h.name, Signers: []*ct.Signer{getSigner()}, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
-		FreezeTimes: w.freezeTimes,
+		Name: h.name, Signers: w.signers, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
+		FreezeTimes: w.freezeTimes, CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
+			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
+		},
 	})
 	w.tracef("%s starts with %d entries", h.name, h.getReplica().Head().Size)
 }
@@ -114,6 +123,7 @@ func (p *process) Now() time.Time         { return p.world.now() }
 func (p *process) WallClock() time.Time   { return p.world.now().Add(p.clockOffset) }
 func (p *process) Random() uint64         { return p.world.random.Uint64() }
 func (p *process) Nodes() []topology.Node { return p.world.nodes }
+func (p *process) IsLockLeader() bool     { return p.isLockLeader }
 
 // After postpones callback past any pause, and drops it after a crash.
 func (p *process) After(delay time.Duration, callback func()) {

@@ -15,28 +15,30 @@ type lock struct {
 	history [][]byte
 }
 
-func (p *process) callLock(timeout time.Duration, callback func([]byte, error), apply func(*lock)) {
+func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]byte, error), apply func(*lock)) {
 	w, finish := p.world, withTimeout(p, timeout, callback)
 	if p.isLockBlocked {
 		return
 	}
 	w.transmit(func() {
-		register := cmp.Or(p.staleLock, &w.lock)
+		register := cmp.Or(w.otherLocks[id], p.staleLock, &w.lock)
 		apply(register)
 		value := register.value
 		w.transmit(func() { finish(value, nil) })
 	})
 }
 
-func (p *process) GetRecord(_ ct.LogID, timeout time.Duration, callback func([]byte, error)) {
-	p.callLock(timeout, callback, func(*lock) {})
+func (p *process) GetRecord(id ct.LogID, timeout time.Duration, callback func([]byte, error)) {
+	p.callLock(id, timeout, callback, func(*lock) {})
 }
 
-func (p *process) SwapRecord(_ ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
-	p.callLock(timeout, callback, func(register *lock) {
+func (p *process) SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
+	p.callLock(id, timeout, callback, func(register *lock) {
 		if bytes.Equal(register.value, expected) {
 			register.value, register.history = next, append(register.history, next)
-			p.world.checker.recordCommit(next)
+			if id == getSigner().ID {
+				p.world.checker.recordCommit(next)
+			}
 		}
 	})
 }

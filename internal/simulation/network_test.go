@@ -9,6 +9,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -80,7 +81,7 @@ func withTimeout[Value any](p *process, timeout time.Duration, callback func(Val
 	finish := func(value Value, err error) {
 		if !isDone {
 			isDone = true
-			p.After(0, func() { callback(value, err) })
+			p.After(p.responseDelay, func() { callback(value, err) })
 		}
 	}
 	var zero Value
@@ -90,7 +91,7 @@ func withTimeout[Value any](p *process, timeout time.Duration, callback func(Val
 
 func (p *process) CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error)) {
 	w, finish := p.world, withTimeout(p, timeout, callback)
-	if checkpoint := request.GetPublish(); checkpoint != nil {
+	if checkpoint := request.GetPublish(); checkpoint != nil && request.Shard == string(shardName) {
 		w.checker.recordSignature(protocol.ParseCheckpoint(checkpoint).TreeHead)
 	}
 	if entries := request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 && w.drawChance(w.network.faultRate) {
@@ -121,12 +122,22 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 	}
 }
 
-func (p *process) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, timeout time.Duration, callback func(error)) {
+// QueryNodeStatus draws no random number, so that it does not change the schedule of a seed.
+func (p *process) QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(machine.NodeStatus, error)) {
+	w, to, finish := p.world, p.resolveName(node), withTimeout(p, timeout, callback)
+	w.schedule(time.Millisecond, func() {
+		if to.isRunning() && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
+			finish(to.process.machine.ReportNodeStatus(isReservation), nil)
+		}
+	})
+}
+
+func (p *process) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error)) {
 	w, to := p.world, p.resolveName(successor)
 	finish := withTimeout(p, timeout, func(_ struct{}, err error) { callback(err) })
 	w.transmitBetween(p.host, to, func() {
 		if to.isRunning() {
-			to.process.machine.TakeOver(shard, from, func(err error) {
+			to.process.machine.TakeOver(shard, from, isPinned, func(err error) {
 				w.transmitBetween(to, p.host, func() { finish(struct{}{}, err) })
 			})
 		}

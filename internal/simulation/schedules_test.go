@@ -77,7 +77,7 @@ func (w *world) releaseMessages(held *[]message) {
 }
 
 func (h *host) startTakeover() {
-	h.process.machine.TakeOver(shardName, h.getStatus().Epoch, func(error) {})
+	h.process.machine.TakeOver(shardName, h.getStatus().Epoch, false, func(error) {})
 }
 
 func (h *host) runRecover(checkpoint []byte) error {
@@ -260,7 +260,7 @@ func runLostPromiseSchedule(t *testing.T, deliversBindings bool) {
 			b.rollBack(snapshot)
 		}
 	}
-	slow.process.machine.TakeOver(shardName, protocol.Epoch{Counter: 10}, func(error) {})
+	slow.process.machine.TakeOver(shardName, protocol.Epoch{Counter: 10}, false, func(error) {})
 	if deliversBindings {
 		w.expectReceipts(4)
 	} else {

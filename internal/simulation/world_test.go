@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/sequencer/machine"
 	"navarretrust.example/tilelog/internal/testutil"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -34,8 +35,14 @@ type event struct {
 	run  func()
 }
 
-// world is one simulated cluster with one shard.
+// world is one simulated cluster.
 type world struct {
+	// signers begins with that of shardName, the only shard that the checker follows.
+	signers []*ct.Signer
+	// otherLocks has the records of the other shards.
+	otherLocks    map[ct.LogID]*lock
+	takeoverTimes map[machine.Cause][]time.Duration
+
 	random  *rand.Rand
 	elapsed time.Duration
 	// events are sorted with the next one last.
@@ -57,9 +64,14 @@ type world struct {
 	violation error
 }
 
-func newWorld(seed uint64, nodeCount, writeSetSize int) *world {
+func newWorld(seed uint64, nodeCount, writeSetSize int, otherSigners ...*ct.Signer) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), writeSetSize: writeSetSize}
 	w.network.isBlocked = map[[2]*host]bool{}
+	w.signers, w.otherLocks = append([]*ct.Signer{getSigner()}, otherSigners...), map[ct.LogID]*lock{}
+	for _, signer := range otherSigners {
+		w.otherLocks[signer.ID] = &lock{}
+	}
+	w.takeoverTimes = map[machine.Cause][]time.Duration{}
 	w.checker = newChecker(w)
 	w.freezeTimes = map[ct.ShardName]ct.Timestamp{}
 	for i := range nodeCount {

@@ -42,9 +42,13 @@ type Options struct {
 	IsLeading func() bool
 	// TransferLeadership hands that work over.
 	TransferLeadership func(ctx context.Context, latency, peerLatency time.Duration)
+	// IsStandby reports whether the node may be given a shard.
+	IsStandby func() bool
+	// MarkSlow is called every few seconds while a standby is slow.
+	MarkSlow func()
 }
 
-// Detector measures only while its node leads, or when a peer asks.
+// Detector measures only while its node leads or stands by, or when a peer asks.
 type Detector struct {
 	stragglerpb.UnimplementedStragglerServer
 	options Options
@@ -62,10 +66,14 @@ func New(options Options) *Detector {
 // Run compares the node with its peers until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, healthyInterval) {
-		if !d.options.IsLeading() {
+		if !d.options.IsStandby() && !d.options.IsLeading() {
 			continue
 		}
-		if latency, peerLatency, isSlow := compareLatencies(ctx, d.measureSample, d.measurePeerLatency); isSlow && d.options.IsLeading() {
+		latency, peerLatency, isSlow := compareLatencies(ctx, d.measureSample, d.measurePeerLatency)
+		if isSlow && d.options.IsStandby() {
+			d.options.MarkSlow()
+		}
+		if isSlow && d.options.IsLeading() {
 			d.options.TransferLeadership(ctx, latency, peerLatency)
 		}
 	}

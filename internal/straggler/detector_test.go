@@ -17,7 +17,7 @@ func startDetectors(t *testing.T, isSlow [2]bool, transferLeadership func()) *De
 	var detectors []*Detector
 	for i, p := range cluster.Peers {
 		detectors = append(detectors, New(Options{
-			Pool: p.Pool, Server: p.Server, IsLeading: func() bool { return true },
+			Pool: p.Pool, Server: p.Server, IsLeading: func() bool { return true }, IsStandby: func() bool { return false },
 			ListPeers:          func() []topology.NodeName { return []topology.NodeName{cluster.Peers[1-i].Name} },
 			TransferLeadership: func(context.Context, time.Duration, time.Duration) { transferLeadership() },
 			SyncDisk: func() error {
@@ -39,6 +39,18 @@ func TestNodeThatIsSlowerThanItsPeerTransfersLeadership(t *testing.T) {
 	detector := startDetectors(t, [2]bool{true, false}, func() { hasTransferred = true; cancel() })
 	if err := detector.Run(ctx); err != nil || !hasTransferred {
 		t.Errorf("the node did not step aside; error %v", err)
+	}
+}
+
+func TestSlowStandbyIsMarked(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	isMarked := false
+	detector := startDetectors(t, [2]bool{true, false}, func() { t.Error("a node that does not lead transferred leadership") })
+	detector.options.IsLeading, detector.options.IsStandby = func() bool { return false }, func() bool { return true }
+	detector.options.MarkSlow = func() { isMarked = true; cancel() }
+	if err := detector.Run(ctx); err != nil || !isMarked {
+		t.Errorf("the node was not marked as slow; error %v", err)
 	}
 }
 

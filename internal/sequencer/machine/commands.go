@@ -106,7 +106,7 @@ func (t *term) freezeIfDue(timestamp ct.Timestamp) {
 	}
 }
 
-// Move hands the shard over to successor, and does not wait for its takeover.
+// Move hands the shard over to successor and pins it there. It does not wait for the takeover.
 func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
 		if !s.isServing() {
@@ -117,22 +117,29 @@ func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func
 		}) {
 			return fmt.Errorf("node %q is unknown, down, draining or lacks the sequencer role", successor)
 		}
-		if successor != m.Name {
-			s.handOver(successor, "operator request")
+		if status, _ := m.getNodeStatus(successor); status.HasWrongClock {
+			return fmt.Errorf("the clock of node %s differs from the write set's by more than %v", successor, maxClockOffset)
+		}
+		if successor == m.Name {
+			s.term.isPinned = true
+		} else {
+			s.requestTakeover(successor, "operator request", true)
 		}
 		done(nil)
 		return nil
 	})
 }
 
-// TakeOver accepts a handover from the sequencer of epoch from.
-func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, done func(error)) {
+// TakeOver accepts a handover from the sequencer of epoch from. isPinned exempts the
+// shard from rebalancing for as long as this node remains its sequencer.
+func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, isPinned bool, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
 		if m.isResigning || from.Counter < s.latestEpoch.Counter {
 			return fmt.Errorf("node %s is stopping or knows an epoch after %v", m.Name, from)
 		}
 		s.observe(from, protocol.Head{})
 		s.startTerm(CauseHandover, done)
+		s.term.isPinned = isPinned
 		return nil
 	})
 }
@@ -141,6 +148,7 @@ func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, done func(err
 func (m *Machine) HandOverShards() {
 	for _, s := range m.shards {
 		if successor := s.findSuccessor(); successor != "" && s.isServing() {
+			m.startBackoff()
 			s.handOver(successor, "node is slow")
 		}
 	}

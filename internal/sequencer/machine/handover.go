@@ -21,6 +21,8 @@ func (s *shard) reviewTerm() {
 		s.handOver(s.findSuccessor(), "node is stopping or draining")
 	case t.hasBrokenLink() && s.findSuccessor() != "":
 		s.handOver(s.findSuccessor(), "a member that is up is unreachable from this node")
+	case s.machine.hasPropagated(s.machine.wrongClockTime) && s.findSuccessorWithCorrectClock() != "":
+		s.handOver(s.findSuccessorWithCorrectClock(), "node's clock is wrong")
 	case t.hasUnboundMember():
 		// A new boot can be written to only in a new epoch.
 		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
@@ -41,6 +43,7 @@ func (s *shard) renewTerm() {
 	if !t.isFlushing {
 		s.startTerm(CauseNewMemberBoot, nil)
 		s.term.record, s.term.inheritedHead, s.term.inheritedWindow = t.record, t.head.TreeHead, t.window
+		s.term.isPinned = t.isPinned
 	}
 }
 
@@ -68,21 +71,39 @@ func (t *term) hasUnboundMember() bool {
 
 // findSuccessor returns the first other standby that seems to work, or "".
 func (s *shard) findSuccessor() topology.NodeName {
-	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
-		if name != s.machine.Name && !s.machine.isSilent(name, silenceTimeout) {
+	return s.findMatchingSuccessor(func(topology.NodeName) bool { return true })
+}
+
+// findSuccessorWithCorrectClock also skips slow standbys, which would hand the shard back.
+func (s *shard) findSuccessorWithCorrectClock() topology.NodeName {
+	return s.findMatchingSuccessor(func(name topology.NodeName) bool {
+		status, _ := s.machine.getNodeStatus(name)
+		// A node that has just started has not compared its clock yet.
+		return status.Uptime > pollTimeout && !s.machine.isKnownAsImpaired(name)
+	})
+}
+
+func (s *shard) findMatchingSuccessor(matches func(topology.NodeName) bool) topology.NodeName {
+	for _, name := range s.rankStandbys() {
+		isHealthy := slices.Contains(s.plan.standbys[:s.plan.healthyStandbyCount], name)
+		if isHealthy && name != s.machine.Name && !s.machine.isSilent(name, silenceTimeout) && matches(name) {
 			return name
 		}
 	}
 	return ""
 }
 
-// handOver stops committing at once, so that the successor's compare-and-swap does
+func (s *shard) handOver(successor topology.NodeName, reason string) {
+	s.requestTakeover(successor, reason, false)
+}
+
+// requestTakeover stops committing at once, so that the successor's compare-and-swap does
 // not compete with this node's. If the request is lost, the heartbeats have
 // stopped and a standby takes over.
-func (s *shard) handOver(successor topology.NodeName, reason string) {
+func (s *shard) requestTakeover(successor topology.NodeName, reason string, isPinned bool) {
 	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
 	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
-	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, heartbeatTimeout, func(err error) {
+	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, isPinned, heartbeatTimeout, func(err error) {
 		s.successor = ""
 		if err != nil {
 			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)

@@ -2,7 +2,7 @@
 // has no clock, socket or lock of its own, so a seed replays any schedule.
 //
 // Read commit.go for the commit path and takeover.go for the takeover. standby.go
-// decides when to take over; its timeouts affect liveness only.
+// decides when to take over, and balance.go when to hand over; both affect liveness only.
 package machine
 
 import (
@@ -69,6 +69,7 @@ type Options struct {
 // concurrent use.
 type Machine struct {
 	Options
+	balancer
 	shards []*shard
 	peers  map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
@@ -77,7 +78,7 @@ type Machine struct {
 
 // New starts a machine as a standby for every shard.
 func New(options Options) *Machine {
-	m := &Machine{Options: options, peers: map[topology.NodeName]*peer{}}
+	m := &Machine{Options: options, balancer: newBalancer(options.Environment.Now()), peers: map[topology.NodeName]*peer{}}
 	for index, signer := range options.Signers {
 		m.shards = append(m.shards, &shard{
 			machine: m, env: options.Environment, signer: signer, index: index,
@@ -108,6 +109,7 @@ func (m *Machine) tick() {
 		s.refreshHint()
 	}
 	m.pollPeers()
+	m.rebalance()
 	m.advance()
 }
 
@@ -131,6 +133,8 @@ type ShardStatus struct {
 	Name ct.ShardName
 	// IsServing means that this node is the sequencer and accepts submissions.
 	IsServing bool
+	// IsStandby means that this node is one of those that may take over.
+	IsStandby bool
 	// Successor is set while this node hands the shard over.
 	Successor topology.NodeName
 	// Epoch and Head are the latest known here, committed or not.
@@ -157,7 +161,7 @@ type Takeover struct {
 func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
-			Name: s.signer.Name, IsServing: s.isServing(), Epoch: s.latestEpoch, Head: s.latestHead,
+			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
 			Successor: s.successor, Problem: s.problem, Takeovers: s.takeovers,
 		})
 	}

@@ -25,6 +25,8 @@ type peer struct {
 	// pendingDuration is the age of the unanswered poll. It grows only with ticks, so a
 	// pause of this process does not count.
 	pendingDuration time.Duration
+	// roundTrip is the duration of the last successful poll.
+	roundTrip time.Duration
 	// answerTime and completionTime are those of the last successful poll and of
 	// the last poll. failureTime is that of the first failure since the last success.
 	answerTime, completionTime, failureTime time.Time
@@ -34,6 +36,8 @@ type peer struct {
 	clock    time.Time
 	reports  map[ct.ShardName]protocol.Report
 }
+
+func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
 
 func (m *Machine) isReachable(name topology.NodeName) bool {
 	p := m.peers[name]
@@ -101,6 +105,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeComplaint()})
 	}
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
+	sendTime := m.Environment.Now()
 	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {
 		defer m.advance()
 		now := m.Environment.Now()
@@ -111,7 +116,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			}
 			return
 		}
-		p.answerTime, p.failureTime = now, time.Time{}
+		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
 		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
 		clear(p.reports)
 		for i, s := range shards {
@@ -162,7 +167,7 @@ func (m *Machine) readBoundedClock(writeSet protocol.WriteSet) ct.Timestamp {
 	var offsets []time.Duration
 	for _, member := range writeSet {
 		if p := m.peers[member]; m.isReachable(member) {
-			offsets = append(offsets, p.clock.Add(now.Sub(p.answerTime)).Sub(local))
+			offsets = append(offsets, p.estimateClock(now).Sub(local))
 		}
 	}
 	if len(offsets) < writeSet.Majority() {

@@ -40,6 +40,9 @@ type shard struct {
 	issuers     map[ct.Fingerprint][]byte
 	issuerBytes int
 
+	// rateSamples are recent heads, oldest first.
+	rateSamples []ct.TreeHead
+
 	plan         plan
 	nextHintTime time.Time
 	// nextAttemptTime delays the next automatic takeover.

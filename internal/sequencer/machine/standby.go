@@ -82,7 +82,7 @@ func (s *shard) watchSequencer() {
 
 // computeStagger leaves standbyStagger to each standby ahead of this one that may still take over.
 func (s *shard) computeStagger() (stagger time.Duration) {
-	for _, name := range s.plan.standbys[:slices.Index(s.plan.standbys, s.machine.Name)] {
+	for _, name := range s.listPrecedingStandbys() {
 		if name != s.latestEpoch.Owner && !s.machine.isSilent(name, standbyStagger) {
 			stagger += standbyStagger
 		}

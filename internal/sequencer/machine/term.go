@@ -87,6 +87,8 @@ type term struct {
 	inheritedHead   ct.TreeHead
 	// isFlushing prevents further batches before a renewal.
 	isFlushing bool
+	// isPinned exempts the shard from rebalancing, because an operator chose this node.
+	isPinned bool
 }
 
 func newTerm(s *shard, cause Cause, onTakeover func(error)) *term {

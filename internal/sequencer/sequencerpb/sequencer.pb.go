@@ -184,7 +184,9 @@ type Command struct {
 	//	*Command_MoveTo
 	//	*Command_TakeOverFrom
 	//	*Command_HaltReason
-	Action        isCommand_Action `protobuf_oneof:"action"`
+	Action isCommand_Action `protobuf_oneof:"action"`
+	// For take_over_from: no operator chose the successor, so rebalancing may move the shard again.
+	IsAutomatic   bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *Command) GetHaltReason() string {
 	return ""
 }
 
+func (x *Command) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
+	}
+	return false
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -409,6 +418,136 @@ func (*CommandResponse) Descriptor() ([]byte, []int) {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
 }
 
+type NodeStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller will hand a shard over if the response has accepts_shard.
+	IsReservation bool `protobuf:"varint,1,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStatusRequest) Reset() {
+	*x = NodeStatusRequest{}
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatusRequest) ProtoMessage() {}
+
+func (x *NodeStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatusRequest.ProtoReflect.Descriptor instead.
+func (*NodeStatusRequest) Descriptor() ([]byte, []int) {
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeStatusRequest) GetIsReservation() bool {
+	if x != nil {
+		return x.IsReservation
+	}
+	return false
+}
+
+// See machine.NodeStatus.
+type NodeStatus struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	Load              float64                `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
+	DelayNanoseconds  int64                  `protobuf:"varint,3,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	AcceptsShard      bool                   `protobuf:"varint,4,opt,name=accepts_shard,json=acceptsShard,proto3" json:"accepts_shard,omitempty"`
+	IsSlow            bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock     bool                   `protobuf:"varint,6,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NodeStatus) Reset() {
+	*x = NodeStatus{}
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStatus) ProtoMessage() {}
+
+func (x *NodeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
+func (*NodeStatus) Descriptor() ([]byte, []int) {
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeStatus) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DelayNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAcceptsShard() bool {
+	if x != nil {
+		return x.AcceptsShard
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHasWrongClock() bool {
+	if x != nil {
+		return x.HasWrongClock
+	}
+	return false
+}
+
 // The first message of an import has no chunk, and the others have nothing else.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +562,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +574,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +587,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportRequest) GetShard() string {
@@ -487,7 +626,7 @@ type Command_Create struct {
 
 func (x *Command_Create) Reset() {
 	*x = Command_Create{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +638,7 @@ func (x *Command_Create) String() string {
 func (*Command_Create) ProtoMessage() {}
 
 func (x *Command_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +662,7 @@ type Command_ReserveImport struct {
 
 func (x *Command_ReserveImport) Reset() {
 	*x = Command_ReserveImport{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +674,7 @@ func (x *Command_ReserveImport) String() string {
 func (*Command_ReserveImport) ProtoMessage() {}
 
 func (x *Command_ReserveImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +700,7 @@ type Command_Recover struct {
 
 func (x *Command_Recover) Reset() {
 	*x = Command_Recover{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +712,7 @@ func (x *Command_Recover) String() string {
 func (*Command_Recover) ProtoMessage() {}
 
 func (x *Command_Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +743,7 @@ type Command_Freeze struct {
 
 func (x *Command_Freeze) Reset() {
 	*x = Command_Freeze{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +755,7 @@ func (x *Command_Freeze) String() string {
 func (*Command_Freeze) ProtoMessage() {}
 
 func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +779,7 @@ type Command_Retire struct {
 
 func (x *Command_Retire) Reset() {
 	*x = Command_Retire{}
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +791,7 @@ func (x *Command_Retire) String() string {
 func (*Command_Retire) ProtoMessage() {}
 
 func (x *Command_Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +828,7 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\x83\x05\n" +
+	"_sequencer\"\xa6\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -702,7 +841,8 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\amove_to\x18\x05 \x01(\tH\x00R\x06moveTo\x12B\n" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x12!\n" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
-	"haltReason\x1a\b\n" +
+	"haltReason\x12!\n" +
+	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x1a\b\n" +
 	"\x06Create\x1a\x0f\n" +
 	"\rReserveImport\x1a)\n" +
 	"\aRecover\x12\x1e\n" +
@@ -712,17 +852,28 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06Freeze\x1a\b\n" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
-	"\x0fCommandResponse\"\xab\x01\n" +
+	"\x0fCommandResponse\":\n" +
+	"\x11NodeStatusRequest\x12%\n" +
+	"\x0eis_reservation\x18\x01 \x01(\bR\risReservation\"\xe2\x01\n" +
+	"\n" +
+	"NodeStatus\x12-\n" +
+	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x01R\x04load\x12+\n" +
+	"\x11delay_nanoseconds\x18\x03 \x01(\x03R\x10delayNanoseconds\x12#\n" +
+	"\raccepts_shard\x18\x04 \x01(\bR\facceptsShard\x12\x17\n" +
+	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12&\n" +
+	"\x0fhas_wrong_clock\x18\x06 \x01(\bR\rhasWrongClock\"\xab\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
 	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
 	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x120\n" +
-	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk2\x8c\x02\n" +
+	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk2\xe8\x02\n" +
 	"\tSequencer\x12S\n" +
 	"\x06Submit\x12#.tilelog.sequencer.v1.SubmitRequest\x1a$.tilelog.sequencer.v1.SubmitResponse\x12R\n" +
 	"\n" +
 	"RunCommand\x12\x1d.tilelog.sequencer.v1.Command\x1a%.tilelog.sequencer.v1.CommandResponse\x12V\n" +
-	"\x06Import\x12#.tilelog.sequencer.v1.ImportRequest\x1a%.tilelog.sequencer.v1.CommandResponse(\x01B=Z;navarretrust.example/tilelog/internal/sequencer/sequencerpbb\x06proto3"
+	"\x06Import\x12#.tilelog.sequencer.v1.ImportRequest\x1a%.tilelog.sequencer.v1.CommandResponse(\x01\x12Z\n" +
+	"\rGetNodeStatus\x12'.tilelog.sequencer.v1.NodeStatusRequest\x1a .tilelog.sequencer.v1.NodeStatusB=Z;navarretrust.example/tilelog/internal/sequencer/sequencerpbb\x06proto3"
 
 var (
 	file_internal_sequencer_sequencerpb_sequencer_proto_rawDescOnce sync.Once
@@ -736,39 +887,43 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []byte {
 	return file_internal_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: tilelog.sequencer.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: tilelog.sequencer.v1.SubmitResponse
 	(*Command)(nil),               // 2: tilelog.sequencer.v1.Command
 	(*CommandResponse)(nil),       // 3: tilelog.sequencer.v1.CommandResponse
-	(*ImportRequest)(nil),         // 4: tilelog.sequencer.v1.ImportRequest
-	(*Command_Create)(nil),        // 5: tilelog.sequencer.v1.Command.Create
-	(*Command_ReserveImport)(nil), // 6: tilelog.sequencer.v1.Command.ReserveImport
-	(*Command_Recover)(nil),       // 7: tilelog.sequencer.v1.Command.Recover
-	(*Command_Freeze)(nil),        // 8: tilelog.sequencer.v1.Command.Freeze
-	(*Command_Retire)(nil),        // 9: tilelog.sequencer.v1.Command.Retire
-	(*protocolpb.Epoch)(nil),      // 10: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil), // 11: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),      // 12: tilelog.protocol.v1.Chunk
+	(*NodeStatusRequest)(nil),     // 4: tilelog.sequencer.v1.NodeStatusRequest
+	(*NodeStatus)(nil),            // 5: tilelog.sequencer.v1.NodeStatus
+	(*ImportRequest)(nil),         // 6: tilelog.sequencer.v1.ImportRequest
+	(*Command_Create)(nil),        // 7: tilelog.sequencer.v1.Command.Create
+	(*Command_ReserveImport)(nil), // 8: tilelog.sequencer.v1.Command.ReserveImport
+	(*Command_Recover)(nil),       // 9: tilelog.sequencer.v1.Command.Recover
+	(*Command_Freeze)(nil),        // 10: tilelog.sequencer.v1.Command.Freeze
+	(*Command_Retire)(nil),        // 11: tilelog.sequencer.v1.Command.Retire
+	(*protocolpb.Epoch)(nil),      // 12: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil), // 13: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),      // 14: tilelog.protocol.v1.Chunk
 }
 var file_internal_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	5,  // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
-	6,  // 1: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
-	7,  // 2: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
-	8,  // 3: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	9,  // 4: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	10, // 5: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	11, // 6: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	12, // 7: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	7,  // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
+	8,  // 1: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
+	9,  // 2: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
+	10, // 3: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
+	11, // 4: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	12, // 5: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	13, // 6: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	14, // 7: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
 	0,  // 8: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
 	2,  // 9: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	4,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	1,  // 11: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
-	3,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 13: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
+	6,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 11: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	1,  // 12: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
+	3,  // 13: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 14: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 15: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -797,7 +952,7 @@ func file_internal_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

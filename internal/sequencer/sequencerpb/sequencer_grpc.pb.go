@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sequencer_Submit_FullMethodName     = "/tilelog.sequencer.v1.Sequencer/Submit"
-	Sequencer_RunCommand_FullMethodName = "/tilelog.sequencer.v1.Sequencer/RunCommand"
-	Sequencer_Import_FullMethodName     = "/tilelog.sequencer.v1.Sequencer/Import"
+	Sequencer_Submit_FullMethodName        = "/tilelog.sequencer.v1.Sequencer/Submit"
+	Sequencer_RunCommand_FullMethodName    = "/tilelog.sequencer.v1.Sequencer/RunCommand"
+	Sequencer_Import_FullMethodName        = "/tilelog.sequencer.v1.Sequencer/Import"
+	Sequencer_GetNodeStatus_FullMethodName = "/tilelog.sequencer.v1.Sequencer/GetNodeStatus"
 )
 
 // SequencerClient is the client API for Sequencer service.
@@ -34,6 +35,8 @@ type SequencerClient interface {
 	RunCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResponse, error)
 	// Import needs the operator role.
 	Import(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportRequest, CommandResponse], error)
+	// GetNodeStatus needs the sequencer role.
+	GetNodeStatus(ctx context.Context, in *NodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 }
 
 type sequencerClient struct {
@@ -77,6 +80,16 @@ func (c *sequencerClient) Import(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Sequencer_ImportClient = grpc.ClientStreamingClient[ImportRequest, CommandResponse]
 
+func (c *sequencerClient) GetNodeStatus(ctx context.Context, in *NodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeStatus)
+	err := c.cc.Invoke(ctx, Sequencer_GetNodeStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SequencerServer is the server API for Sequencer service.
 // All implementations must embed UnimplementedSequencerServer
 // for forward compatibility.
@@ -87,6 +100,8 @@ type SequencerServer interface {
 	RunCommand(context.Context, *Command) (*CommandResponse, error)
 	// Import needs the operator role.
 	Import(grpc.ClientStreamingServer[ImportRequest, CommandResponse]) error
+	// GetNodeStatus needs the sequencer role.
+	GetNodeStatus(context.Context, *NodeStatusRequest) (*NodeStatus, error)
 	mustEmbedUnimplementedSequencerServer()
 }
 
@@ -105,6 +120,9 @@ func (UnimplementedSequencerServer) RunCommand(context.Context, *Command) (*Comm
 }
 func (UnimplementedSequencerServer) Import(grpc.ClientStreamingServer[ImportRequest, CommandResponse]) error {
 	return status.Error(codes.Unimplemented, "method Import not implemented")
+}
+func (UnimplementedSequencerServer) GetNodeStatus(context.Context, *NodeStatusRequest) (*NodeStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNodeStatus not implemented")
 }
 func (UnimplementedSequencerServer) mustEmbedUnimplementedSequencerServer() {}
 func (UnimplementedSequencerServer) testEmbeddedByValue()                   {}
@@ -170,6 +188,24 @@ func _Sequencer_Import_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Sequencer_ImportServer = grpc.ClientStreamingServer[ImportRequest, CommandResponse]
 
+func _Sequencer_GetNodeStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NodeStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SequencerServer).GetNodeStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Sequencer_GetNodeStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SequencerServer).GetNodeStatus(ctx, req.(*NodeStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Sequencer_ServiceDesc is the grpc.ServiceDesc for Sequencer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -184,6 +220,10 @@ var Sequencer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RunCommand",
 			Handler:    _Sequencer_RunCommand_Handler,
+		},
+		{
+			MethodName: "GetNodeStatus",
+			Handler:    _Sequencer_GetNodeStatus_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
