@@ -31,8 +31,12 @@ import (
 	"navarretrust.example/tilelog/internal/topology"
 )
 
-// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
-const mergeBytesPerSecond = 48 << 20
+const (
+	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
+	mergeBytesPerSecond = 48 << 20
+	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
+	maxReaders = 512
+)
 
 // Registry is the part of *cluster.Registry that an Index uses.
 type Registry interface {
@@ -95,8 +99,9 @@ type Index struct {
 	// replicas has one element for each log on a storage node, and none elsewhere.
 	replicas map[ct.LogID]*replica
 	// largeChunks limits the memory and CPU of building, over all shards.
-	largeChunks  *semaphore.Weighted
-	mergeLimiter *rate.Limiter
+	largeChunks                *semaphore.Weighted
+	readers                    *semaphore.Weighted
+	mergeLimiter, scrubLimiter *rate.Limiter
 }
 
 // New returns an Index and, on a storage node, registers its service.
@@ -111,6 +116,8 @@ func New(options Options) (*Index, error) {
 		replicas:     map[ct.LogID]*replica{},
 		largeChunks:  semaphore.NewWeighted(1),
 		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
+		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
+		readers:      semaphore.NewWeighted(maxReaders),
 	}
 	for _, log := range options.Logs {
 		x.logIDs[log.Name] = log.ID

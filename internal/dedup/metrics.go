@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	lookupSeconds                                        prometheus.Histogram
-	extraAttempts, falseHits, discardedStores, builtKeys prometheus.Counter
+	lookupSeconds                                                       prometheus.Histogram
+	extraAttempts, falseHits, discardedStores, builtKeys, scrubbedBytes prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -24,6 +24,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		falseHits:       newCounter("tilelog_dedup_false_hits_total", "Hits that failed verification."),
 		discardedStores: newCounter("tilelog_dedup_discarded_stores_total", "Corrupt stores that were deleted."),
 		builtKeys:       newCounter("tilelog_dedup_built_keys_total", "Keys indexed from sealed segments."),
+		scrubbedBytes:   newCounter("tilelog_dedup_scrubbed_bytes_total", "Bytes of index files that the background scrub has verified."),
 	}
 }
 

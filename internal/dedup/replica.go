@@ -143,7 +143,8 @@ func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 // runStores keeps a store open while the node holds partitions, and replaces a corrupt one.
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
-		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default, MergeLimiter: r.index.mergeLimiter,
+		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default,
+		MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()
@@ -190,5 +191,6 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	context.AfterFunc(store.Health(), cancel)
 	workers.Go(func() { r.followLog(ctx, store) })
 	workers.Go(func() { r.checkHistory(ctx, store) })
+	workers.Go(func() { r.index.runScrubber(ctx, store) })
 	return r.maintainPartitions(ctx, store)
 }

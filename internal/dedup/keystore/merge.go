@@ -2,8 +2,7 @@ package keystore
 
 import (
 	"context"
-
-	"navarretrust.example/tilelog/internal/ct"
+	"errors"
 )
 
 // mergeRatio is the least ratio of a run's size to its successor's. A higher one gives
@@ -41,14 +40,11 @@ func (s *Store) findSmallestMerge() (smallest runID, found bool) {
 // mergeRuns merges until every partition satisfies mergeRatio.
 func (s *Store) mergeRuns(ctx context.Context) error {
 	for next, found := s.findSmallestMerge(); found; next, found = s.findSmallestMerge() {
-		err := s.readSnapshot(next.partition, func(snapshot partitionState, _ ct.TreeSize) error {
-			inputs, id := selectMerge(snapshot.runs)
-			if inputs == nil {
-				return nil
-			}
-			return s.createRun(ctx, id, snapshot.dropCount, s.options.MergeLimiter, func(add func(*record) error) error { return scanRuns(inputs, add) })
-		})
-		if err != nil {
+		snapshot, _, err := s.takeSnapshot(next.partition)
+		if inputs, id := selectMerge(snapshot.runs); err == nil && inputs != nil {
+			err = s.createRun(ctx, id, snapshot.dropCount, s.options.MergeLimiter, func(add func(*record) error) error { return scanRuns(inputs, add) })
+		}
+		if err != nil && !errors.Is(err, errRunRemoved) {
 			return err
 		}
 	}

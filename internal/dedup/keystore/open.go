@@ -36,17 +36,16 @@ type Options struct {
 	FS        vfs.FS
 	// MergeLimiter, if not nil, limits the bytes per second that merges write.
 	MergeLimiter *rate.Limiter
+	// Readers, if not nil, limits the concurrent reads of Lookup, which fails instead of waiting.
+	Readers *semaphore.Weighted
 }
 
-// Open opens or creates a store. An error wraps ErrCorrupt or ErrDisk.
+// Open opens or creates a store. A permanent error wraps ErrCorrupt or ErrDisk.
 func Open(options Options) (*Store, error) {
-	s := &Store{
-		options: options, readers: semaphore.NewWeighted(maxReaders),
-		flushRequests: make(chan struct{}, 1), mergeRequests: make(chan struct{}, 1),
-	}
+	s := &Store{options: options, flushRequests: make(chan struct{}, 1), mergeRequests: make(chan struct{}, 1)}
 	s.health, s.setFault = context.WithCancelCause(context.Background())
-	if s.reportFault(s.loadRuns()) != nil {
-		return nil, s.Close()
+	if err := s.reportFault(s.loadRuns()); err != nil {
+		return nil, cmp.Or(s.Close(), err)
 	}
 	s.workers.Go(func() {
 		s.serveRequests(s.flushRequests, func() error { return s.flushMemtables(s.health, flushEntries) })
@@ -55,7 +54,7 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-// loadRuns opens the longest runs that are consecutive from entry 0. It deletes the
+// loadRuns loads the longest runs that are consecutive from entry 0. It deletes the
 // others, which are the inputs of a finished merge or follow a missing file.
 func (s *Store) loadRuns() error {
 	filesystem := s.options.FS
@@ -81,11 +80,11 @@ func (s *Store) loadRuns() error {
 			err = errors.Join(err, filesystem.Remove(s.getPath(id.String())))
 			continue
 		}
-		opened, err := s.openRun(id)
+		loaded, err := s.loadRun(id, s.getPath(id.String()))
 		if err != nil {
 			return err
 		}
-		s.partitions[id.partition].runs, s.watermarks[id.partition] = append(s.partitions[id.partition].runs, opened), id.end
+		s.partitions[id.partition].runs, s.watermarks[id.partition] = append(s.partitions[id.partition].runs, loaded), id.end
 	}
 	return err
 }
@@ -113,10 +112,10 @@ func sendRequest(requests chan<- struct{}) {
 	}
 }
 
-// reportFault makes the store unusable unless err is nil, and returns the first fault.
+// reportFault makes the store unusable and returns its first fault, unless err is nil or transient.
 func (s *Store) reportFault(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errRunRemoved) || errors.Is(err, errNoDescriptor) {
+		return err
 	}
 	kind := ErrCorrupt
 	_, isErrno := errors.AsType[syscall.Errno](err)
@@ -142,7 +141,7 @@ func (s *Store) Close() error {
 	s.setFault(errClosed)
 	// nameMutex waits for an installation that began before the fault.
 	s.nameMutex.Lock()
-	s.closeRuns(s.detachPartitions(AllPartitions))
+	s.detachPartitions(AllPartitions)
 	s.nameMutex.Unlock()
 	s.workers.Wait()
 	return err

@@ -1,14 +1,11 @@
 package keystore
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"sort"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,33 +19,35 @@ const (
 	// geometrically, so a partition keeps less than twice as much.
 	maxResidentBytes = 256 << 10
 	ioBufferBytes    = 128 << 10
+	// resolveCached is RESOLVE_CACHED of openat2(2): fail if resolving the path needs I/O.
+	resolveCached = 0x20
 )
 
-var errUnreadableSector = errors.New("input/output error on reading")
+var (
+	errUnreadableSector = errors.New("input/output error on reading")
 
-// run is an open, immutable run file.
+	// These two are transient, and no fault of the store.
+	errRunRemoved   = errors.New("the run was merged or dropped")
+	errNoDescriptor = errors.New("too many open files")
+)
+
+// run is an immutable run file. It is open only during a read, so that descriptors do not
+// grow with the tree size or the number of shards: see journal/index-resources.md.
 type run struct {
 	runID
 	seed uint32
 	// residentBuckets is nil for a large run.
 	residentBuckets []byte
-	// readers delays the closing of a run that has left the store.
-	readers    sync.WaitGroup
-	file       vfs.File
-	descriptor int
-	size       int64
+	filesystem      vfs.FS
+	path            string
+	size            int64
+	// isRemoved is set after the run has left the store, and before its file is deleted.
+	isRemoved atomic.Bool
 }
 
-func (s *Store) openRun(id runID) (*run, error) {
-	file, err := s.options.FS.Open(s.getPath(id.String()), vfs.RandomReadsOption)
-	if err != nil {
-		return nil, err
-	}
-	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), file: file, descriptor: int(file.Fd())}
-	if err := r.loadBuckets(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return r, nil
+func (s *Store) loadRun(id runID, path string) (*run, error) {
+	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), filesystem: s.options.FS, path: path}
+	return r, r.loadBuckets()
 }
 
 // loadBuckets reads the buckets of a small run, and checks the file's length.
@@ -60,7 +59,7 @@ func (r *run) loadBuckets() error {
 		}
 	}
 	last, readErr := r.readBucket(r.countBuckets()-1, new(bucket), (*run).readFromDisk)
-	info, err := r.file.Stat()
+	info, err := r.filesystem.Stat(r.path)
 	if err := errors.Join(readErr, err); err != nil {
 		return err
 	}
@@ -71,10 +70,20 @@ func (r *run) loadBuckets() error {
 	return nil
 }
 
-// ReadAt reports an unreadable sector as damage, which a rebuild repairs and a restart does not.
-func (r *run) ReadAt(buffer []byte, offset int64) (int, error) {
-	length, err := r.file.ReadAt(buffer, offset)
-	if errors.Is(err, syscall.EIO) {
+// ReadAt may wait for the disk.
+func (r *run) ReadAt(buffer []byte, offset int64) (length int, err error) {
+	file, err := r.filesystem.Open(r.path, vfs.RandomReadsOption)
+	if err == nil {
+		length, err = file.ReadAt(buffer, offset)
+		_ = file.Close() // The file was only read.
+	}
+	switch {
+	case err != nil && r.isRemoved.Load():
+		err = errRunRemoved
+	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		err = errNoDescriptor
+	case errors.Is(err, syscall.EIO):
+		// This is damage, which a rebuild repairs and a restart does not.
 		err = errUnreadableSector
 	}
 	return length, err
@@ -83,7 +92,11 @@ func (r *run) ReadAt(buffer []byte, offset int64) (int, error) {
 // readFunc is readFromDisk or readFromPageCache.
 type readFunc func(r *run, buffer []byte, offset int64) error
 
+// readFromDisk tries readFromPageCache first, which makes far fewer system calls than ReadAt.
 func (r *run) readFromDisk(buffer []byte, offset int64) error {
+	if r.readFromPageCache(buffer, offset) == nil {
+		return nil
+	}
 	if length, err := r.ReadAt(buffer, offset); length < len(buffer) {
 		return fmt.Errorf("read %s at offset %d: %w", r.runID, offset, err)
 	}
@@ -92,7 +105,15 @@ func (r *run) readFromDisk(buffer []byte, offset int64) error {
 
 // readFromPageCache leaves the diagnosis of any failure to readFromDisk.
 func (r *run) readFromPageCache(buffer []byte, offset int64) error {
-	if length, err := unix.Preadv2(r.descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT); err != nil || length < len(buffer) {
+	if r.filesystem != vfs.Default {
+		return ErrNotCached
+	}
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, r.path, &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC, Resolve: resolveCached})
+	if err != nil {
+		return ErrNotCached
+	}
+	defer unix.Close(descriptor)
+	if length, err := unix.Preadv2(descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT); err != nil || length < len(buffer) {
 		return ErrNotCached
 	}
 	return nil
@@ -133,69 +154,4 @@ func (r *run) findKey(key *ct.DedupKey, buffer *bucket, read readFunc) (Match, e
 		return Match{}, nil
 	}
 	return (*record)(records[position*recordLength:]).getMatch(), nil
-}
-
-// cursor reads a run's records in order.
-type cursor struct {
-	run              *run
-	buckets, records *bufio.Reader
-	bucket           bucket
-	nextBucket       int64
-	// remaining is the verified, unread end of buffer. It is empty only at the end of the run.
-	buffer, remaining []byte
-}
-
-func (c *cursor) readNextBucket() error {
-	for ; len(c.remaining) == 0 && c.nextBucket < c.run.countBuckets(); c.nextBucket++ {
-		if _, err := io.ReadFull(c.buckets, c.bucket[:]); err != nil {
-			return err
-		} else if !c.bucket.isIntact(c.run.seed + uint32(c.nextBucket)) {
-			return c.run.newChecksumError(c.nextBucket)
-		}
-		_, length := c.bucket.getExtent()
-		c.buffer = slices.Grow(c.buffer[:0], length)[:length]
-		if _, err := io.ReadFull(c.records, c.buffer); err != nil {
-			return err
-		} else if !c.bucket.matchesRecords(c.buffer) {
-			return c.run.newChecksumError(c.nextBucket)
-		}
-		c.remaining = c.buffer
-	}
-	return nil
-}
-
-// scanRuns visits the records of all runs in ascending order. A record is valid only during its visit.
-func scanRuns(runs []*run, visit func(*record) error) error {
-	var cursors []*cursor
-	for _, r := range runs {
-		newReader := func(start, end int64) *bufio.Reader {
-			return bufio.NewReaderSize(io.NewSectionReader(r, start, end-start), int(min(end-start, ioBufferBytes)))
-		}
-		boundary := r.countBuckets() * bucketLength
-		c := &cursor{run: r, buckets: newReader(0, boundary), records: newReader(boundary, r.size)}
-		if err := c.readNextBucket(); err != nil {
-			return err
-		} else if len(c.remaining) > 0 {
-			cursors = append(cursors, c)
-		}
-	}
-	for len(cursors) > 0 {
-		lowest := cursors[0]
-		for _, c := range cursors[1:] {
-			if bytes.Compare(c.remaining[:recordLength], lowest.remaining[:recordLength]) < 0 {
-				lowest = c
-			}
-		}
-		if err := visit((*record)(lowest.remaining)); err != nil {
-			return err
-		}
-		if lowest.remaining = lowest.remaining[recordLength:]; len(lowest.remaining) > 0 {
-			continue
-		}
-		if err := lowest.readNextBucket(); err != nil {
-			return err
-		}
-		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return len(c.remaining) == 0 })
-	}
-	return nil
 }

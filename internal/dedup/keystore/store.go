@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/ct"
 )
@@ -24,8 +23,6 @@ const (
 	// A store that exceeds the page cache reads the disk for each key, so a batch is split to overlap the reads.
 	keysPerReader       = 16
 	maxReadersPerLookup = 16
-	// maxReaders bounds the threads that a stalled disk can block.
-	maxReaders = 512
 )
 
 var (
@@ -50,19 +47,15 @@ type Store struct {
 	// flushMutex keeps a memtable from being written twice. It is taken before nameMutex.
 	flushMutex sync.Mutex
 
-	readers                      *semaphore.Weighted
 	temporaryFileCount           atomic.Uint64
 	flushRequests, mergeRequests chan struct{}
 	workers                      sync.WaitGroup
 }
 
-// partitionState's slices may be read after the mutex is released: their elements never change.
+// partitionState's runs and memtable.records may be read after the mutex is released: their elements never change.
 type partitionState struct {
-	runs []*run
-	// memtable has the records after the last run, in index order.
-	memtable []record
-	// positions maps each key of memtable to its first record.
-	positions map[ct.DedupKey]int32
+	runs     []*run
+	memtable memtable
 	// dropCount invalidates the runs that were being written during a Drop.
 	dropCount int
 }
@@ -74,34 +67,11 @@ func (p *partitionState) getFlushedSize() ct.TreeSize {
 	return p.runs[len(p.runs)-1].end
 }
 
-func (p *partitionState) addRecord(r record) {
-	if p.positions == nil {
-		p.positions = map[ct.DedupKey]int32{}
-	}
-	if _, found := p.positions[*r.getKey()]; !found {
-		p.positions[*r.getKey()] = int32(len(p.memtable))
-	}
-	p.memtable = append(p.memtable, r)
-}
-
-// addReaders needs the store's mutex if delta is positive.
-func addReaders(runs []*run, delta int) {
-	for _, r := range runs {
-		r.readers.Add(delta)
-	}
-}
-
-// readSnapshot calls read with a partition's state and watermark, whose runs stay open meanwhile.
-func (s *Store) readSnapshot(partition Partition, read func(partitionState, ct.TreeSize) error) error {
+// takeSnapshot returns a partition's state and watermark, and the store's fault.
+func (s *Store) takeSnapshot(partition Partition) (partitionState, ct.TreeSize, error) {
 	s.mutex.RLock()
-	snapshot, watermark := s.partitions[partition], s.watermarks[partition]
-	addReaders(snapshot.runs, 1)
-	s.mutex.RUnlock()
-	defer addReaders(snapshot.runs, -1)
-	if s.health.Err() != nil {
-		return context.Cause(s.health)
-	}
-	return read(snapshot, watermark)
+	defer s.mutex.RUnlock()
+	return s.partitions[partition], s.watermarks[partition], context.Cause(s.health)
 }
 
 // Match is the lowest entry with a key, if Found.
@@ -121,10 +91,12 @@ func (s *Store) Watermarks() Watermarks {
 // Lookup returns one Match for each key, and the watermarks that its misses hold for.
 func (s *Store) Lookup(keys []ct.DedupKey) ([]Match, Watermarks, error) {
 	readerCount := min(1+len(keys)/keysPerReader, maxReadersPerLookup)
-	if !s.readers.TryAcquire(int64(readerCount)) {
-		return nil, Watermarks{}, errBusy
+	if readers := s.options.Readers; readers != nil {
+		if !readers.TryAcquire(int64(readerCount)) {
+			return nil, Watermarks{}, errBusy
+		}
+		defer readers.Release(int64(readerCount))
 	}
-	defer s.readers.Release(int64(readerCount))
 	return s.findKeys(keys, readerCount, (*run).readFromDisk)
 }
 
@@ -133,40 +105,40 @@ func (s *Store) LookupCached(keys []ct.DedupKey) ([]Match, Watermarks, error) {
 	return s.findKeys(keys, 1, (*run).readFromPageCache)
 }
 
+// findKeys starts again if a merge or a Drop deletes a run during the search.
 func (s *Store) findKeys(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
+	for {
+		matches, watermarks, err := s.searchSnapshot(keys, readerCount, read)
+		switch {
+		case s.health.Err() != nil:
+			return nil, Watermarks{}, context.Cause(s.health)
+		case errors.Is(err, ErrNotCached):
+			return nil, Watermarks{}, err
+		case !errors.Is(err, errRunRemoved):
+			return matches, watermarks, s.reportFault(err)
+		}
+	}
+}
+
+func (s *Store) searchSnapshot(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
 	matches, runs := make([]Match, len(keys)), make([][]*run, len(keys))
 	s.mutex.RLock()
 	watermarks := s.watermarks
 	for i, key := range keys {
 		state := &s.partitions[PartitionOf(key)]
-		if position, found := state.positions[key]; found {
-			matches[i] = state.memtable[position].getMatch()
-		}
-		runs[i] = state.runs
-		addReaders(runs[i], 1)
+		matches[i], runs[i] = state.memtable.findKey(&keys[i]), state.runs
 	}
 	s.mutex.RUnlock()
 
-	var err error
 	if readerCount == 1 {
-		err = searchRuns(runs, keys, matches, read)
-	} else {
-		var group errgroup.Group
-		for reader := range readerCount {
-			start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
-			group.Go(func() error { return searchRuns(runs[start:end], keys[start:end], matches[start:end], read) })
-		}
-		err = group.Wait()
+		return matches, watermarks, searchRuns(runs, keys, matches, read)
 	}
-	for i := range runs {
-		addReaders(runs[i], -1)
+	var group errgroup.Group
+	for reader := range readerCount {
+		start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
+		group.Go(func() error { return searchRuns(runs[start:end], keys[start:end], matches[start:end], read) })
 	}
-	if s.health.Err() != nil {
-		err = context.Cause(s.health)
-	} else if !errors.Is(err, ErrNotCached) {
-		err = s.reportFault(err)
-	}
-	return matches, watermarks, err
+	return matches, watermarks, group.Wait()
 }
 
 // searchRuns sets matches[i] from the oldest of runs[i] that has keys[i].
@@ -183,26 +155,6 @@ func searchRuns(runs [][]*run, keys []ct.DedupKey, matches []Match, read readFun
 		}
 	}
 	return nil
-}
-
-// ComputeDigest reads the whole partition, which verifies its checksums, and
-// returns the digest of its entries below size.
-func (s *Store) ComputeDigest(ctx context.Context, partition Partition, size ct.TreeSize) (digest Digest, err error) {
-	ctx, cancel := s.deriveContext(ctx)
-	defer cancel()
-	addRecord := func(r *record) error {
-		if ct.TreeSize(r.getIndex()) < size {
-			digest.addRecord(r)
-		}
-		return ctx.Err()
-	}
-	err = s.readSnapshot(partition, func(snapshot partitionState, _ ct.TreeSize) error {
-		return errors.Join(scanRuns(snapshot.runs, addRecord), visitRecords(snapshot.memtable, addRecord))
-	})
-	if ctx.Err() != nil {
-		return digest, ctx.Err()
-	}
-	return digest, s.reportFault(err)
 }
 
 func visitRecords(records []record, visit func(*record) error) error {

@@ -32,7 +32,7 @@ func (s *Store) Append(partitions PartitionSet, start ct.LeafIndex, entries []ct
 	for i, entry := range entries {
 		partition, index := PartitionOf(entry.Key), start+ct.LeafIndex(i)
 		if partitions.Contains(partition) && ct.TreeSize(index) >= s.watermarks[partition] {
-			s.partitions[partition].addRecord(encodeRecord(&segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}))
+			s.partitions[partition].memtable.addRecord(encodeRecord(&segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}))
 		}
 	}
 	for partition := range partitions.All() {
@@ -70,15 +70,14 @@ func (s *Store) flushMemtables(ctx context.Context, entryCount ct.TreeSize) erro
 func (s *Store) flushMemtable(ctx context.Context, partition Partition, entryCount ct.TreeSize) error {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
-	return s.readSnapshot(partition, func(snapshot partitionState, watermark ct.TreeSize) error {
-		id := runID{partition: partition, start: snapshot.getFlushedSize(), end: watermark}
-		if id.countEntries() < entryCount {
-			return nil
-		}
-		sorted := slices.Clone(snapshot.memtable)
-		slices.SortFunc(sorted, func(a, b record) int { return bytes.Compare(a[:], b[:]) })
-		return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitRecords(sorted, add) })
-	})
+	snapshot, watermark, err := s.takeSnapshot(partition)
+	id := runID{partition: partition, start: snapshot.getFlushedSize(), end: watermark}
+	if err != nil || id.countEntries() < entryCount {
+		return err
+	}
+	sorted := slices.Clone(snapshot.memtable.records)
+	slices.SortFunc(sorted, func(a, b record) int { return bytes.Compare(a[:], b[:]) })
+	return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitRecords(sorted, add) })
 }
 
 // Ingest raises the watermark of partition from start to end. produceChunks must
@@ -142,27 +141,21 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	if !isAligned || state.dropCount != dropCount || s.health.Err() != nil {
 		return false, context.Cause(s.health)
 	}
-	if err := s.options.FS.Rename(temporaryPath, s.getPath(id.String())); err != nil {
+	installed, err := s.loadRun(id, temporaryPath)
+	if err != nil {
 		return false, err
 	}
-	opened, err := s.openRun(id)
-	if err != nil {
+	installed.path = s.getPath(id.String())
+	if err := s.options.FS.Rename(temporaryPath, installed.path); err != nil {
 		return false, err
 	}
 
 	s.mutex.Lock()
 	replaced := state.runs[first:last]
 	if id.end > state.getFlushedSize() {
-		previous := state.memtable
-		capacity := min(len(previous), 2*flushEntries/PartitionCount)
-		state.memtable, state.positions = make([]record, 0, capacity+capacity/8), make(map[ct.DedupKey]int32, capacity)
-		for i := range previous {
-			if ct.TreeSize(previous[i].getIndex()) >= id.end {
-				state.addRecord(previous[i])
-			}
-		}
+		state.memtable.removeRecords(id.end)
 	}
-	state.runs = slices.Concat(state.runs[:first], []*run{opened}, state.runs[last:])
+	state.runs = slices.Concat(state.runs[:first], []*run{installed}, state.runs[last:])
 	s.watermarks[id.partition] = max(s.watermarks[id.partition], id.end)
 	s.mutex.Unlock()
 	sendRequest(s.mergeRequests)
@@ -171,7 +164,6 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	}
 	// The new name must be durable before the old ones disappear.
 	if err := s.syncDirectory(s.options.Directory); err != nil {
-		s.closeRuns(replaced)
 		return true, err
 	}
 	return true, s.deleteRuns(replaced)
@@ -212,20 +204,11 @@ func (s *Store) detachPartitions(partitions PartitionSet) (runs []*run) {
 	return runs
 }
 
+// deleteRuns deletes detached runs. Their remaining readers get errRunRemoved.
 func (s *Store) deleteRuns(runs []*run) (err error) {
 	for _, r := range runs {
-		err = errors.Join(err, s.options.FS.Remove(s.getPath(r.String())))
+		r.isRemoved.Store(true)
+		err = errors.Join(err, s.options.FS.Remove(r.path))
 	}
-	s.closeRuns(runs)
 	return err
-}
-
-// closeRuns closes detached runs in the background, after their last readers.
-func (s *Store) closeRuns(runs []*run) {
-	s.workers.Go(func() {
-		for _, r := range runs {
-			r.readers.Wait()
-			_ = r.file.Close() // The file was only read.
-		}
-	})
 }
