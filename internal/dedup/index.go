@@ -25,6 +25,7 @@ import (
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
+	"navarretrust.example/tilelog/internal/dedup/keystore"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/segment"
@@ -36,6 +37,8 @@ const (
 	mergeBytesPerSecond = 48 << 20
 	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
 	maxReaders = 512
+	// maxCachedFiles, over all shards, covers the runs that misses read in a shard of 10^9 entries on five nodes.
+	maxCachedFiles = 64
 )
 
 // Registry is the part of *cluster.Registry that an Index uses.
@@ -101,6 +104,7 @@ type Index struct {
 	// largeChunks limits the memory and CPU of building, over all shards.
 	largeChunks                *semaphore.Weighted
 	readers                    *semaphore.Weighted
+	fileCache                  *keystore.FileCache
 	mergeLimiter, scrubLimiter *rate.Limiter
 }
 
@@ -118,6 +122,7 @@ func New(options Options) (*Index, error) {
 		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
 		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
 		readers:      semaphore.NewWeighted(maxReaders),
+		fileCache:    keystore.NewFileCache(maxCachedFiles),
 	}
 	for _, log := range options.Logs {
 		x.logIDs[log.Name] = log.ID

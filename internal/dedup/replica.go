@@ -144,7 +144,7 @@ func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
 		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default,
-		MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers,
+		FileCache: r.index.fileCache, MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()

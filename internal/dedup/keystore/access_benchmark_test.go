@@ -18,9 +18,10 @@ import (
 // BenchmarkFileAccess compares ways to get a run's descriptor. The runs have the buckets of
 // a live store of -keys entries, and no records, which a miss does not read. Use -benchtime 1x.
 func BenchmarkFileAccess(b *testing.B) {
+	const partitions PartitionSet = 1<<10 - 1 // The share of one node in five.
 	directory := b.TempDir()
 	store := openStore(b, vfs.Default, directory)
-	for partition := range AllPartitions.All() {
+	for partition := range partitions.All() {
 		for start, length := ct.TreeSize(0), ct.TreeSize(1<<32); length >= flushEntries; length /= 2 {
 			if ct.TreeSize(*keyCountFlag)&length != 0 {
 				require.NoError(b, store.Ingest(b.Context(), partition, start, start+length, func(func([]segment.IndexedKey) error) error { return nil }))
@@ -54,18 +55,22 @@ func BenchmarkFileAccess(b *testing.B) {
 		}, cache.Purge
 	}
 	readUnbounded, _ := newCache(1 << 20)
-	readBounded, _ := newCache(64)
 	readInBatch, finishBatch := newCache(1 << 20)
-	_, keys := makeEntries(0, 1<<14)
+	_, keys := makeEntries(0, 1<<15)
+	keys = slices.DeleteFunc(keys, func(key ct.DedupKey) bool { return !partitions.Contains(PartitionOf(key)) })
 	for _, batchSize := range []int{1, 256} {
 		for _, option := range []struct {
 			name string
 			read readFunc
 		}{
 			{"always-open", readUnbounded},
-			{"lru-64", readBounded},
+			{"lru-64", (*run).readFromDisk},
 			{"per-batch", readInBatch},
-			{"per-read", (*run).readFromDisk},
+			{"per-read", func(r *run, buffer []byte, offset int64) error {
+				descriptor := openFile(unix.AT_FDCWD, r.path)
+				defer unix.Close(descriptor)
+				return readFile(descriptor, buffer, offset)
+			}},
 			{"per-read-relative", func(r *run, buffer []byte, offset int64) error {
 				descriptor := openFile(int(parent.Fd()), r.path[len(directory)+1:])
 				defer unix.Close(descriptor)
@@ -77,6 +82,8 @@ func BenchmarkFileAccess(b *testing.B) {
 			}},
 		} {
 			b.Run(fmt.Sprintf("%s/batch=%d", option.name, batchSize), func(b *testing.B) {
+				_, _, err := store.Lookup(keys) // This fills the page cache.
+				require.NoError(b, err)
 				b.ReportMetric(float64(measureCPUTime(b, func() {
 					for batch := range slices.Chunk(keys, batchSize) {
 						if _, _, err := store.findKeys(batch, 1, option.read); err != nil {

@@ -34,6 +34,8 @@ type Options struct {
 	LogID     ct.LogID
 	Directory string
 	FS        vfs.FS
+	// FileCache must be nil unless FS is vfs.Default. Without it, LookupCached reads no file.
+	FileCache *FileCache
 	// MergeLimiter, if not nil, limits the bytes per second that merges write.
 	MergeLimiter *rate.Limiter
 	// Readers, if not nil, limits the concurrent reads of Lookup, which fails instead of waiting.
@@ -141,7 +143,7 @@ func (s *Store) Close() error {
 	s.setFault(errClosed)
 	// nameMutex waits for an installation that began before the fault.
 	s.nameMutex.Lock()
-	s.detachPartitions(AllPartitions)
+	closeRuns(s.detachPartitions(AllPartitions))
 	s.nameMutex.Unlock()
 	s.workers.Wait()
 	return err

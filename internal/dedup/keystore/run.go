@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/ct"
 )
@@ -19,8 +18,6 @@ const (
 	// geometrically, so a partition keeps less than twice as much.
 	maxResidentBytes = 256 << 10
 	ioBufferBytes    = 128 << 10
-	// resolveCached is RESOLVE_CACHED of openat2(2): fail if resolving the path needs I/O.
-	resolveCached = 0x20
 )
 
 var (
@@ -31,14 +28,13 @@ var (
 	errNoDescriptor = errors.New("too many open files")
 )
 
-// run is an immutable run file. It is open only during a read, so that descriptors do not
-// grow with the tree size or the number of shards: see journal/index-resources.md.
+// run is an immutable run file. It is open only during a read, or while the FileCache has it.
 type run struct {
 	runID
 	seed uint32
 	// residentBuckets is nil for a large run.
 	residentBuckets []byte
-	filesystem      vfs.FS
+	options         *Options
 	path            string
 	size            int64
 	// isRemoved is set after the run has left the store, and before its file is deleted.
@@ -46,7 +42,7 @@ type run struct {
 }
 
 func (s *Store) loadRun(id runID, path string) (*run, error) {
-	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), filesystem: s.options.FS, path: path}
+	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), options: &s.options, path: path}
 	return r, r.loadBuckets()
 }
 
@@ -59,7 +55,7 @@ func (r *run) loadBuckets() error {
 		}
 	}
 	last, readErr := r.readBucket(r.countBuckets()-1, new(bucket), (*run).readFromDisk)
-	info, err := r.filesystem.Stat(r.path)
+	info, err := r.options.FS.Stat(r.path)
 	if err := errors.Join(readErr, err); err != nil {
 		return err
 	}
@@ -70,9 +66,9 @@ func (r *run) loadBuckets() error {
 	return nil
 }
 
-// ReadAt may wait for the disk.
+// ReadAt bypasses the FileCache, so that a scan evicts nothing and detects a missing file.
 func (r *run) ReadAt(buffer []byte, offset int64) (length int, err error) {
-	file, err := r.filesystem.Open(r.path, vfs.RandomReadsOption)
+	file, err := r.options.FS.Open(r.path, vfs.RandomReadsOption)
 	if err == nil {
 		length, err = file.ReadAt(buffer, offset)
 		_ = file.Close() // The file was only read.
@@ -92,9 +88,8 @@ func (r *run) ReadAt(buffer []byte, offset int64) (length int, err error) {
 // readFunc is readFromDisk or readFromPageCache.
 type readFunc func(r *run, buffer []byte, offset int64) error
 
-// readFromDisk tries readFromPageCache first, which makes far fewer system calls than ReadAt.
 func (r *run) readFromDisk(buffer []byte, offset int64) error {
-	if r.readFromPageCache(buffer, offset) == nil {
+	if r.options.FileCache.readRun(r, buffer, offset, true) {
 		return nil
 	}
 	if length, err := r.ReadAt(buffer, offset); length < len(buffer) {
@@ -105,18 +100,18 @@ func (r *run) readFromDisk(buffer []byte, offset int64) error {
 
 // readFromPageCache leaves the diagnosis of any failure to readFromDisk.
 func (r *run) readFromPageCache(buffer []byte, offset int64) error {
-	if r.filesystem != vfs.Default {
-		return ErrNotCached
-	}
-	descriptor, err := unix.Openat2(unix.AT_FDCWD, r.path, &unix.OpenHow{Flags: unix.O_RDONLY | unix.O_CLOEXEC, Resolve: resolveCached})
-	if err != nil {
-		return ErrNotCached
-	}
-	defer unix.Close(descriptor)
-	if length, err := unix.Preadv2(descriptor, [][]byte{buffer}, offset, unix.RWF_NOWAIT); err != nil || length < len(buffer) {
+	if !r.options.FileCache.readRun(r, buffer, offset, false) {
 		return ErrNotCached
 	}
 	return nil
+}
+
+// closeRuns must precede the deletion of runs, whose remaining readers then get errRunRemoved.
+func closeRuns(runs []*run) {
+	for _, r := range runs {
+		r.isRemoved.Store(true)
+		r.options.FileCache.closeFile(r)
+	}
 }
 
 func (r *run) newChecksumError(bucketIndex int64) error {

@@ -54,7 +54,11 @@ func waitUntilMerged(store *Store) {
 
 func openStore(t rapid.TB, filesystem vfs.FS, directory string) *Store {
 	t.Helper()
-	store, err := Open(Options{Directory: directory, FS: filesystem})
+	options := Options{Directory: directory, FS: filesystem}
+	if filesystem == vfs.Default {
+		options.FileCache = NewFileCache(64)
+	}
+	store, err := Open(options)
 	require.NoError(t, err)
 	return store
 }

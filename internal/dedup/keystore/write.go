@@ -164,6 +164,7 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	}
 	// The new name must be durable before the old ones disappear.
 	if err := s.syncDirectory(s.options.Directory); err != nil {
+		closeRuns(replaced)
 		return true, err
 	}
 	return true, s.deleteRuns(replaced)
@@ -204,10 +205,9 @@ func (s *Store) detachPartitions(partitions PartitionSet) (runs []*run) {
 	return runs
 }
 
-// deleteRuns deletes detached runs. Their remaining readers get errRunRemoved.
 func (s *Store) deleteRuns(runs []*run) (err error) {
+	closeRuns(runs)
 	for _, r := range runs {
-		r.isRemoved.Store(true)
 		err = errors.Join(err, s.options.FS.Remove(r.path))
 	}
 	return err
