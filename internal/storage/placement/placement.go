@@ -65,10 +65,25 @@ func (t Table) Select(names []topology.NodeName) Table {
 func (t Table) Names() []topology.NodeName { return topology.ListNames(t) }
 
 // CountHosts returns the number of distinct hosts, at most CopyCount.
-func (t Table) CountHosts() int { return min(topology.CountHosts(t), CopyCount) }
+func (t Table) CountHosts() int {
+	return t.countDomains(func(node *topology.Node) string { return node.Host })
+}
 
 // CountZones returns the number of distinct zones, at most CopyCount.
-func (t Table) CountZones() int { return min(topology.CountZones(t), CopyCount) }
+func (t Table) CountZones() int {
+	return t.countDomains(func(node *topology.Node) string { return node.Zone })
+}
+
+// countDomains stops at CopyCount, because fsck counts the whole table for every segment.
+func (t Table) countDomains(getDomain func(*topology.Node) string) int {
+	domains := make([]string, 0, CopyCount)
+	for i := 0; i < len(t) && len(domains) < CopyCount; i++ {
+		if domain := getDomain(&t[i]); !slices.Contains(domains, domain) {
+			domains = append(domains, domain)
+		}
+	}
+	return len(domains)
+}
 
 // Rank orders the nodes for segment id by rendezvous hashing, weighted so that
 // a node comes first with a probability proportional to its free space. Holders
