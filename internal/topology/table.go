@@ -30,18 +30,9 @@ func ListNames(nodes []Node) []NodeName {
 
 // CountHosts returns the number of distinct hosts of nodes.
 func CountHosts(nodes []Node) int {
-	return countDomains(nodes, func(node *Node) string { return node.Host })
-}
-
-// CountZones returns the number of distinct zones of nodes.
-func CountZones(nodes []Node) int {
-	return countDomains(nodes, func(node *Node) string { return node.Zone })
-}
-
-func countDomains(nodes []Node, getDomain func(*Node) string) int {
-	domains := map[string]bool{}
+	hosts := map[string]bool{}
 	for i := range nodes {
-		domains[getDomain(&nodes[i])] = true
+		hosts[nodes[i].Host] = true
 	}
-	return len(domains)
+	return len(hosts)
 }

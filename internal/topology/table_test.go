@@ -9,6 +9,5 @@ import (
 func TestNodesInOneDomainCountOnce(t *testing.T) {
 	nodes := []Node{{Host: "a", Zone: "x"}, {Host: "b", Zone: "x"}, {Host: "a", Zone: "x"}, {Host: "c"}, {Host: "d"}}
 	require.Equal(t, 4, CountHosts(nodes))
-	require.Equal(t, 2, CountZones(nodes))
 	require.Zero(t, CountHosts(nil))
 }
