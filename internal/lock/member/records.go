@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -20,8 +23,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/lock"
+	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/protocol"
 )
+
+// recordWorkerCount records are written at a time, so that they share Raft's round trips.
+const recordWorkerCount = 16
 
 // recordSet holds the latest lock record for each key.
 //
@@ -99,7 +106,8 @@ func readWALFile(path string, records recordSet) error {
 
 // installRecords writes each of records that is later than the cluster's.
 func (i *instance) installRecords(ctx context.Context, records recordSet) error {
-	for key, value := range records {
+	return parallel.Visit(ctx, recordWorkerCount, slices.Collect(maps.Keys(records)), func(ctx context.Context, key string) error {
+		value := records[key]
 		response, err := i.runTransaction(ctx, lock.NewSwap([]byte(key), nil, value))
 		stored := lock.GetReadValue(response)
 		latest := recordSet{key: stored}
@@ -107,11 +115,8 @@ func (i *instance) installRecords(ctx context.Context, records recordSet) error 
 		if stored != nil && !bytes.Equal(latest[key], stored) {
 			_, err = i.runTransaction(ctx, lock.NewSwap([]byte(key), stored, value))
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 // rewriteRecords swaps each record for itself, so that it is in every member's
@@ -123,10 +128,8 @@ func (i *instance) rewriteRecords(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
-		if _, err := i.runTransaction(ctx, lock.NewSwap(pair.Key, pair.Value, pair.Value)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return parallel.Visit(ctx, recordWorkerCount, response.Responses[0].GetResponseRange().Kvs, func(ctx context.Context, pair *mvccpb.KeyValue) error {
+		_, err := i.runTransaction(ctx, lock.NewSwap(pair.Key, pair.Value, pair.Value))
+		return err
+	})
 }
