@@ -441,30 +441,29 @@ func (x *ProbeResponse) GetHasFailed() bool {
 	return false
 }
 
-type CampaignRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RaftTerm uint64                 `protobuf:"varint,1,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
-	// The term and member ID of the leader that has failed. Earlier releases leave them zero.
-	FailedTerm     uint64 `protobuf:"varint,2,opt,name=failed_term,json=failedTerm,proto3" json:"failed_term,omitempty"`
-	FailedLeaderId uint64 `protobuf:"fixed64,3,opt,name=failed_leader_id,json=failedLeaderId,proto3" json:"failed_leader_id,omitempty"`
+type ElectionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term and member ID of the leader that has failed.
+	FailedTerm     uint64 `protobuf:"varint,1,opt,name=failed_term,json=failedTerm,proto3" json:"failed_term,omitempty"`
+	FailedLeaderId uint64 `protobuf:"fixed64,2,opt,name=failed_leader_id,json=failedLeaderId,proto3" json:"failed_leader_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *CampaignRequest) Reset() {
-	*x = CampaignRequest{}
+func (x *ElectionRequest) Reset() {
+	*x = ElectionRequest{}
 	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CampaignRequest) String() string {
+func (x *ElectionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CampaignRequest) ProtoMessage() {}
+func (*ElectionRequest) ProtoMessage() {}
 
-func (x *CampaignRequest) ProtoReflect() protoreflect.Message {
+func (x *ElectionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -476,52 +475,45 @@ func (x *CampaignRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CampaignRequest.ProtoReflect.Descriptor instead.
-func (*CampaignRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ElectionRequest.ProtoReflect.Descriptor instead.
+func (*ElectionRequest) Descriptor() ([]byte, []int) {
 	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CampaignRequest) GetRaftTerm() uint64 {
-	if x != nil {
-		return x.RaftTerm
-	}
-	return 0
-}
-
-func (x *CampaignRequest) GetFailedTerm() uint64 {
+func (x *ElectionRequest) GetFailedTerm() uint64 {
 	if x != nil {
 		return x.FailedTerm
 	}
 	return 0
 }
 
-func (x *CampaignRequest) GetFailedLeaderId() uint64 {
+func (x *ElectionRequest) GetFailedLeaderId() uint64 {
 	if x != nil {
 		return x.FailedLeaderId
 	}
 	return 0
 }
 
-type CampaignResponse struct {
+type ElectionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CampaignResponse) Reset() {
-	*x = CampaignResponse{}
+func (x *ElectionResponse) Reset() {
+	*x = ElectionResponse{}
 	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CampaignResponse) String() string {
+func (x *ElectionResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CampaignResponse) ProtoMessage() {}
+func (*ElectionResponse) ProtoMessage() {}
 
-func (x *CampaignResponse) ProtoReflect() protoreflect.Message {
+func (x *ElectionResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_lock_lockpb_lock_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -533,8 +525,8 @@ func (x *CampaignResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CampaignResponse.ProtoReflect.Descriptor instead.
-func (*CampaignResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use ElectionResponse.ProtoReflect.Descriptor instead.
+func (*ElectionResponse) Descriptor() ([]byte, []int) {
 	return file_internal_lock_lockpb_lock_proto_rawDescGZIP(), []int{9}
 }
 
@@ -572,19 +564,18 @@ const file_internal_lock_lockpb_lock_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\".\n" +
 	"\rProbeResponse\x12\x1d\n" +
 	"\n" +
-	"has_failed\x18\x01 \x01(\bR\thasFailed\"y\n" +
-	"\x0fCampaignRequest\x12\x1b\n" +
-	"\traft_term\x18\x01 \x01(\x04R\braftTerm\x12\x1f\n" +
-	"\vfailed_term\x18\x02 \x01(\x04R\n" +
+	"has_failed\x18\x01 \x01(\bR\thasFailed\"\\\n" +
+	"\x0fElectionRequest\x12\x1f\n" +
+	"\vfailed_term\x18\x01 \x01(\x04R\n" +
 	"failedTerm\x12(\n" +
-	"\x10failed_leader_id\x18\x03 \x01(\x06R\x0efailedLeaderId\"\x12\n" +
-	"\x10CampaignResponse2\xf2\x02\n" +
+	"\x10failed_leader_id\x18\x02 \x01(\x06R\x0efailedLeaderId\"\x12\n" +
+	"\x10ElectionResponse2\xf7\x02\n" +
 	"\x06Member\x12D\n" +
 	"\tGetStatus\x12\x1e.tilelog.lock.v1.StatusRequest\x1a\x17.tilelog.lock.v1.Status\x12C\n" +
 	"\x04Join\x12\x1c.tilelog.lock.v1.JoinRequest\x1a\x1d.tilelog.lock.v1.JoinResponse\x12D\n" +
 	"\aCollect\x12\x1f.tilelog.lock.v1.CollectRequest\x1a\x18.tilelog.lock.v1.Records\x12F\n" +
-	"\x05Probe\x12\x1d.tilelog.lock.v1.ProbeRequest\x1a\x1e.tilelog.lock.v1.ProbeResponse\x12O\n" +
-	"\bCampaign\x12 .tilelog.lock.v1.CampaignRequest\x1a!.tilelog.lock.v1.CampaignResponseB3Z1navarretrust.example/tilelog/internal/lock/lockpbb\x06proto3"
+	"\x05Probe\x12\x1d.tilelog.lock.v1.ProbeRequest\x1a\x1e.tilelog.lock.v1.ProbeResponse\x12T\n" +
+	"\rStartElection\x12 .tilelog.lock.v1.ElectionRequest\x1a!.tilelog.lock.v1.ElectionResponseB3Z1navarretrust.example/tilelog/internal/lock/lockpbb\x06proto3"
 
 var (
 	file_internal_lock_lockpb_lock_proto_rawDescOnce sync.Once
@@ -608,8 +599,8 @@ var file_internal_lock_lockpb_lock_proto_goTypes = []any{
 	(*Records)(nil),          // 5: tilelog.lock.v1.Records
 	(*ProbeRequest)(nil),     // 6: tilelog.lock.v1.ProbeRequest
 	(*ProbeResponse)(nil),    // 7: tilelog.lock.v1.ProbeResponse
-	(*CampaignRequest)(nil),  // 8: tilelog.lock.v1.CampaignRequest
-	(*CampaignResponse)(nil), // 9: tilelog.lock.v1.CampaignResponse
+	(*ElectionRequest)(nil),  // 8: tilelog.lock.v1.ElectionRequest
+	(*ElectionResponse)(nil), // 9: tilelog.lock.v1.ElectionResponse
 	nil,                      // 10: tilelog.lock.v1.Records.ValuesEntry
 }
 var file_internal_lock_lockpb_lock_proto_depIdxs = []int32{
@@ -618,12 +609,12 @@ var file_internal_lock_lockpb_lock_proto_depIdxs = []int32{
 	2,  // 2: tilelog.lock.v1.Member.Join:input_type -> tilelog.lock.v1.JoinRequest
 	4,  // 3: tilelog.lock.v1.Member.Collect:input_type -> tilelog.lock.v1.CollectRequest
 	6,  // 4: tilelog.lock.v1.Member.Probe:input_type -> tilelog.lock.v1.ProbeRequest
-	8,  // 5: tilelog.lock.v1.Member.Campaign:input_type -> tilelog.lock.v1.CampaignRequest
+	8,  // 5: tilelog.lock.v1.Member.StartElection:input_type -> tilelog.lock.v1.ElectionRequest
 	1,  // 6: tilelog.lock.v1.Member.GetStatus:output_type -> tilelog.lock.v1.Status
 	3,  // 7: tilelog.lock.v1.Member.Join:output_type -> tilelog.lock.v1.JoinResponse
 	5,  // 8: tilelog.lock.v1.Member.Collect:output_type -> tilelog.lock.v1.Records
 	7,  // 9: tilelog.lock.v1.Member.Probe:output_type -> tilelog.lock.v1.ProbeResponse
-	9,  // 10: tilelog.lock.v1.Member.Campaign:output_type -> tilelog.lock.v1.CampaignResponse
+	9,  // 10: tilelog.lock.v1.Member.StartElection:output_type -> tilelog.lock.v1.ElectionResponse
 	6,  // [6:11] is the sub-list for method output_type
 	1,  // [1:6] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name

@@ -19,11 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Member_GetStatus_FullMethodName = "/tilelog.lock.v1.Member/GetStatus"
-	Member_Join_FullMethodName      = "/tilelog.lock.v1.Member/Join"
-	Member_Collect_FullMethodName   = "/tilelog.lock.v1.Member/Collect"
-	Member_Probe_FullMethodName     = "/tilelog.lock.v1.Member/Probe"
-	Member_Campaign_FullMethodName  = "/tilelog.lock.v1.Member/Campaign"
+	Member_GetStatus_FullMethodName     = "/tilelog.lock.v1.Member/GetStatus"
+	Member_Join_FullMethodName          = "/tilelog.lock.v1.Member/Join"
+	Member_Collect_FullMethodName       = "/tilelog.lock.v1.Member/Collect"
+	Member_Probe_FullMethodName         = "/tilelog.lock.v1.Member/Probe"
+	Member_StartElection_FullMethodName = "/tilelog.lock.v1.Member/StartElection"
 )
 
 // MemberClient is the client API for Member service.
@@ -37,10 +37,10 @@ type MemberClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*Records, error)
-	// Probe reports whether another lock node fails to answer the receiver.
+	// Probe reports whether another lock node fails to answer the receiver as the leader.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
-	// Campaign makes the member start an election, unless it has passed the given term.
-	Campaign(ctx context.Context, in *CampaignRequest, opts ...grpc.CallOption) (*CampaignResponse, error)
+	// StartElection makes the member drop its leader, and campaign in its turn.
+	StartElection(ctx context.Context, in *ElectionRequest, opts ...grpc.CallOption) (*ElectionResponse, error)
 }
 
 type memberClient struct {
@@ -91,10 +91,10 @@ func (c *memberClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc
 	return out, nil
 }
 
-func (c *memberClient) Campaign(ctx context.Context, in *CampaignRequest, opts ...grpc.CallOption) (*CampaignResponse, error) {
+func (c *memberClient) StartElection(ctx context.Context, in *ElectionRequest, opts ...grpc.CallOption) (*ElectionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CampaignResponse)
-	err := c.cc.Invoke(ctx, Member_Campaign_FullMethodName, in, out, cOpts...)
+	out := new(ElectionResponse)
+	err := c.cc.Invoke(ctx, Member_StartElection_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,10 +112,10 @@ type MemberServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(context.Context, *CollectRequest) (*Records, error)
-	// Probe reports whether another lock node fails to answer the receiver.
+	// Probe reports whether another lock node fails to answer the receiver as the leader.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
-	// Campaign makes the member start an election, unless it has passed the given term.
-	Campaign(context.Context, *CampaignRequest) (*CampaignResponse, error)
+	// StartElection makes the member drop its leader, and campaign in its turn.
+	StartElection(context.Context, *ElectionRequest) (*ElectionResponse, error)
 	mustEmbedUnimplementedMemberServer()
 }
 
@@ -138,8 +138,8 @@ func (UnimplementedMemberServer) Collect(context.Context, *CollectRequest) (*Rec
 func (UnimplementedMemberServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
-func (UnimplementedMemberServer) Campaign(context.Context, *CampaignRequest) (*CampaignResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Campaign not implemented")
+func (UnimplementedMemberServer) StartElection(context.Context, *ElectionRequest) (*ElectionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StartElection not implemented")
 }
 func (UnimplementedMemberServer) mustEmbedUnimplementedMemberServer() {}
 func (UnimplementedMemberServer) testEmbeddedByValue()                {}
@@ -234,20 +234,20 @@ func _Member_Probe_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Member_Campaign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CampaignRequest)
+func _Member_StartElection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ElectionRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(MemberServer).Campaign(ctx, in)
+		return srv.(MemberServer).StartElection(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Member_Campaign_FullMethodName,
+		FullMethod: Member_StartElection_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MemberServer).Campaign(ctx, req.(*CampaignRequest))
+		return srv.(MemberServer).StartElection(ctx, req.(*ElectionRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -276,8 +276,8 @@ var Member_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Member_Probe_Handler,
 		},
 		{
-			MethodName: "Campaign",
-			Handler:    _Member_Campaign_Handler,
+			MethodName: "StartElection",
+			Handler:    _Member_StartElection_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -4,100 +4,144 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"navarretrust.example/tilelog/internal/lock/lockpb"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 // Raft's own election starts after a random 400 to 800 ms, and takes as long again
 // after a split vote. These timeouts let a stalled transaction start one earlier.
 // An election is safe at any time, so they affect liveness only.
+// See journal/overlapping-failures.md.
 const (
-	// stallTimeout is the age of a transaction at which the voters probe the leader.
+	// stallTimeout is how often a pending transaction makes the voters probe the leader.
 	stallTimeout = 100 * time.Millisecond
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
 	// With stallTimeout it equals the shortest silence after which Raft replaces a leader.
 	probeTimeout = 300 * time.Millisecond
-	// campaignTimeout is how long the first candidate has before the next one is asked.
-	campaignTimeout = 150 * time.Millisecond
+	// campaignStagger separates the campaigns of consecutive voters in the first round.
+	campaignStagger = 30 * time.Millisecond
 )
 
-// replaceFailedLeader makes one voter at a time campaign, if a majority cannot reach
-// the leader. All callers use the same order, so their candidates do not compete.
+// raftServer is the part of etcd that an election uses.
+type raftServer interface {
+	MemberID() types.ID
+	Leader() types.ID
+	// Term is that of the last applied entry, so it grows only when a new leader commits.
+	Term() uint64
+	CommittedIndex() uint64
+	Process(context.Context, *raftpb.Message) error
+}
+
+// election is one voter's part in replacing failedLeader, which led in failedTerm.
+type election struct {
+	server       raftServer
+	failedLeader types.ID
+	failedTerm   uint64
+}
+
+// watchLeader replaces each leader that fails until ctx ends.
+func (m *Member) watchLeader(ctx context.Context, current *instance) {
+	for ctx.Err() == nil {
+		m.replaceFailedLeader(ctx, current)
+		wait.Sleep(ctx, stallTimeout)
+	}
+}
+
+// replaceFailedLeader starts an election on all other voters, if a majority cannot reach the leader.
 func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
-	if !m.electionMutex.TryLock() {
-		return
-	}
-	defer m.electionMutex.Unlock()
-	// The election outlives the transaction that started it, whose caller may try another member.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
 	term, leader := current.Server.Term(), current.Server.Cluster().Member(cmp.Or(current.Server.Leader(), types.ID(current.lastLeaderID.Load())))
-	if leader == nil || current.isLeader() {
+	if leader == nil || current.isLeader() || !m.probeMutex.TryLock() {
 		return
 	}
-	// The last messages of a failed leader arrive within stallTimeout. One that commits later is only slow.
-	committedIndexes := make(chan uint64, 1)
-	timer := time.AfterFunc(stallTimeout, func() { committedIndexes <- current.Server.CommittedIndex() })
-	candidates := m.listCandidates(ctx, current.listVoters(), leader)
-	if !timer.Stop() && <-committedIndexes < current.Server.CommittedIndex() && current.Server.Leader() == leader.ID {
+	// The delay bounds the rate of probes, however many transactions are pending.
+	defer func(unlockTime time.Time) { time.AfterFunc(time.Until(unlockTime), m.probeMutex.Unlock) }(time.Now().Add(stallTimeout / 2))
+	// The calls outlive the transaction, whose caller may try another member.
+	ctx = context.WithoutCancel(ctx)
+	voters := current.listVoters()
+	probe := func(ctx context.Context, voter topology.NodeName) (*lockpb.ProbeResponse, error) {
+		return m.peers.newClient(voter).Probe(ctx, &lockpb.ProbeRequest{Node: leader.Name})
+	}
+	if !(election{current.Server, leader.ID, term}).confirmFailure(ctx, voters, probe) {
 		return
 	}
-	runCampaigns(2*len(candidates), func(i int) (isDone bool) {
-		// Term is that of the last applied entry, so it grows only when a new leader commits.
-		isDone = current.Server.Term() > term
-		if !isDone && !current.hasLeaderOtherThan(uint64(leader.ID)) {
-			// The first term is a new one, because Raft otherwise ignores the request during its own pre-vote.
-			request := &lockpb.CampaignRequest{RaftTerm: term + 1 + uint64(i), FailedTerm: term, FailedLeaderId: uint64(leader.ID)}
-			go m.peers.newClient(candidates[i%len(candidates)]).Campaign(ctx, request) //nolint:errcheck // The next candidate follows any failure.
-		}
-		return isDone
-	})
-}
-
-// runCampaigns calls campaign up to count times, until it reports isDone. A candidate whose
-// log is behind loses, and every campaign aborts the previous one, so each gets more time.
-func runCampaigns(count int, campaign func(index int) (isDone bool)) {
-	for i := 0; i < count && !campaign(i); i++ {
-		time.Sleep(time.Duration(i+1) * campaignTimeout)
+	for _, voter := range voters {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			// After an error, the next probes repeat the request.
+			_, _ = m.peers.newClient(topology.NodeName(voter.Name)).StartElection(ctx, &lockpb.ElectionRequest{FailedTerm: term, FailedLeaderId: uint64(leader.ID)})
+		}()
 	}
 }
 
-// listCandidates returns the sorted voters that fail to reach leader, or nil unless they are a majority.
-func (m *Member) listCandidates(ctx context.Context, voters []*membership.Member, leader *membership.Member) []topology.NodeName {
+// confirmFailure reports whether a majority of voters fails to reach the leader, and it has
+// stopped committing. It returns once the outcome is certain, so a silent voter does not delay it.
+func (e election) confirmFailure(
+	ctx context.Context, voters []*membership.Member, probe func(context.Context, topology.NodeName) (*lockpb.ProbeResponse, error),
+) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+stallTimeout)
 	defer cancel()
-	candidates := make([]topology.NodeName, len(voters))
-	var probes sync.WaitGroup
-	for i, voter := range voters {
-		if name := topology.NodeName(voter.Name); voter.ID != leader.ID {
-			probes.Go(func() {
-				if response, _ := m.peers.newClient(name).Probe(ctx, &lockpb.ProbeRequest{Node: leader.Name}); response.GetHasFailed() {
-					candidates[i] = name
-				}
-			})
+	// The last messages of a failed leader arrive within stallTimeout. One that commits later is only slow.
+	committedIndexes := make(chan uint64, 1)
+	timer := time.AfterFunc(stallTimeout, func() { committedIndexes <- e.server.CommittedIndex() })
+	defer timer.Stop()
+	candidates := e.listCandidates(voters)
+	responses := make(chan *lockpb.ProbeResponse, len(candidates))
+	for _, candidate := range candidates {
+		go func() {
+			response, _ := probe(ctx, topology.NodeName(candidate.Name)) // It is nil for an unreachable voter.
+			responses <- response
+		}()
+	}
+	for failureCount, pendingCount := 0, len(candidates); failureCount <= len(voters)/2; pendingCount-- {
+		if failureCount+pendingCount <= len(voters)/2 {
+			return false
+		}
+		if (<-responses).GetHasFailed() {
+			failureCount++
 		}
 	}
-	probes.Wait()
-	if candidates = slices.DeleteFunc(candidates, func(name topology.NodeName) bool { return name == "" }); len(candidates) <= len(voters)/2 {
-		return nil
+	return timer.Stop() || <-committedIndexes == e.server.CommittedIndex()
+}
+
+func (e election) listCandidates(voters []*membership.Member) []*membership.Member {
+	return slices.DeleteFunc(slices.Clone(voters), func(voter *membership.Member) bool { return voter.ID == e.failedLeader })
+}
+
+// runCampaigns campaigns once per round, in the order of voters, until a new leader commits
+// or ctx ends. All voters start it at about the same time. The stagger doubles with each round,
+// so that a slow election is not interrupted forever.
+func (e election) runCampaigns(ctx context.Context, voters []*membership.Member) {
+	candidates := e.listCandidates(voters)
+	rank := slices.IndexFunc(candidates, func(voter *membership.Member) bool { return voter.ID == e.server.MemberID() })
+	if leader := e.server.Leader(); rank < 0 || e.server.Term() > e.failedTerm || leader != 0 && leader != e.failedLeader {
+		return // The caller does not know of the new leader yet.
 	}
-	slices.Sort(candidates)
-	return candidates
+	// A voter that has a leader ignores candidates. The new term keeps it from following
+	// that leader again, which may receive nothing but still send heartbeats.
+	e.sendLocalMessage(ctx, raftpb.MsgForgetLeader, e.failedTerm+1)
+	for turn := 0; ctx.Err() == nil && e.server.Term() <= e.failedTerm; turn++ {
+		// The first half of a turn lets the other voters forget the leader too.
+		halfTurn := campaignStagger << (turn / len(candidates)) / 2
+		if wait.Sleep(ctx, halfTurn) && turn%len(candidates) == rank && e.server.Leader() == 0 {
+			// This campaign starts with a pre-vote, so a voter whose log is behind interrupts no other.
+			e.sendLocalMessage(ctx, raftpb.MsgHup, 0)
+		}
+		wait.Sleep(ctx, halfTurn)
+	}
 }
 
-func (i *instance) hasLeaderOtherThan(id uint64) bool {
-	leader := i.Server.Lead()
-	return leader != 0 && leader != id
-}
-
-// startCampaign starts an election as a leadership transfer does, unless Raft has passed term.
-func (i *instance) startCampaign(ctx context.Context, term uint64) error {
-	return i.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(i.Server.MemberID())), Term: &term})
+// sendLocalMessage names a local thread as the sender, because Raft drops MsgHup from any other.
+// A term of zero means the current one.
+func (e election) sendLocalMessage(ctx context.Context, messageType raftpb.MessageType, term uint64) {
+	// An error means that ctx has ended or etcd has stopped.
+	_ = e.server.Process(ctx, &raftpb.Message{Type: messageType.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(e.server.MemberID())), Term: &term})
 }

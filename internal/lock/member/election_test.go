@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -40,21 +39,6 @@ func TestElectionOutlivesItsTransaction(t *testing.T) {
 		member.replaceFailedLeader(ctx, member.current.Load())
 		return slices.ContainsFunc(followers, isLeader)
 	}, 20*time.Second, 10*time.Millisecond)
-}
-
-func TestSlowElectionIsAbortedOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const electionDuration = 250 * time.Millisecond
-		var startTimes []time.Time
-		runCampaigns(8, func(index int) bool {
-			if index > 0 && time.Since(startTimes[index-1]) >= electionDuration {
-				return true
-			}
-			startTimes = append(startTimes, time.Now())
-			return false
-		})
-		require.Len(t, startTimes, 2)
-	})
 }
 
 func isLeader(node *testNode) bool { return node.member.IsLeader() }

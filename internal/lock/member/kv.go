@@ -26,7 +26,7 @@ func (m *Member) RunTransaction(ctx context.Context, request *etcdserverpb.TxnRe
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(stallTimeout, func() { m.replaceFailedLeader(ctx, current) }).Stop()
+	defer time.AfterFunc(stallTimeout, func() { m.watchLeader(ctx, current) }).Stop()
 	return current.runTransaction(ctx, request)
 }
 

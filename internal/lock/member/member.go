@@ -79,8 +79,8 @@ type Member struct {
 	// membershipMutex serializes membership changes, of which Raft allows one at a time.
 	membershipMutex sync.Mutex
 	admissionTime   time.Time
-	// electionMutex admits one replaceFailedLeader at a time.
-	electionMutex sync.Mutex
+	// probeMutex admits one replaceFailedLeader at a time, and electionMutex one runCampaigns.
+	probeMutex, electionMutex sync.Mutex
 	// current is nil unless the node is a voter.
 	current atomic.Pointer[instance]
 	problem atomic.Pointer[error]

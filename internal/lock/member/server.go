@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -61,13 +62,17 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
 		return nil, err
 	}
+	if !s.member.IsServing() {
+		return nil, errNotServing // The caller may still list a restarted node as a voter.
+	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
-	return &lockpb.ProbeResponse{HasFailed: err != nil}, nil
+	// A node that has restarted or resigned answers, but is no longer the leader.
+	status, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
+	return &lockpb.ProbeResponse{HasFailed: !status.GetIsLeader()}, nil
 }
 
-func (s *memberServer) Campaign(ctx context.Context, request *lockpb.CampaignRequest) (*lockpb.CampaignResponse, error) {
+func (s *memberServer) StartElection(ctx context.Context, request *lockpb.ElectionRequest) (*lockpb.ElectionResponse, error) {
 	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
 		return nil, err
 	}
@@ -75,8 +80,11 @@ func (s *memberServer) Campaign(ctx context.Context, request *lockpb.CampaignReq
 	if current == nil {
 		return nil, errNotServing
 	}
-	if request.FailedLeaderId != 0 && (current.Server.Term() > request.FailedTerm || current.hasLeaderOtherThan(request.FailedLeaderId)) {
-		return &lockpb.CampaignResponse{}, nil // The caller does not know of the new leader yet.
+	if s.member.electionMutex.TryLock() {
+		defer s.member.electionMutex.Unlock()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
+		defer cancel()
+		election{current.Server, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters())
 	}
-	return &lockpb.CampaignResponse{}, current.startCampaign(ctx, request.RaftTerm)
+	return &lockpb.ElectionResponse{}, nil
 }
