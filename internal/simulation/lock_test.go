@@ -13,6 +13,8 @@ import (
 type lock struct {
 	value   []byte
 	history [][]byte
+	// leaderlessUntil delays the requests, as an election does.
+	leaderlessUntil time.Duration
 }
 
 func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]byte, error), apply func(*lock)) {
@@ -20,11 +22,18 @@ func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]b
 	if p.isLockBlocked {
 		return
 	}
-	w.transmit(func() {
+	execute := func() {
 		register := cmp.Or(w.otherLocks[id], p.staleLock, &w.lock)
 		apply(register)
 		value := register.value
 		w.transmit(func() { finish(value, nil) })
+	}
+	w.transmit(func() {
+		if remaining := w.lock.leaderlessUntil - w.elapsed; remaining > 0 {
+			w.schedule(remaining, execute)
+		} else {
+			execute()
+		}
 	})
 }
 

@@ -42,6 +42,38 @@ func TestSilentStandbyDelaysNoTakeover(t *testing.T) {
 	w.expectTakeoverWithin(550 * time.Millisecond)
 }
 
+func TestSequencerKeepsShardThroughLockElection(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	sequencer, epoch := w.hosts[0], w.hosts[0].getStatus().Epoch
+	for duration := 500 * time.Millisecond; duration < 5*time.Second; duration += 37 * time.Millisecond {
+		w.lock.leaderlessUntil = w.elapsed + duration
+		sequencer.submitNew()
+		w.runFor(duration + time.Second)
+		w.expect(w.findSequencer() == sequencer && sequencer.getStatus().Epoch == epoch, "no takeover in an election of "+duration.String())
+	}
+}
+
+// The limit is the sum of lockStallTimeout, heartbeatTimeout and one poll, with 50 ms for the takeover.
+func TestSequencerThatAloneLosesLockIsReplacedWithoutDelay(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	w.hosts[0].isLockBlocked = true
+	w.hosts[0].submitNew()
+	w.expect(w.runUntil(1650*time.Millisecond, func() bool { return w.findSequencer() == w.hosts[1] }), "a takeover within 1.65s")
+}
+
+func TestFailedSequencerIsReplacedAsLockElectionEnds(t *testing.T) {
+	for _, isSilent := range []bool{true, false} {
+		w := startWorld(t, 5, 5)
+		w.lock.leaderlessUntil = w.elapsed + time.Second
+		if isSilent {
+			w.pause(time.Minute, w.hosts[0])
+		} else {
+			w.hosts[0].crash()
+		}
+		w.expectTakeoverWithin(1050 * time.Millisecond)
+	}
+}
+
 // C learns of B's epoch while a majority still reports the missing heartbeats of A.
 func TestSlowTakeoverIsNotSuperseded(t *testing.T) {
 	w := startWorld(t, 5, 5)

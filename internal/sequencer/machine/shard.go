@@ -45,6 +45,9 @@ type shard struct {
 
 	plan         plan
 	nextHintTime time.Time
+	// readStartTime is that of the first read of the lock since the last successful one, or
+	// zero. slowReadTime is when a read last ended more than pollInterval after that.
+	readStartTime, slowReadTime time.Time
 	// nextAttemptTime delays the next automatic takeover.
 	nextAttemptTime time.Time
 	// epochTime is when latestEpoch changed, and presenceTime when its owner last did not count as missing.

@@ -22,8 +22,10 @@ const (
 	// standbyStagger separates the attempts of consecutive standbys.
 	standbyStagger = 150 * time.Millisecond
 	// lockStallTimeout is how long a sequencer sends heartbeats while the lock
-	// does not answer. It exceeds an election of the lock's leader.
-	lockStallTimeout = 800 * time.Millisecond
+	// does not answer. lockRecoveryTimeout is how long it has to resume them after a
+	// stall that the standby has seen too.
+	lockStallTimeout    = 800 * time.Millisecond
+	lockRecoveryTimeout = 400 * time.Millisecond
 )
 
 // isLeading reports whether this node has fenced a quorum and can reach the lock.
@@ -107,6 +109,29 @@ func (s *shard) isSequencerMissing() bool {
 	})
 }
 
+// canSequencerResume reports whether a stall of the whole lock, such as an election,
+// may be the only cause of the missing heartbeats.
+func (s *shard) canSequencerResume() bool {
+	owner := s.latestEpoch.Owner
+	return owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && s.env.Now().Sub(s.slowReadTime) < lockRecoveryTimeout
+}
+
+// readLock reads the shard's record, and notes when a stall of the lock ends.
+func (s *shard) readLock(callback func([]byte, error)) {
+	if s.readStartTime.IsZero() {
+		s.readStartTime = s.env.Now()
+	}
+	s.env.GetRecord(s.signer.ID, callTimeout, func(encoded []byte, err error) {
+		if now := s.env.Now(); !s.readStartTime.IsZero() && now.Sub(s.readStartTime) > pollInterval {
+			s.slowReadTime = now
+		}
+		if err == nil {
+			s.readStartTime = time.Time{}
+		}
+		callback(encoded, err)
+	})
+}
+
 // hasWorkingSequencer reports whether a majority has accepted a head from the
 // epoch that it follows, and still receives heartbeats.
 func (s *shard) hasWorkingSequencer() bool {
@@ -159,11 +184,14 @@ func (s *shard) recordFailure(t *term) {
 func (s *shard) refreshHint() {
 	const hintInterval = 500 * time.Millisecond
 	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && !s.hasWorkingSequencer()
+	if !isNeeded && s.term == nil {
+		s.readStartTime = time.Time{} // A read that has failed is not repeated.
+	}
 	if !isNeeded || s.env.Now().Before(s.nextHintTime) {
 		return
 	}
 	s.nextHintTime = s.env.Now().Add(hintInterval)
-	s.env.GetRecord(s.signer.ID, callTimeout, s.handleHint)
+	s.readLock(s.handleHint)
 }
 
 func (s *shard) handleHint(encoded []byte, _ error) {

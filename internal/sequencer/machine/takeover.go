@@ -58,9 +58,14 @@ func (t *term) readRecord() error {
 		return nil // It is inherited, and claimEpoch finds any change.
 	}
 	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
-	encoded, err := awaitResult(t, func(callback func([]byte, error)) { t.env.GetRecord(t.signer.ID, callTimeout, callback) })
+	encoded, err := awaitResult(t, t.readLock)
 	if err != nil {
 		return fmt.Errorf("waiting for the lock: %w", err)
+	}
+	if t.cause == CauseMissingHeartbeat {
+		if t.waitUntil(lockRecoveryTimeout, func() bool { return !t.canSequencerResume() || !t.isSequencerMissing() }); t.err != nil {
+			return t.err
+		}
 	}
 	if t.record, err = t.observeRecord(encoded); err != nil {
 		return err
@@ -74,10 +79,14 @@ func (t *term) readRecord() error {
 	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
 		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
 	case t.record.Epoch.Counter < knownEpoch.Counter, t.record.Head.Size < committedSize:
-		t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch,
-			"lock_size", t.record.Head.Size, "committed_size", committedSize)
+		t.logLockRollback(knownEpoch, committedSize)
 	}
 	return nil
+}
+
+func (t *term) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeSize) {
+	t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch,
+		"lock_size", t.record.Head.Size, "committed_size", committedSize)
 }
 
 // substituteRecord sets t.record.Head for a lock without a record, after asking
@@ -155,7 +164,7 @@ func (t *term) claimEpoch() error {
 			return err
 		}
 		if t.record.Exists() && t.record.Epoch == previous && next.Head.IsAfter(t.record.Head) {
-			t.logger.Error("the lock was rolled back; rolling it forward", "lock_size", t.record.Head.Size, "committed_size", next.Head.Size)
+			t.logLockRollback(previous, next.Head.Size)
 		}
 		// Within the previous epoch, its sequencer has merely committed again.
 		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
