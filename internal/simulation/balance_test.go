@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -110,6 +111,7 @@ func (w *world) startTraffic(index, rate int) {
 
 func TestBalancedClusterMovesNothing(t *testing.T) {
 	w := startShardedWorld(t, 8)
+	w.hosts[0].isLockLeader = true
 	w.runFor(20 * time.Second)
 	w.expect(w.countHandovers() == 0 && w.getPlacement() == "ABCDEABC", "the initial placement")
 }
@@ -161,6 +163,7 @@ func TestBusyShardsAreSeparated(t *testing.T) {
 func TestLockLeaderKeepsFewerShards(t *testing.T) {
 	w := startShardedWorld(t, 8)
 	w.hosts[0].isLockLeader = true
+	w.startTraffic(3, 30)
 	w.runFor(10 * time.Second)
 	w.expect(w.hosts[0].countShards() == 1 && w.countHandovers() == 1, "the leader to hand 1 of its 2 shards over")
 }
@@ -263,6 +266,38 @@ func TestDelayThatLoadExplainsMovesNothing(t *testing.T) {
 		}
 		w.expectNoHandover(10 * time.Second)
 	})
+}
+
+func TestPlacementConvergesAfterRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/1000; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := startShardedWorld(t, 6)
+			w.random = rand.New(rand.NewPCG(seed, 0))
+			for range 8 {
+				h, duration := drawElement(w, w.hosts), time.Duration(w.random.Int64N(int64(5*time.Second)))
+				drawElement(w, []func(){
+					h.crash,
+					func() { h.pausedUntil = w.elapsed + duration },
+					func() { w.setPartition(true, h, w.hosts...) },
+					func() { h.isLockBlocked = true },
+					func() { drawElement(w, w.hosts[:2]).clockOffset = -year },
+				})()
+				w.schedule(duration, func() {
+					h.isLockBlocked, w.hosts[0].clockOffset, w.hosts[1].clockOffset = false, 0, 0
+					w.setPartition(false, h, w.hosts...)
+					h.start()
+				})
+				w.obtainReceipts(20, 3*time.Second)
+			}
+			w.runFor(10 * time.Second)
+			isBalanced := func() bool { return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.countShards() == 0 }) }
+			for deadline := w.elapsed + 70*time.Second; !isBalanced() && w.elapsed < deadline && w.violation == nil; {
+				w.runFor(time.Second)
+			}
+			w.expectShardCounts(1, 1, 1, 1, 2)
+			w.expectNoHandover(5 * time.Second)
+		})
+	}
 }
 
 func TestSequencerWithWrongClockHandsOverOnce(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	continuousRate = 50
 	// unitRate entries per second add one unit of Load.
 	unitRate = 1000
-	// lockLeaderShare of each shard's batch load arises again on the lock's leader.
+	// lockLeaderShare of each busy shard's batch load arises again on the lock's leader.
 	lockLeaderShare = 1.0 / 3
 	rateWindow      = 10 * time.Second
 )
@@ -66,7 +66,7 @@ func (m *Machine) estimateLoad() (load Load) {
 			load += s.estimateLoad()
 		}
 		if isLockLeader && s.isWatched() {
-			load += lockLeaderShare * s.estimateBatchLoad()
+			load += lockLeaderShare * (s.estimateBatchLoad() - idleShardLoad)
 		}
 	}
 	return load
