@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -49,23 +48,24 @@ const (
 
 // components are the parts of a running node. Those of a role that it lacks are nil.
 type components struct {
-	pool         *peer.Pool
-	peerServer   *peer.Server
-	registry     *cluster.Registry
-	lock         *lock.Client
-	lockMember   *member.Member
-	replicas     *replica.Set
-	writeSets    *writeset.Client
-	sequencer    *sequencer.Service
-	segments     *storage.Store
-	tiles        *tiles.Reader
-	evidence     *evidence.Service
-	index        *dedup.Index
-	roots        *roots.Manager
-	submissions  *submit.Handler
-	publicServer *public.Server
+	pool        *peer.Pool
+	peerServer  *peer.Server
+	registry    *cluster.Registry
+	lock        *lock.Client
+	lockMember  *member.Member
+	replicas    *replica.Set
+	writeSets   *writeset.Client
+	sequencer   *sequencer.Service
+	segments    *storage.Store
+	tiles       *tiles.Reader
+	evidence    *evidence.Service
+	index       *dedup.Index
+	roots       *roots.Manager
+	submissions *submit.Handler
 
-	publicListener net.Listener
+	refusals       *refusal.Writer
+	publicServer   *public.Server
+	publicHandlers public.Handlers
 
 	tasks      map[string]func(context.Context) error
 	waitLists  []func() []string
@@ -101,9 +101,9 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.bindPublicListener,
+		n.startPublicServer,
 		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
-		n.openPublicTLS, n.openOperatorService, n.openActivityService,
+		n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
 			return nil, err
@@ -155,7 +155,6 @@ func (n *node) openReplicas(c *components) error {
 	if err != nil {
 		return fmt.Errorf("open write-ahead logs: %w", err)
 	}
-	writeset.RegisterServer(c.peerServer, c.replicas)
 	c.tasks["copy marker"] = func(ctx context.Context) error {
 		if err := marker.Run(ctx, n.config.DataDirectory); err != nil {
 			return fmt.Errorf("%w: %w", errDiskFault, err)
@@ -169,6 +168,7 @@ func (n *node) openWriteSets(c *components) error {
 	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas}
 	c.writeSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes})
 	if c.replicas != nil {
+		c.writeSets.RegisterServer(c.peerServer)
 		c.addComponent("write set recovery", writeset.NewRecoveryWatcher(c.writeSets, n.config.WriteSetSize))
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
@@ -270,11 +270,24 @@ func (n *node) openRoots(c *components) (err error) {
 	return nil
 }
 
-func (n *node) openPublicAPI(c *components) error {
+// startPublicServer precedes the reading of the data directory, so that requests are held
+// meanwhile. After a refused connection, a CT client backs off exponentially.
+func (n *node) startPublicServer(c *components) error {
 	if !n.config.ServesPublic() {
 		return nil
 	}
-	refusals := refusal.NewWriter(n.metrics)
+	c.refusals = refusal.NewWriter(n.metrics)
+	c.publicServer = public.NewServer(c.refusals)
+	if err := n.openPublicTLS(c); err != nil {
+		return err
+	}
+	return n.startListener("listen.public", n.config.Listen.Public, c.publicServer.Serve)
+}
+
+func (n *node) openPublicAPI(c *components) error {
+	if c.publicServer == nil {
+		return nil
+	}
 	clients := admission.Identifier{TrustedProxies: n.config.TrustedProxies}
 	congestion := new(admission.Congestion)
 	var reads *read.Handler
@@ -283,7 +296,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Logs:               n.keys.Logs,
 			Tiles:              c.tiles,
 			Clients:            clients,
-			Refusals:           refusals,
+			Refusals:           c.refusals,
 			Registerer:         n.metrics,
 			Congestion:         congestion,
 			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
@@ -301,11 +314,11 @@ func (n *node) openPublicAPI(c *components) error {
 			Tiles:         c.tiles,
 			Clients:       clients,
 			Congestion:    congestion,
-			Refusals:      refusals,
+			Refusals:      c.refusals,
 			Registerer:    n.metrics,
 		})
 	}
-	c.publicServer = public.NewServer(public.Options{Submit: c.submissions, Read: reads, Refusals: refusals, Routes: n.listDocumentRoutes(c, refusals)})
+	c.publicHandlers = public.Handlers{Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c)}
 	return nil
 }
 

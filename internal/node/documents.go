@@ -13,12 +13,12 @@ import (
 )
 
 // listDocumentRoutes returns the handlers of the metadata files and cosigned checkpoints.
-func (n *node) listDocumentRoutes(c *components, refusals *refusal.Writer) map[string]http.Handler {
+func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	const jsonType, textType = "application/json", "text/plain; charset=utf-8"
 	routes := map[string]http.Handler{}
 	addRoute := func(directory, name, contentType string, build func(context.Context) ([]byte, error)) {
 		document := public.Document{Endpoint: refusal.Endpoint(name), ContentType: contentType, Build: build}
-		routes[path.Join("/", directory, name)] = document.NewHandler(refusals)
+		routes[path.Join("/", directory, name)] = document.NewHandler(c.refusals)
 	}
 	builder := metadata.Builder{
 		Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, ReadTile: c.tiles.ReadUncompressed,

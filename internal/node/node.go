@@ -90,7 +90,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	if c.publicServer != nil {
-		go n.serveListener("listen.public", c.publicListener, c.publicServer.Serve)
+		c.publicServer.SetHandlers(c.publicHandlers)
 	}
 
 	// The components outlive ctx, because the handover needs them.
@@ -142,36 +142,18 @@ func (c *components) handOver(ctx context.Context) {
 
 // startListener binds address, the value of the configuration's field, and serves it in the background.
 func (n *node) startListener(field, address string, serve func(net.Listener) error) error {
-	listener, err := bindAddress(field, address)
-	if err == nil {
-		go n.serveListener(field, listener, serve)
-	}
-	return err
-}
-
-// bindPublicListener precedes the reading of the data directory, so that clients wait
-// in the accept queue. After a refused connection, a CT client backs off exponentially.
-func (n *node) bindPublicListener(c *components) (err error) {
-	if n.config.ServesPublic() {
-		c.publicListener, err = bindAddress("listen.public", n.config.Listen.Public)
-	}
-	return err
-}
-
-func bindAddress(field, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	for deadline := time.Now().Add(bindTimeout); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 		listener, err = net.Listen("tcp", address)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", field, err)
+		return fmt.Errorf("%s: %w", field, err)
 	}
-	return listener, nil
-}
-
-func (n *node) serveListener(field string, listener net.Listener, serve func(net.Listener) error) {
-	if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
-		n.outcome <- fmt.Errorf("%s: %w", field, err)
-	}
+	go func() {
+		if err := serve(listener); err != nil && !errors.Is(err, http.ErrServerClosed) && !errors.Is(err, grpc.ErrServerStopped) {
+			n.outcome <- fmt.Errorf("%s: %w", field, err)
+		}
+	}()
+	return nil
 }

@@ -15,7 +15,7 @@ const acmeFile = "acme-v1.pem"
 func (n *node) openPublicTLS(c *components) (err error) {
 	var source publictls.Source
 	switch settings := n.config.PublicTLS; {
-	case c.publicServer == nil || settings == config.PublicTLS{}:
+	case settings == config.PublicTLS{}:
 		return nil
 	case settings.CertificateFile != "":
 		source, err = publictls.OpenFiles(settings.CertificateFile, settings.KeyFile)

@@ -144,6 +144,13 @@ const (
 func newFixture(test testing.TB) *fixture { return newProtocolFixture(test, plainHTTP1, nil) }
 
 func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler) *fixture {
+	f, handlers := newStartingFixture(test, protocol, routes)
+	f.server.SetHandlers(handlers)
+	return f
+}
+
+// newStartingFixture serves without handlers.
+func newStartingFixture(test testing.TB, protocol string, routes map[string]http.Handler) (*fixture, Handlers) {
 	f := &fixture{
 		backend: &backend{Log: tilestest.NewLog(test), keys: map[ct.DedupKey]dedup.Result{}},
 		test:    test,
@@ -157,12 +164,12 @@ func newProtocolFixture(test testing.TB, protocol string, routes map[string]http
 		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
 		Congestion: congestion, DescribeShard: f.describeShard,
 	})
-	f.server = NewServer(Options{
-		Submit:   f.submit,
-		Read:     read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
-		Refusals: refusals,
-		Routes:   routes,
-	})
+	f.server = NewServer(refusals)
+	handlers := Handlers{
+		Submit: f.submit,
+		Read:   read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
+		Routes: routes,
+	}
 	listener := testutil.Must(new(net.ListenConfig).Listen(test.Context(), "tcp", "127.0.0.1:0"))
 	f.address = listener.Addr().String()
 	f.url = "http://" + f.address
@@ -182,7 +189,7 @@ func newProtocolFixture(test testing.TB, protocol string, routes map[string]http
 		f.client.CloseIdleConnections()
 		listener.Close()
 	})
-	return f
+	return f, handlers
 }
 
 func getIssuer(keyType testca.KeyType) *testca.Issuer {

@@ -87,7 +87,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	header := &exchange.Request.Header
 	target, err := url.ParseRequestURI(string(header.RequestURI()))
 	if err != nil {
-		s.router.Refusals.Write(response, refusal.OtherEndpoint, refusal.MalformedRequest.Errorf("invalid request target %.200q", header.RequestURI()))
+		s.router.refusals.Write(response, refusal.OtherEndpoint, refusal.MalformedRequest.Errorf("invalid request target %.200q", header.RequestURI()))
 		return
 	}
 	request := http.Request{
@@ -137,7 +137,7 @@ func (s *Server) refuseUnreadable(exchange *fasthttp.RequestCtx, err error) {
 	response := acquireResponse(exchange)
 	defer response.release()
 	allowAnyOrigin(response)
-	s.router.Refusals.Write(response, refusal.OtherEndpoint, err)
+	s.router.refusals.Write(response, refusal.OtherEndpoint, err)
 }
 
 // http1Response is an http.ResponseWriter. fasthttp sends the response after

@@ -41,12 +41,11 @@ var (
 	errNoReadRole   = refusal.RoleMissing.Errorf("this node does not have the read role")
 )
 
-// Options configures a server.
-type Options struct {
+// Handlers answer a server's requests.
+type Handlers struct {
 	// Submit and Read are nil on a node without that role.
-	Submit   *submit.Handler
-	Read     *read.Handler
-	Refusals *refusal.Writer
+	Submit *submit.Handler
+	Read   *read.Handler
 	// Routes maps further exact paths, such as "/2027h1/log.v3.json", to handlers.
 	Routes map[string]http.Handler
 }
@@ -63,9 +62,9 @@ type Server struct {
 	http2       *http.Server
 }
 
-// NewServer returns a server that is not yet listening.
-func NewServer(options Options) *Server {
-	s := &Server{router: router{options}, connections: newConnectionTracker(options.Refusals, maxConnections)}
+// NewServer returns a server that is not yet listening. It may serve before SetHandlers.
+func NewServer(refusals *refusal.Writer) *Server {
+	s := &Server{router: router{refusals: refusals, started: make(chan struct{})}, connections: newConnectionTracker(refusals, maxConnections)}
 	// Failed TLS handshakes are routine on a public listener.
 	logger := slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
 	s.http1 = s.newHTTP1Server(logger)
@@ -113,10 +112,20 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 // router replaces http.ServeMux, which redirects non-canonical paths. Some
 // monitors refuse redirects.
-type router struct{ Options }
+type router struct {
+	Handlers
+	refusals *refusal.Writer
+	// Closing started publishes Handlers.
+	started chan struct{}
+}
 
 func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	allowAnyOrigin(response)
+	response, err := r.awaitHandlers(response)
+	if err != nil {
+		r.refusals.Write(response, refusal.OtherEndpoint, err)
+		return
+	}
 	fullPath := request.URL.Path
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
 	isSubmission := submit.IsEndpoint(path) || fullPath == "/health"
@@ -126,9 +135,9 @@ func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	case r.Routes[fullPath] != nil:
 		r.Routes[fullPath].ServeHTTP(response, request)
 	case isSubmission && r.Submit == nil:
-		r.Refusals.Write(response, refusal.OtherEndpoint, errNoSubmitRole)
+		r.refusals.Write(response, refusal.OtherEndpoint, errNoSubmitRole)
 	case !isSubmission && r.Read == nil:
-		r.Refusals.Write(response, refusal.OtherEndpoint, errNoReadRole)
+		r.refusals.Write(response, refusal.OtherEndpoint, errNoReadRole)
 	case fullPath == "/health":
 		r.serveHealth(response, request, r.Submit.CheckHealth)
 	case fullPath == "/health/read":
@@ -153,7 +162,7 @@ func servePreflight(response http.ResponseWriter) {
 
 func (r *router) serveHealth(response http.ResponseWriter, request *http.Request, checkHealth func(context.Context) error) {
 	if err := checkHealth(request.Context()); err != nil {
-		r.Refusals.Write(response, healthEndpoint, err)
+		r.refusals.Write(response, healthEndpoint, err)
 		return
 	}
 	response.Header().Set("Cache-Control", "no-store")

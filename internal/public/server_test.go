@@ -206,7 +206,7 @@ func (l *failingListener) Accept() (net.Conn, error) {
 }
 
 func TestAcceptErrorDoesNotStopTheServer(t *testing.T) {
-	require.NoError(t, NewServer(Options{}).Serve(new(failingListener)))
+	require.NoError(t, NewServer(nil).Serve(new(failingListener)))
 }
 
 func TestIdleConnectionsDoNotRetainLargeHeaders(t *testing.T) {

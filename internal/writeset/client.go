@@ -44,8 +44,9 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	options Options
-	shards  map[ct.ShardName]*shard
+	options    Options
+	shards     map[ct.ShardName]*shard
+	compressor tileCompressor
 }
 
 type shard struct {
@@ -68,7 +69,7 @@ type shard struct {
 
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
-	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
+	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, compressor: newTileCompressor()}
 	sampleSeed := maphash.MakeSeed()
 	for _, log := range options.Logs {
 		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed}

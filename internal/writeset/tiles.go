@@ -13,7 +13,8 @@ import (
 	"navarretrust.example/tilelog/internal/segment"
 )
 
-// compressedCacheBytes holds the data tiles of about one segment.
+// compressedCacheBytes holds the data tiles of about one segment. The node's own readers
+// get the same slices, so their cache and this one share that memory.
 const compressedCacheBytes = 32 << 20
 
 // ReadTile returns an uncompressed tile that is published and not sealed, or any
@@ -32,6 +33,11 @@ func (c *Client) readTile(ctx context.Context, name ct.ShardName, tile ct.Tile, 
 	s, err := c.findShard(name)
 	if err != nil {
 		return nil, false, err
+	}
+	if s.local != nil && acceptsGzip {
+		if content, _ := c.compressor.readTile(ctx, s.local, tile); content != nil {
+			return content, true, nil
+		}
 	}
 	if s.local != nil {
 		if content, err := s.local.ReadTile(tile); err == nil || errors.Is(err, ErrSealed) {
@@ -67,11 +73,10 @@ func newTileCompressor() tileCompressor {
 	return tileCompressor{cache: cache.NewBytes[tileKey](compressedCacheBytes), slot: semaphore.NewWeighted(1)}
 }
 
-// readTile returns nil unless path is that of a full data tile within the bounds of local.
-func (c tileCompressor) readTile(ctx context.Context, local *replica.Replica, path string) ([]byte, error) {
-	tile, err := ct.ParseTilePath(path)
-	if err != nil || tile.Kind != ct.DataTile || tile.Width < ct.TileWidth {
-		return nil, err
+// readTile returns nil unless tile is a full data tile within the bounds of local.
+func (c tileCompressor) readTile(ctx context.Context, local *replica.Replica, tile ct.Tile) ([]byte, error) {
+	if tile.Kind != ct.DataTile || tile.Width < ct.TileWidth {
+		return nil, nil
 	}
 	if base, published := local.Bounds(); tile.End() <= base || tile.End() > published {
 		return nil, nil

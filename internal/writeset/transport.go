@@ -62,9 +62,9 @@ func handleRequest(ctx context.Context, replicas *replica.Set, request *protocol
 	return replicas.Handle(request)
 }
 
-// RegisterServer serves replicas to other nodes.
-func RegisterServer(registrar grpc.ServiceRegistrar, replicas *replica.Set) {
-	protocolpb.RegisterReplicaServer(registrar, &server{replicas: replicas, compressor: newTileCompressor()})
+// RegisterServer serves the local replicas to other nodes.
+func (c *Client) RegisterServer(registrar grpc.ServiceRegistrar) {
+	protocolpb.RegisterReplicaServer(registrar, &server{replicas: c.options.Transport.Replicas, compressor: c.compressor})
 }
 
 type server struct {
@@ -80,7 +80,11 @@ func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protoc
 		}
 	}
 	if local := s.replicas.Get(ct.ShardName(request.Shard)); local != nil && request.AcceptsGzip {
-		if content, err := s.compressor.readTile(ctx, local, request.GetReadTilePath()); content != nil || err != nil {
+		tile, err := ct.ParseTilePath(request.GetReadTilePath())
+		if err != nil {
+			return nil, err
+		}
+		if content, err := s.compressor.readTile(ctx, local, tile); content != nil || err != nil {
 			return &protocolpb.Response{Content: content, IsGzip: true}, err
 		}
 	}

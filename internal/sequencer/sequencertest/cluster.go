@@ -77,10 +77,11 @@ func (c *Cluster) startNode(node *peertest.Peer) {
 		WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
 	})
 	require.NoError(c.t, err)
-	writeset.RegisterServer(node.Server, replicas)
+	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
+	writeset.NewClient(writeset.Options{Transport: transport}).RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
 		Name: node.Name, Signers: []*ct.Signer{c.Signer}, WriteSetSize: len(c.nodes), Lock: &c.lock,
-		Transport: writeset.Transport{Pool: node.Pool, Replicas: replicas}, Nodes: c.listNodes, WallClock: time.Now, Logger: logger,
+		Transport: transport, Nodes: c.listNodes, WallClock: time.Now, Logger: logger,
 	})
 	service.Register(node.Server)
 	node.Start()
