@@ -76,6 +76,8 @@ func TestCallsNeedTheirRole(t *testing.T) {
 		requireRole(pki.RoleOperator, err)
 		_, err = client.RunCommand(t.Context(), takeover)
 		requireRole(topology.RoleSequencer, err)
+		_, err = client.GetNodeStatus(t.Context(), &sequencerpb.NodeStatusRequest{})
+		requireRole(topology.RoleSequencer, err)
 		_, err = testutil.Must(client.Import(t.Context())).CloseAndRecv()
 		requireRole(pki.RoleOperator, err)
 	}

@@ -237,6 +237,20 @@ func TestFlappingNodeReceivesOneShardOnly(t *testing.T) {
 	w.expectShardCounts(1, 1, 1, 1, 1)
 }
 
+func TestFirstFailureOfNewStandbyIsNotFlapping(t *testing.T) {
+	w := startShardedWorld(t, 5)
+	roles := w.nodes[0].Roles
+	w.nodes[0].Roles = []topology.Role{topology.RoleStorage}
+	w.runFor(2 * time.Second)
+	w.nodes[0].Roles = roles
+	w.runFor(12 * time.Second)
+	w.hosts[0].crash()
+	w.runFor(time.Second)
+	w.hosts[0].start()
+	w.runFor(13 * time.Second)
+	w.expectShardCounts(1, 1, 1, 1, 1)
+}
+
 const starvedDelay = 60 * time.Millisecond
 
 func TestStarvedNodeHandsShardsOverWithBackoff(t *testing.T) {

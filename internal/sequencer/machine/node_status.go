@@ -38,7 +38,7 @@ type standbyPeer struct {
 	status NodeStatus
 	// availableTime is that of the first answer since the last failure. It is zero while queries fail.
 	availableTime time.Time
-	// hasReturned means that this node was leading at availableTime, so that the outage was not its own.
+	// hasReturned means that availableTime ended an outage. It was not this node's own, which was leading then.
 	hasReturned bool
 	isFlapping  bool
 }
@@ -94,10 +94,10 @@ func (m *Machine) queryStandby(name topology.NodeName, isReservation bool, done 
 			p.recordOutage(now)
 		}
 		if err == nil {
-			p.status = status
 			if p.availableTime.IsZero() {
-				p.availableTime, p.hasReturned = now, slices.ContainsFunc(m.shards, (*shard).isLeading)
+				p.availableTime, p.hasReturned = now, p.status != NodeStatus{} && slices.ContainsFunc(m.shards, (*shard).isLeading)
 			}
+			p.status = status
 		}
 		p.isQueried = false
 		done()
