@@ -62,8 +62,12 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
 		return nil, err
 	}
-	if !s.member.IsServing() {
+	current := s.member.getServingInstance()
+	if current == nil {
 		return nil, errNotServing // The caller may still list a restarted node as a voter.
+	}
+	if !current.hasLeader() {
+		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
