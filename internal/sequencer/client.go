@@ -39,10 +39,11 @@ const (
 )
 
 const (
-	// successorPollInterval is how often a pending Submit checks for a new sequencer.
-	successorPollInterval = 100 * time.Millisecond
-	probeTimeout          = 2 * time.Second
-	probeRetryDelay       = 20 * time.Millisecond
+	// After answerTimeout without an answer, a node checks for a new sequencer once per successorQueryInterval.
+	answerTimeout          = 100 * time.Millisecond
+	successorQueryInterval = 40 * time.Millisecond
+	probeTimeout           = 2 * time.Second
+	probeRetryDelay        = 20 * time.Millisecond
 )
 
 var errTakeover = errors.New("a takeover is in progress")
@@ -68,8 +69,8 @@ type ClientOptions struct {
 
 // Client reaches each shard's sequencer. It is safe for concurrent use.
 type Client struct {
-	options ClientOptions
-	probes  singleflight.Group
+	options                  ClientOptions
+	probes, successorQueries singleflight.Group
 
 	mutex      sync.Mutex
 	sequencers map[ct.ShardName]topology.NodeName
@@ -131,7 +132,7 @@ func (c *Client) probeSequencer(shard ct.ShardName) error {
 func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard ct.ShardName, submissions []Submission) ([]Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(successorPollInterval, func() {
+	defer time.AfterFunc(answerTimeout, func() {
 		c.waitForSuccessor(ctx, shard, target)
 		cancel()
 	}).Stop()
@@ -196,16 +197,27 @@ func (c *Client) replaceSequencer(shard ct.ShardName, expected, next topology.No
 func (c *Client) waitForSuccessor(ctx context.Context, shard ct.ShardName, target topology.NodeName) {
 	for ctx.Err() == nil {
 		// A sequencer that is only slow must not be slowed further by queries.
-		if remaining := time.Until(c.getAnswerTime(shard, target).Add(successorPollInterval)); remaining > 0 {
+		if remaining := time.Until(c.getAnswerTime(shard, target).Add(answerTimeout)); remaining > 0 {
 			time.Sleep(remaining)
 			continue
 		}
-		if current, err := c.locateSequencer(ctx, shard); err == nil && current != target {
-			c.replaceSequencer(shard, target, current)
+		// Hundreds of calls are pending during an outage. Queries of their own would starve the takeover.
+		_, err, _ := c.successorQueries.Do(string(shard)+"/"+string(target), func() (any, error) { return nil, c.querySuccessor(shard, target) })
+		if err == nil {
 			return
 		}
-		time.Sleep(successorPollInterval)
 	}
+}
+
+// querySuccessor replaces target by its successor, or fails after successorQueryInterval.
+func (c *Client) querySuccessor(shard ct.ShardName, target topology.NodeName) error {
+	current, err := c.locateSequencer(context.Background(), shard)
+	if err != nil || current == target {
+		time.Sleep(successorQueryInterval)
+		return cmp.Or(err, errTakeover)
+	}
+	c.replaceSequencer(shard, target, current)
+	return nil
 }
 
 // getAnswerTime returns the zero time unless target is still the known sequencer.
