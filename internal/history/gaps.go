@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+	"sort"
 	"time"
 )
 
@@ -12,14 +14,17 @@ const (
 )
 
 // GapTracker finds the write gaps of one log, whatever the order of its events.
-// It uses one byte per millisecond. The zero value is ready for use.
+// It uses one byte per millisecond and 16 per batch. The zero value is ready for use.
 type GapTracker struct {
 	states []byte
+	// advances are the receipts with a later timestamp than all before them, in time order. Only
+	// they end a gap: the log can answer a load balancer's retry from an older batch without writing.
+	advances []observation
 }
 
 // AddEvent ignores all but the last attempts of new valid submissions: a log
-// can answer duplicates without writing.
-func (tracker *GapTracker) AddEvent(event *Event) {
+// can answer duplicates without writing. start is Header.Start.
+func (tracker *GapTracker) AddEvent(event *Event, start time.Time) {
 	if !event.Last || event.Class == ClassDuplicate || event.Class == ClassInvalid {
 		return
 	}
@@ -31,13 +36,31 @@ func (tracker *GapTracker) AddEvent(event *Event) {
 	for i := int(event.FirstStart.Milliseconds()); i <= end; i++ {
 		tracker.states[i] = max(tracker.states[i], statePending)
 	}
-	if event.Receipt != nil {
-		tracker.states[end] = stateReceipt
+	if event.Receipt != nil && !wasLoggedByEarlierAttempt(event, start) {
+		tracker.addReceipt(observation{event.End, int64(event.Receipt.Timestamp)})
 	}
+}
+
+func (tracker *GapTracker) addReceipt(receipt observation) {
+	advances := tracker.advances
+	first := sort.Search(len(advances), func(i int) bool { return advances[i].time > receipt.time })
+	if first > 0 && advances[first-1].value >= receipt.value {
+		return
+	}
+	end := sort.Search(len(advances), func(i int) bool { return advances[i].value > receipt.value })
+	tracker.advances = slices.Replace(advances, first, end, receipt)
+}
+
+// wasLoggedByEarlierAttempt reports a retry that the log could answer as a duplicate.
+func wasLoggedByEarlierAttempt(event *Event, start time.Time) bool {
+	return event.Start > event.FirstStart && int64(event.Receipt.Timestamp) < start.Add(event.Start).UnixMilli()
 }
 
 // VisitGaps calls visit for each gap in time order. start is Header.Start.
 func (tracker *GapTracker) VisitGaps(logName string, start time.Time, visit func(Gap)) {
+	for _, receipt := range tracker.advances {
+		tracker.states[receipt.time.Milliseconds()] = stateReceipt
+	}
 	length := 0
 	for i, state := range tracker.states {
 		if state == statePending {

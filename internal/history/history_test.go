@@ -34,19 +34,34 @@ func TestRealDataTileMatchesHashTile(t *testing.T) {
 func TestGapTrackerIgnoresIdleTimeAndDuplicates(t *testing.T) {
 	var tracker GapTracker
 	for _, event := range []Event{
-		{FirstStart: 5000, End: 5900, Receipt: new(Receipt)},
-		{FirstStart: 5600, End: 5700, Receipt: new(Receipt)},
-		{FirstStart: 5200, End: 5300, Receipt: new(Receipt), Class: ClassDuplicate},
-		{FirstStart: 0, End: 10, Receipt: new(Receipt)},
+		{FirstStart: 5000, End: 5900, Receipt: &Receipt{Timestamp: 5890}},
+		{FirstStart: 5600, End: 5700, Receipt: &Receipt{Timestamp: 5690}},
+		{FirstStart: 5200, End: 5300, Receipt: &Receipt{Timestamp: 5290}, Class: ClassDuplicate},
+		{FirstStart: 5200, End: 5400, Receipt: &Receipt{Timestamp: 5}}, // Its batch has had a receipt.
+		{FirstStart: 0, End: 10, Receipt: &Receipt{Timestamp: 5}},
 		{FirstStart: 7000, End: 8999},
 	} {
 		event.Last, event.FirstStart, event.End = true, time.Duration(int64(event.FirstStart)*1e6), time.Duration(int64(event.End)*1e6)
-		tracker.AddEvent(&event)
+		tracker.AddEvent(&event, time.Unix(0, 0))
 	}
 	var actual []float64
 	tracker.VisitGaps("log", time.Unix(0, 0), func(gap Gap) { actual = append(actual, float64(gap.Start.UnixMilli()), gap.Seconds) })
 	if expected := []float64{0, 0.01, 5000, 0.7, 5701, 0.199, 7000, 2}; !slices.Equal(actual, expected) {
 		t.Errorf("gap starts and lengths are %v, expected %v", actual, expected)
+	}
+}
+
+func TestRetryEndsGapOnlyWithNewEntry(t *testing.T) {
+	start := time.UnixMilli(1_000_000)
+	for timestamp, expected := range map[uint64][]float64{1_000_100: {2}, 1_001_000: {1.1, 0.899}} {
+		var tracker GapTracker
+		tracker.AddEvent(&Event{Last: true, End: 2 * time.Second, Receipt: &Receipt{Timestamp: 1_001_990}}, start)
+		tracker.AddEvent(&Event{Last: true, Start: time.Second, End: 1100 * time.Millisecond, Receipt: &Receipt{Timestamp: timestamp}}, start)
+		var actual []float64
+		tracker.VisitGaps("log", start, func(gap Gap) { actual = append(actual, gap.Seconds) })
+		if !slices.Equal(actual, expected) {
+			t.Errorf("with timestamp %d the gaps are %v, expected %v", timestamp, actual, expected)
+		}
 	}
 }
 

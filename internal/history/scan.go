@@ -93,7 +93,7 @@ func (s *scanner) scanEvent(event *Event) error {
 }
 
 func (s *scanner) scanSubmission(event *Event, from source) error {
-	s.gaps.AddEvent(event)
+	s.gaps.AddEvent(event, s.start)
 	invalid := event.Class == ClassInvalid
 	if event.Last && !invalid && event.Receipt == nil && !event.IsFinalError() {
 		s.result.Unanswered++

@@ -198,11 +198,11 @@ func (s *statistics) addAttempt(sent *submission, event *history.Event) {
 	s.updateGroups(sent, event, (*groupStatistics).addAttempt)
 }
 
-func (s *statistics) addOutcome(sent *submission, last *history.Event) {
+func (s *statistics) addOutcome(sent *submission, last *history.Event, start time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.updateGroups(sent, last, (*groupStatistics).addOutcome)
-	s.gaps[last.Log].AddEvent(last)
+	s.gaps[last.Log].AddEvent(last, start)
 	s.sendLag.addDuration(last.FirstStart - last.Scheduled)
 	if last.Receipt != nil {
 		s.recentLatency.addDuration(last.End - last.Scheduled)

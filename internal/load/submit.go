@@ -51,7 +51,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		if event.Receipt != nil && r.options.ProbeRate > 0 && r.probeLimiter.Allow() {
 			r.background.Go(func() { r.probeAfterReceipt(ctx, s.leaf, event.Endpoint) })
 		}
-		r.statistics.addOutcome(s, event)
+		r.statistics.addOutcome(s, event, r.start)
 		return
 	}
 }
