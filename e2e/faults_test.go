@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,6 +75,21 @@ func TestDiskFaultDuringRecovery(t *testing.T) {
 			cluster.requireRecovery()
 		})
 	}
+}
+
+func TestSequencerWithWrongClockHandsOver(t *testing.T) {
+	cluster := startCluster(t, harness.Options{NodeProgram: harness.FaultNode})
+	faulty, second, third := cluster.findRoles()
+	require.NoError(t, faulty.SetFaults(inject.Faults{ClockOffset: time.Hour}))
+	cluster.waitUntil(func() error {
+		sequencer, err := harness.FindSequencer(t.Context(), cluster.Nodes...)
+		if sequencer == faulty {
+			return fmt.Errorf("%s is still the sequencer", faulty)
+		}
+		return err
+	})
+	cluster.waitForWrites(second, third)
+	cluster.verifyHistory()
 }
 
 func TestRestartWithWrongClock(t *testing.T) {

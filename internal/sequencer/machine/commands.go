@@ -109,7 +109,14 @@ func (t *term) freezeIfDue(timestamp ct.Timestamp) {
 // Move hands the shard over to successor and pins it there. It does not wait for the takeover.
 func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
-		if !s.isServing() {
+		if successor == m.Name && s.latestEpoch.Owner == m.Name && s.successor == "" {
+			if s.term != nil { // A halted shard has none.
+				s.term.isPinned = true
+			}
+			done(nil)
+			return nil
+		}
+		if !s.isServing() || successor == m.Name {
 			return ErrNotSequencer
 		}
 		if !slices.ContainsFunc(s.env.Nodes(), func(node topology.Node) bool {
@@ -120,11 +127,7 @@ func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func
 		if status, _ := m.getNodeStatus(successor); status.HasWrongClock {
 			return fmt.Errorf("the clock of node %s differs from the write set's by more than %v", successor, maxClockOffset)
 		}
-		if successor == m.Name {
-			s.term.isPinned = true
-		} else {
-			s.requestTakeover(successor, "operator request", true)
-		}
+		s.requestTakeover(successor, "operator request", true)
 		done(nil)
 		return nil
 	})
