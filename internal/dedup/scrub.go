@@ -11,7 +11,7 @@ import (
 
 const (
 	// scrubBytesPerSecond applies over all shards: see journal/index-resources.md.
-	scrubBytesPerSecond = 8 << 20
+	scrubBytesPerSecond = 4 << 20
 	// scrubStepBytes are read between two waits, because a timer costs more CPU than a bucket.
 	scrubStepBytes = 1 << 20
 	// scrubInterval is the shortest time between the starts of two passes over a store.

@@ -143,7 +143,7 @@ func (s *Store) Close() error {
 	s.setFault(errClosed)
 	// nameMutex waits for an installation that began before the fault.
 	s.nameMutex.Lock()
-	closeRuns(s.detachPartitions(AllPartitions))
+	closeRuns(s.detachPartitions(AllPartitions)...)
 	s.nameMutex.Unlock()
 	s.workers.Wait()
 	return err

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"navarretrust.example/tilelog/internal/ct"
 )
 
@@ -43,7 +41,11 @@ type run struct {
 
 func (s *Store) loadRun(id runID, path string) (*run, error) {
 	r := &run{runID: id, seed: id.computeSeed(s.options.LogID), options: &s.options, path: path}
-	return r, r.loadBuckets()
+	if err := r.loadBuckets(); err != nil {
+		closeRuns(r)
+		return nil, err
+	}
+	return r, nil
 }
 
 // loadBuckets reads the buckets of a small run, and checks the file's length.
@@ -66,9 +68,9 @@ func (r *run) loadBuckets() error {
 	return nil
 }
 
-// ReadAt bypasses the FileCache, so that a scan evicts nothing and detects a missing file.
+// ReadAt bypasses the FileCache, so that a scan evicts nothing, has readahead, and detects a missing file.
 func (r *run) ReadAt(buffer []byte, offset int64) (length int, err error) {
-	file, err := r.options.FS.Open(r.path, vfs.RandomReadsOption)
+	file, err := r.options.FS.Open(r.path)
 	if err == nil {
 		length, err = file.ReadAt(buffer, offset)
 		_ = file.Close() // The file was only read.
@@ -107,7 +109,7 @@ func (r *run) readFromPageCache(buffer []byte, offset int64) error {
 }
 
 // closeRuns must precede the deletion of runs, whose remaining readers then get errRunRemoved.
-func closeRuns(runs []*run) {
+func closeRuns(runs ...*run) {
 	for _, r := range runs {
 		r.isRemoved.Store(true)
 		r.options.FileCache.closeFile(r)

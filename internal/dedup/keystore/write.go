@@ -147,6 +147,7 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	}
 	installed.path = s.getPath(id.String())
 	if err := s.options.FS.Rename(temporaryPath, installed.path); err != nil {
+		closeRuns(installed)
 		return false, err
 	}
 
@@ -164,7 +165,7 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	}
 	// The new name must be durable before the old ones disappear.
 	if err := s.syncDirectory(s.options.Directory); err != nil {
-		closeRuns(replaced)
+		closeRuns(replaced...)
 		return true, err
 	}
 	return true, s.deleteRuns(replaced)
@@ -206,7 +207,7 @@ func (s *Store) detachPartitions(partitions PartitionSet) (runs []*run) {
 }
 
 func (s *Store) deleteRuns(runs []*run) (err error) {
-	closeRuns(runs)
+	closeRuns(runs...)
 	for _, r := range runs {
 		err = errors.Join(err, s.options.FS.Remove(r.path))
 	}
