@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/knob"
 )
 
 const (
@@ -39,7 +38,6 @@ type batcher[Item, Result any] struct {
 	// open is the batch that still accepts items, or nil.
 	open                     *batch[Item, Result]
 	lastSentAt               time.Time
-	meanLatency              time.Duration
 	lastLength, pendingCount int
 }
 
@@ -82,7 +80,7 @@ func (b *batcher[Item, Result]) joinBatch(item Item, size int) (joined *batch[It
 		opened := &batch[Item, Result]{items: make([]Item, 0, b.lastLength), done: make(chan struct{})}
 		b.open = opened
 		b.pendingCount++
-		go b.sendBatch(opened, b.lastSentAt.Add(max(b.interval, min(20*time.Millisecond, time.Duration(knob.Get(map[bool]int{true: 1, false: 2}[b.interval == submitInterval])*float64(b.meanLatency))))))
+		go b.sendBatch(opened, b.lastSentAt.Add(b.interval))
 	}
 	b.open.items, b.open.size = append(b.open.items, item), b.open.size+size
 	return b.open, len(b.open.items) - 1
@@ -99,7 +97,6 @@ func (b *batcher[Item, Result]) sendBatch(pending *batch[Item, Result], sendAt t
 
 	ctx, cancel := context.WithTimeout(context.Background(), holdTimeout)
 	defer cancel()
-	start := time.Now()
 	pending.results, pending.err = b.send(ctx, b.shard, pending.items)
 	if pending.err == nil && len(pending.results) != len(pending.items) {
 		pending.err = fmt.Errorf("received %d results for %d items", len(pending.results), len(pending.items))
@@ -109,5 +106,4 @@ func (b *batcher[Item, Result]) sendBatch(pending *batch[Item, Result], sendAt t
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pendingCount--
-	b.meanLatency += (min(time.Since(start), 200*time.Millisecond) - b.meanLatency) / 8
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/knob"
 )
 
 const (
@@ -43,10 +42,9 @@ type Log struct {
 	fs        vfs.FS
 	directory string
 	// end is the position after the last record. writer is nil until StartFile.
-	end        Position
-	writer     vfs.File
-	buffer     []byte
-	paddedSize int64
+	end    Position
+	writer vfs.File
+	buffer []byte
 
 	readersMutex sync.RWMutex
 	readers      map[FileNumber]vfs.File
@@ -128,7 +126,7 @@ func (l *Log) StartFile(snapshot Record) (Position, error) {
 		return Position{}, err
 	}
 	err = l.closeWriter()
-	l.writer, l.end, l.paddedSize = file, Position{File: l.end.File + 1}, 0
+	l.writer, l.end = file, Position{File: l.end.File + 1}
 	if err != nil {
 		return Position{}, err
 	}
@@ -153,24 +151,8 @@ func (l *Log) writeRecord(prefix []byte, record Record) (Position, error) {
 	if _, err := l.writer.Write(buffer); err != nil {
 		return Position{}, err
 	}
-	if err := l.padFile(l.end.Offset+int64(len(buffer)), len(buffer)); err != nil {
-		return Position{}, err
-	}
 	l.end.Offset += int64(len(buffer))
 	return Position{File: l.end.File, Offset: l.end.Offset - int64(len(record.Payload))}, l.writer.SyncData()
-}
-
-var zeros [512 << 10]byte
-
-// padFile writes zeros after end, so that the next fsyncs change no metadata.
-func (l *Log) padFile(end int64, recordLength int) error {
-	length := min(end/8, int64(len(zeros)))
-	if knob.Get(3) == 0 || end <= l.paddedSize || int64(recordLength) > length/2 {
-		return nil
-	}
-	l.paddedSize = end + length
-	_, err := l.writer.WriteAt(zeros[:length], end)
-	return err
 }
 
 // ReadAt fills buffer from position. The caller verifies the content.

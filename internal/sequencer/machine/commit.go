@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/knob"
 	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 )
@@ -29,7 +28,6 @@ type batch struct {
 	head     protocol.Head
 	requests []*request
 	length   int
-	cutTime  time.Time
 }
 
 // advanceCommits moves every batch as far as it can go. Each batch passes the
@@ -59,7 +57,7 @@ func (t *term) isBatchDue() bool {
 	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && !t.isMembershipChangeDue()) {
 		return false
 	}
-	remaining := max(t.computeBatchInterval(), min(50*time.Millisecond, time.Duration(knob.Get(0)*float64(t.meanLatency)))) - elapsed
+	remaining := t.computeBatchInterval() - elapsed
 	if remaining > 0 && !t.hasBatchTimer {
 		t.hasBatchTimer = true
 		t.env.After(remaining, func() {
@@ -92,7 +90,7 @@ func (t *term) canPipelineBatch() bool {
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
 // the batch is retried until it commits or the term ends.
 func (t *term) cutBatch() {
-	b := &batch{start: t.head.Size, length: batchOverheadBytes, cutTime: t.env.Now()}
+	b := &batch{start: t.head.Size, length: batchOverheadBytes}
 	entriesLength := 0
 	for t.window != nil && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
@@ -216,7 +214,6 @@ func (t *term) releasePublishedBatches() {
 			r.done(r.results, nil)
 		}
 		b.requests, t.published = nil, b.head
-		t.meanLatency += (min(t.env.Now().Sub(b.cutTime), 200*time.Millisecond) - t.meanLatency) / 8
 		t.publishedCount++
 		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
 	}

@@ -72,7 +72,6 @@ type term struct {
 	// published, and are retained only for lagging followers.
 	batches        []*batch
 	publishedCount int
-	meanLatency    time.Duration
 	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
 	retainedBytes, unpublishedBytes int
 	lastBatchTime                   time.Time
