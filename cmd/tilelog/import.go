@@ -74,7 +74,8 @@ func newImportCopyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Copied up to tree size %d. The cluster signs nothing until `tilelog import cutover`.\n", size)
+		fmt.Fprintf(command.OutOrStdout(), "Copied up to tree size %d, the end of the source's last full segment of %d entries.\n"+
+			"`tilelog import cutover` copies the rest. The cluster signs nothing until then.\n", size, ct.SegmentSize)
 		if *follow {
 			if err = migration.Follow(ctx); errors.Is(err, importer.ErrCreated) || errors.Is(err, context.Canceled) {
 				return nil

@@ -63,7 +63,8 @@ func NewObservationFence(minCheckpointAge time.Duration) Fence {
 // read before it. committed may lack a timestamp.
 func verifyCovers(committed, published ct.TreeHead) error {
 	if committed.Size < published.Size || committed.Timestamp != 0 && committed.Timestamp < published.Timestamp {
-		return fmt.Errorf("its tree of size %d is older than the published checkpoint of size %d, so it is not what the source uses", committed.Size, published.Size)
+		return fmt.Errorf("its tree (size %d, timestamp %d) is older than the published checkpoint (size %d, timestamp %d), so it is not what the source uses",
+			committed.Size, committed.Timestamp, published.Size, published.Timestamp)
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 		return FinalTree{}, err
 	}
 	if err := verifyCovers(committed.TreeHead, published.TreeHead); err != nil {
-		return FinalTree{}, fmt.Errorf("%s: %w", k.FinalCheckpointFile, err)
+		return FinalTree{}, fmt.Errorf("%s: %w; the key stays fenced, so repeat the command with the last checkpoint", k.FinalCheckpointFile, err)
 	}
 	return addStagedTiles(ctx, source, committed.TreeHead)
 }
