@@ -35,6 +35,10 @@ type follower struct {
 	copiedIssuerCount uint64
 	hasHadSource      bool
 	copiedChunkCount  int
+	// pendingRead is the unanswered call to source, or nil. Only one per chunk is abandoned,
+	// because on a slow link each read may delay its source's polls.
+	pendingRead      *protocolpb.ReadTail
+	hasAbandonedRead bool
 	// isCopying means that the last replication call is a copy.
 	isCopying bool
 
@@ -160,6 +164,9 @@ func (t *term) replicate(f *follower) {
 	if f.pendingTime.IsZero() {
 		f.pendingTime = t.env.Now()
 	}
+	if f.pendingRead != nil && !f.hasAbandonedRead && t.hasBetterSource(f, ct.TreeSize(f.pendingRead.End)) {
+		f.replicationCount, f.pendingRead, f.hasAbandonedRead = 0, nil, true
+	}
 	if f.replicationCount > 0 {
 		t.extendPipeline(f)
 		return
@@ -239,15 +246,28 @@ func (t *term) sendBatches(f *follower, batches []*batch) {
 	})
 }
 
+// listSources returns the other followers that hold the entries up to end. It omits the
+// silent ones, unless all are.
+func (t *term) listSources(f *follower, end ct.TreeSize) []*follower {
+	sources := slices.DeleteFunc(slices.Clone(t.followers), func(source *follower) bool {
+		return source == f || source.verifiedSize < end || !t.machine.isReachable(source.name)
+	})
+	isSilent := func(source *follower) bool { return t.machine.isSilent(source.name, standbyStagger) }
+	if answering := slices.DeleteFunc(slices.Clone(sources), isSilent); len(answering) > 0 {
+		return answering
+	}
+	return sources
+}
+
+func (t *term) hasBetterSource(f *follower, end ct.TreeSize) bool {
+	sources := t.listSources(f, end)
+	return len(sources) > 0 && !slices.Contains(sources, f.source)
+}
+
 // copyChunk relays one chunk of [f.nextSize, end) from another follower. The
 // source is not trusted: f verifies the staged entries against the next head.
 func (t *term) copyChunk(f *follower, end ct.TreeSize) {
-	isSource := func(name topology.NodeName) bool {
-		source := t.findFollower(name)
-		return source != nil && source != f && source.verifiedSize >= end && t.machine.isReachable(name)
-	}
-	if f.source == nil || !isSource(f.source.name) {
-		sources := t.filterFollowers(isSource)
+	if sources := t.listSources(f, end); !slices.Contains(sources, f.source) {
 		if len(sources) == 0 {
 			t.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
 			return
@@ -265,7 +285,12 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 	}
 	f.isCopying = true
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
+	f.pendingRead = read
 	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
+		if f.pendingRead != read {
+			return // Another source has replaced it.
+		}
+		f.pendingRead, f.hasAbandonedRead = nil, false
 		chunk := response.GetChunk()
 		leaves, parseErr := ct.ParseLeaves(chunk.GetEntries())
 		if err := errors.Join(err, parseErr); err != nil {

@@ -16,6 +16,8 @@ func (s *shard) reviewTerm() {
 	case t.err != nil:
 	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
 		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
+	case t.hasLostAdoptedTail():
+		s.restartTakeover()
 	case !s.isServing():
 	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
 		s.handOver(s.findSuccessor(), "node is stopping or draining")

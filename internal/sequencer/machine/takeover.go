@@ -291,6 +291,30 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 	return nil
 }
 
+// hasLostAdoptedTail reports whether every holder of the adopted tail went silent before it
+// was copied, while a majority still answers. That majority has every committed entry.
+func (t *term) hasLostAdoptedTail() bool {
+	if !t.head.Exists() || t.published.Exists() || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
+		return false
+	}
+	isAnswering := func(member topology.NodeName) bool {
+		report, _ := t.getReport(member)
+		return report.Recovered && !t.machine.isSilent(member, crashTimeout)
+	}
+	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.followers, func(f *follower) bool {
+		return f.verifiedSize >= t.adopted.Size && !t.machine.isSilent(f.name, crashTimeout)
+	})
+}
+
+// restartTakeover adopts a tail again, which needs a new epoch.
+func (s *shard) restartTakeover() {
+	t := s.term
+	done := t.onTakeover
+	t.onTakeover = nil
+	s.startTerm(t.cause, done)
+	s.term.record, s.term.isPinned = t.record, t.isPinned
+}
+
 // loadWindow reads the most recent unsealed keys, which starts the service.
 func (t *term) loadWindow() error {
 	start := t.head.Size - min(t.head.Size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))

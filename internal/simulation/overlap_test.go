@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+)
+
+// failHost crashes, pauses or isolates h.
+func (w *world) failHost(h *host) {
+	drawElement(w, []func(){
+		h.crash,
+		func() { w.pause(time.Minute, h) },
+		func() {
+			w.setPartition(true, h, w.hosts...)
+			h.isLockBlocked = true
+		},
+	})()
+}
+
+// The sequencer fails while the members' tails differ, and another node at a random step of
+// the takeover. The limit is twice the detection of a silent node, and one takeover.
+func TestSecondFailureDuringTakeover(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
+		w := newWorld(seed, 5, 5)
+		w.createShard()
+		sequencer, victim := w.hosts[0], drawElement(w, w.hosts[1:])
+		w.holdMessages(func(m message) bool { return m.from == sequencer && m.request.GetAppend() != nil && w.drawChance(0.4) })
+		for range 3 {
+			sequencer.submitNew()
+			w.runFor(20*time.Millisecond + w.drawDuration(100*time.Millisecond))
+		}
+		w.failHost(sequencer)
+		remainingCount := 1 + w.random.IntN(20)
+		w.network.onResponse = func(m message, _ *protocolpb.Response) {
+			if m.from != sequencer && m.request.GetPoll() == nil {
+				if remainingCount--; remainingCount == 0 {
+					w.schedule(0, func() { w.failHost(victim) })
+				}
+			}
+		}
+		receiptCount := w.checker.receiptCount
+		for deadline := w.elapsed + 1200*time.Millisecond; w.violation == nil && (remainingCount > 0 || w.checker.receiptCount == receiptCount); {
+			receiptCount = w.checker.receiptCount
+			if successor := w.findSequencer(); successor != nil && successor != sequencer {
+				successor.submitNew()
+			}
+			w.runFor(20 * time.Millisecond)
+			w.expect(w.elapsed <= deadline, "a receipt within 1.2s")
+		}
+		if w.close(); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
+}
