@@ -45,3 +45,17 @@ A test build **retained an extra allocation in place of an old node's caches**. 
 
 The limit raised the number of collections from 11 to 13 or 14. The extra allocation has no pointers, so real caches make each collection
 cost more. The limit is soft: with more than about 650 MiB live, a node exceeds 1 GB.
+
+## The step at a double failure
+
+In the soak of 804c862, memory rose by 10% at the first double failure and stayed there. Heap profiles of one node on the same machines, before and four minutes after
+two double failures and a pause, showed no leak but bounded structures that were still filling: the index's memtables, the cache of sealed tiles, and 10 MB of a
+member's cache of compressed tiles. That cache holds 32 MiB. It filled only while other nodes recovered, was never emptied, and duplicated the node's own read cache.
+
+| Option | Verdict |
+|---|---|
+| A lower memory limit | It would level the plot and hide the cause. Not built. |
+| Expire the member's cache | A timer, and each tile is still compressed twice. Not built. |
+| **Local reads use the member's cache too** | Chosen. Both caches then hold the same slices. |
+
+Its gain was not measured by itself. [The index's share](index-resources.md) was.
