@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
@@ -16,10 +19,13 @@ import (
 	"navarretrust.example/tilelog/internal/parallel"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (
 	statusTimeout = time.Second
+	// catchUpTimeout lets a replica learn that its shard was just created.
+	catchUpTimeout = 2 * absentShardInterval
 	// maxConcurrentCalls covers every target of one shard.
 	maxConcurrentCalls = assignment.ReplicaCount * keystore.PartitionCount
 )
@@ -123,8 +129,8 @@ func (x *Index) readStatuses(ctx context.Context, logID ct.LogID, nodes partitio
 
 // VerifyReplicas has every replica of a shard read all its records, and compares
 // them with expected, the digests of the first size entries. The error names each
-// replica that differs, is behind size or does not answer. A node rebuilds a
-// store that it finds damaged. It needs an operator's certificate.
+// replica that differs, does not answer, or is behind size after catchUpTimeout. A node
+// rebuilds a store that it finds damaged. It needs an operator's certificate.
 func (x *Index) VerifyReplicas(ctx context.Context, shard ct.ShardName, size ct.TreeSize, expected *keystore.Digests) error {
 	logID, err := x.findLogID(shard)
 	if err != nil {
@@ -134,10 +140,15 @@ func (x *Index) VerifyReplicas(ctx context.Context, shard ct.ShardName, size ct.
 	if len(targets) == 0 {
 		return ErrUnavailable
 	}
+	deadline := time.Now().Add(catchUpTimeout)
 	_, err = callNodes(x, targets, func(node deduppb.IndexClient, partitions keystore.PartitionSet) (struct{}, error) {
 		var errs []error
 		for partition := range partitions.All() {
-			digest, err := node.ComputeDigest(ctx, &deduppb.DigestRequest{LogId: logID[:], Partition: uint32(partition), TreeSize: uint64(size)})
+			request := &deduppb.DigestRequest{LogId: logID[:], Partition: uint32(partition), TreeSize: uint64(size)}
+			digest, err := node.ComputeDigest(ctx, request)
+			for status.Code(err) == codes.FailedPrecondition && time.Now().Before(deadline) && wait.Sleep(ctx, maxTailInterval) {
+				digest, err = node.ComputeDigest(ctx, request)
+			}
 			if actual := (keystore.Digest{Count: digest.GetCount(), Sum: digest.GetSum()}); err == nil && actual != expected[partition] {
 				err = fmt.Errorf("digest is %+v, expected %+v", actual, expected[partition])
 			}
