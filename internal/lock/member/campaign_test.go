@@ -33,7 +33,7 @@ type raftGroup struct {
 	latency time.Duration
 }
 
-// raftVoter implements raftServer.
+// raftVoter implements raftLog and raftNode.
 type raftVoter struct {
 	group   *raftGroup
 	id      types.ID
@@ -41,6 +41,9 @@ type raftVoter struct {
 	storage *raft.MemoryStorage
 	// isInboundBlocked drops all that it would receive.
 	isInboundBlocked bool
+	// sendDelay is added to the group's latency.
+	sendDelay     time.Duration
+	campaignCount int
 }
 
 func runRaftGroup(t *testing.T, latency time.Duration, test func(*raftGroup)) {
@@ -75,7 +78,7 @@ func (v *raftVoter) update(change func(*raft.RawNode) error) {
 		ready := v.node.Ready()
 		assert.NoError(v.group, v.storage.Append(ready.Entries))
 		// The sender's ID orders simultaneous messages.
-		time.AfterFunc(v.group.latency+time.Duration(v.id), func() {
+		time.AfterFunc(v.group.latency+v.sendDelay+time.Duration(v.id), func() {
 			for _, message := range ready.Messages {
 				v.group.voters[message.GetTo()-1].receiveMessage(message)
 			}
@@ -93,15 +96,19 @@ func (v *raftVoter) receiveMessage(message *raftpb.Message) {
 	})
 }
 
-func (v *raftVoter) getStatus() raft.BasicStatus {
+func (v *raftVoter) Status() raft.Status {
 	v.group.mutex.Lock()
 	defer v.group.mutex.Unlock()
-	return v.node.BasicStatus()
+	return v.node.Status()
 }
 
-func (v *raftVoter) MemberID() types.ID     { return v.id }
-func (v *raftVoter) Leader() types.ID       { return types.ID(v.getStatus().Lead) }
-func (v *raftVoter) CommittedIndex() uint64 { return v.getStatus().GetCommit() }
+func (v *raftVoter) CommittedIndex() uint64 { return v.Status().GetCommit() }
+
+func (v *raftVoter) Campaign(context.Context) error {
+	v.campaignCount++
+	v.update((*raft.RawNode).Campaign)
+	return nil
+}
 
 func (v *raftVoter) Term() uint64 {
 	term, err := v.storage.Term(v.CommittedIndex())
@@ -109,7 +116,7 @@ func (v *raftVoter) Term() uint64 {
 	return term
 }
 
-func (v *raftVoter) Process(_ context.Context, message *raftpb.Message) error {
+func (v *raftVoter) Step(_ context.Context, message *raftpb.Message) error {
 	v.receiveMessage(message)
 	return nil
 }
@@ -146,7 +153,7 @@ func (g *raftGroup) runElection(voters ...*raftVoter) time.Duration {
 	startTime := time.Now()
 	var campaigns sync.WaitGroup
 	for _, v := range voters {
-		campaigns.Go(func() { election{v, 1, 1}.runCampaigns(ctx, g.members) })
+		campaigns.Go(func() { election{v, v, 1, 1}.runCampaigns(ctx, g.members) })
 	}
 	campaigns.Wait()
 	return time.Since(startTime)
@@ -165,7 +172,7 @@ func TestLongestLogWinsInFirstRoundDespiteSilentVoter(t *testing.T) {
 				time.Sleep(stallTimeout)
 				g.blockInbound(0, silent)
 				require.LessOrEqual(g, g.runElection(slices.Concat(g.voters[1:silent], g.voters[silent+1:])...), 4*campaignStagger)
-				require.Equal(g, g.voters[longest].id, g.voters[longest].Leader())
+				require.EqualValues(g, g.voters[longest].id, g.voters[longest].Status().Lead)
 				require.EqualValues(g, 3, g.voters[longest].Term(), "a lost campaign used a term")
 			})
 		}
@@ -183,12 +190,25 @@ func TestSlowElectionIsAbortedOnlyOnce(t *testing.T) {
 	}
 }
 
+// The second voter's turn comes after its vote for the first, which still waits for the slow third.
+func TestVoterDoesNotDeposeItsCandidate(t *testing.T) {
+	for delay := time.Millisecond; delay < 25*time.Millisecond; delay += time.Millisecond {
+		runRaftGroup(t, time.Millisecond, func(g *raftGroup) {
+			g.voters[1].sendDelay, g.voters[3].sendDelay = (25*time.Millisecond-delay)/2, delay
+			g.blockInbound(0, 4)
+			g.runElection(g.voters[1:4]...)
+			require.EqualValues(g, 3, g.voters[1].Term(), "delay %s", delay)
+			require.Zero(g, g.voters[2].campaignCount, "delay %s", delay)
+		})
+	}
+}
+
 func TestLeaderThatOnlySendsIsReplaced(t *testing.T) {
 	runRaftGroup(t, time.Millisecond, func(g *raftGroup) {
 		g.blockInbound(0)
 		g.startHeartbeats()
-		require.Equal(g, campaignStagger, g.runElection(g.voters[1:]...))
-		require.EqualValues(g, 2, g.voters[4].Leader())
+		require.Less(g, g.runElection(g.voters[1:]...), campaignStagger)
+		require.EqualValues(g, 2, g.voters[4].Status().Lead)
 	})
 }
 
@@ -199,7 +219,7 @@ func TestVoterThatKnowsOfNewLeaderDeclinesElection(t *testing.T) {
 		// The pre-vote, the vote and the first append take five messages, and its commit two more.
 		time.Sleep(campaignStagger/2 + 6*g.latency)
 		voter := g.voters[4]
-		require.EqualValues(g, 2, voter.Leader())
+		require.EqualValues(g, 2, voter.Status().Lead)
 		require.EqualValues(g, 1, voter.Term())
 		require.Zero(g, g.runElection(voter))
 
@@ -240,7 +260,7 @@ func TestConfirmFailure(t *testing.T) {
 					return &lockpb.ProbeResponse{HasFailed: result == 'f'}, nil
 				}
 				startTime := time.Now()
-				require.Equal(g, test.isConfirmed, election{g.voters[4], 1, 1}.confirmFailure(g.Context(), g.members, probe))
+				require.Equal(g, test.isConfirmed, election{g.voters[4], g.voters[4], 1, 1}.confirmFailure(g.Context(), g.members, probe))
 				require.Equal(g, test.expectedDuration, time.Since(startTime))
 			})
 		})

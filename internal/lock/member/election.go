@@ -3,10 +3,12 @@ package member
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,23 +28,39 @@ const (
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
 	// With stallTimeout it equals the shortest silence after which Raft replaces a leader.
 	probeTimeout = 300 * time.Millisecond
-	// campaignStagger separates the campaigns of consecutive voters in the first round.
+	// campaignStagger separates the pre-votes of consecutive voters, and voteTimeout is how long
+	// they leave to a candidate that has won one. Both double with each further vote.
 	campaignStagger = 30 * time.Millisecond
+	voteTimeout     = 100 * time.Millisecond
+	statusInterval  = 5 * time.Millisecond
 )
 
-// raftServer is the part of etcd that an election uses.
-type raftServer interface {
-	MemberID() types.ID
-	Leader() types.ID
+// raftLog is the part of etcd's server that an election uses.
+type raftLog interface {
 	// Term is that of the last applied entry, so it grows only when a new leader commits.
 	Term() uint64
 	CommittedIndex() uint64
-	Process(context.Context, *raftpb.Message) error
+}
+
+// raftNode is the part of raft.Node that an election uses. Its errors mean that
+// the context has ended or etcd has stopped.
+type raftNode interface {
+	Status() raft.Status
+	Step(context.Context, *raftpb.Message) error
+	Campaign(context.Context) error
+}
+
+// getRaftNode reads an unexported field, because etcd exports neither its vote nor a way to start
+// a pre-vote. It runs at each start, so every test fails if another version of etcd lacks the field.
+func getRaftNode(server *etcdserver.EtcdServer) raftNode {
+	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("Node")
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(raftNode)
 }
 
 // election is one voter's part in replacing failedLeader, which led in failedTerm.
 type election struct {
-	server       raftServer
+	log          raftLog
+	node         raftNode
 	failedLeader types.ID
 	failedTerm   uint64
 }
@@ -69,7 +87,7 @@ func (m *Member) replaceFailedLeader(ctx context.Context, current *instance) {
 	probe := func(ctx context.Context, voter topology.NodeName) (*lockpb.ProbeResponse, error) {
 		return m.peers.newClient(voter).Probe(ctx, &lockpb.ProbeRequest{Node: leader.Name})
 	}
-	if !(election{current.Server, leader.ID, term}).confirmFailure(ctx, voters, probe) {
+	if !(election{current.Server, current.raftNode, leader.ID, term}).confirmFailure(ctx, voters, probe) {
 		return
 	}
 	for _, voter := range voters {
@@ -91,7 +109,7 @@ func (e election) confirmFailure(
 	defer cancel()
 	// The last messages of a failed leader arrive within stallTimeout. One that commits later is only slow.
 	committedIndexes := make(chan uint64, 1)
-	timer := time.AfterFunc(stallTimeout, func() { committedIndexes <- e.server.CommittedIndex() })
+	timer := time.AfterFunc(stallTimeout, func() { committedIndexes <- e.log.CommittedIndex() })
 	defer timer.Stop()
 	candidates := e.listCandidates(voters)
 	responses := make(chan *lockpb.ProbeResponse, len(candidates))
@@ -109,7 +127,7 @@ func (e election) confirmFailure(
 			failureCount++
 		}
 	}
-	return timer.Stop() || <-committedIndexes == e.server.CommittedIndex()
+	return timer.Stop() || <-committedIndexes == e.log.CommittedIndex()
 }
 
 func (e election) listCandidates(voters []*membership.Member) []*membership.Member {
@@ -117,31 +135,29 @@ func (e election) listCandidates(voters []*membership.Member) []*membership.Memb
 }
 
 // runCampaigns campaigns once per round, in the order of voters, until a new leader commits
-// or ctx ends. All voters start it at about the same time. The stagger doubles with each round,
-// so that a slow election is not interrupted forever.
+// or ctx ends. All voters start it at about the same time.
 func (e election) runCampaigns(ctx context.Context, voters []*membership.Member) {
-	candidates := e.listCandidates(voters)
-	rank := slices.IndexFunc(candidates, func(voter *membership.Member) bool { return voter.ID == e.server.MemberID() })
-	if leader := e.server.Leader(); rank < 0 || e.server.Term() > e.failedTerm || leader != 0 && leader != e.failedLeader {
+	status, candidates := e.node.Status(), e.listCandidates(voters)
+	rank := slices.IndexFunc(candidates, func(voter *membership.Member) bool { return uint64(voter.ID) == status.ID })
+	if rank < 0 || e.log.Term() > e.failedTerm || status.Lead != raft.None && status.Lead != uint64(e.failedLeader) {
 		return // The caller does not know of the new leader yet.
 	}
 	// A voter that has a leader ignores candidates. The new term keeps it from following
 	// that leader again, which may receive nothing but still send heartbeats.
-	e.sendLocalMessage(ctx, raftpb.MsgForgetLeader, e.failedTerm+1)
-	for turn := 0; ctx.Err() == nil && e.server.Term() <= e.failedTerm; turn++ {
-		// The first half of a turn lets the other voters forget the leader too.
-		halfTurn := campaignStagger << (turn / len(candidates)) / 2
-		if wait.Sleep(ctx, halfTurn) && turn%len(candidates) == rank && e.server.Leader() == 0 {
-			// This campaign starts with a pre-vote, so a voter whose log is behind interrupts no other.
-			e.sendLocalMessage(ctx, raftpb.MsgHup, 0)
+	term, vote := e.failedTerm+1, raft.None
+	_ = e.node.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
+	// The first half of a turn lets the other voters forget the leader too.
+	offset, roundDuration := campaignStagger/2+time.Duration(rank)*campaignStagger, time.Duration(len(candidates))*campaignStagger
+	campaignTime, voteCount := time.Now().Add(offset), 0
+	for wait.Sleep(ctx, statusInterval) && e.log.Term() <= e.failedTerm {
+		switch status = e.node.Status(); {
+		case status.GetTerm() != term || status.GetVote() != vote:
+			term, vote, voteCount = status.GetTerm(), status.GetVote(), voteCount+1
+			campaignTime = time.Now().Add((voteTimeout/2 + offset) << voteCount)
+		case status.Lead == raft.None && !time.Now().Before(campaignTime):
+			// A campaign starts with a pre-vote, so a voter whose log is behind interrupts no other.
+			_ = e.node.Campaign(ctx)
+			campaignTime = time.Now().Add(roundDuration << voteCount)
 		}
-		wait.Sleep(ctx, halfTurn)
 	}
-}
-
-// sendLocalMessage names a local thread as the sender, because Raft drops MsgHup from any other.
-// A term of zero means the current one.
-func (e election) sendLocalMessage(ctx context.Context, messageType raftpb.MessageType, term uint64) {
-	// An error means that ctx has ended or etcd has stopped.
-	_ = e.server.Process(ctx, &raftpb.Message{Type: messageType.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(e.server.MemberID())), Term: &term})
 }

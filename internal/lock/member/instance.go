@@ -34,6 +34,7 @@ func init() {
 // instance is one run of etcd, under a new member ID and in a new directory.
 type instance struct {
 	*embed.Etcd
+	raftNode raftNode
 	// foundingTime is when its cluster began, and voterTime when it became a voter.
 	foundingTime, voterTime time.Time
 	rewriteTime             time.Time
@@ -60,7 +61,7 @@ func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(directory))
 	}
-	started := &instance{Etcd: etcd}
+	started := &instance{Etcd: etcd, raftNode: getRaftNode(etcd.Server)}
 	if err = initialize(started); err == nil {
 		err = started.rewriteRecords(ctx)
 	}

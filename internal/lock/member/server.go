@@ -88,7 +88,7 @@ func (s *memberServer) StartElection(ctx context.Context, request *lockpb.Electi
 		defer s.member.electionMutex.Unlock()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
 		defer cancel()
-		election{current.Server, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters())
+		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters())
 	}
 	return &lockpb.ElectionResponse{}, nil
 }
