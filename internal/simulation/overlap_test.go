@@ -19,6 +19,17 @@ func (w *world) failHost(h *host) {
 	})()
 }
 
+// B claims an epoch and goes silent as the lock's leader, so the others learn of that epoch only after an election.
+func TestEpochOfSilentSuccessorDelaysTakeoverByOnePoll(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	w.pause(time.Minute, w.hosts[0])
+	held := w.holdMessages(func(m message) bool { return m.from == w.hosts[1] && m.request.GetFence() != nil })
+	w.expect(w.runUntil(time.Second, func() bool { return len(*held) > 0 }), "a fence")
+	w.pause(time.Minute, w.hosts[1])
+	w.lock.leaderlessUntil = w.elapsed + 500*time.Millisecond
+	w.expectTakeoverWithin(730 * time.Millisecond)
+}
+
 // The sequencer fails while the members' tails differ, and another node at a random step of
 // the takeover. The limit is twice the detection of a silent node, and one takeover.
 func TestSecondFailureDuringTakeover(t *testing.T) {

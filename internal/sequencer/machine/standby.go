@@ -93,14 +93,15 @@ func (s *shard) computeStagger() (stagger time.Duration) {
 }
 
 func (s *shard) isSequencerMissing() bool {
+	isOwnerSilent := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
 	// The reports may predate the fence of an epoch that has just appeared.
-	if s.env.Now().Sub(s.epochTime) < crashTimeout {
+	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < crashTimeout && !isOwnerSilent {
 		return false
 	}
 	timeout := heartbeatTimeout
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
-	} else if s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout) {
+	} else if isOwnerSilent {
 		timeout = silenceTimeout
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
@@ -169,6 +170,8 @@ func (s *shard) recordFailure(t *term) {
 	delay := crashTimeout
 	if t.epoch.Counter != 0 {
 		delay = heartbeatTimeout + standbyStagger
+	} else if errors.Is(t.err, errSuperseded) {
+		delay = retryDelay // isSequencerMissing leaves the other epoch its time.
 	}
 	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
 	if errors.Is(t.err, errSuperseded) {
