@@ -11,15 +11,15 @@ import (
 	"regexp"
 	"slices"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"navarretrust.example/tilelog/internal/chain/certificate"
 )
 
 const (
 	blockCertificate = "CERTIFICATE"
 	blockPublicKey   = "PUBLIC KEY"
+
+	// algorithmOIDPrefix encodes 1.2.840, which is in the DER of every RSA or ECDSA key, and is invalid UTF-8.
+	algorithmOIDPrefix = "\x2a\x86\x48"
 )
 
 // Files lists the paths of PEM files. Text between blocks is ignored.
@@ -94,10 +94,11 @@ func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der [
 var pemPattern = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END [A-Z0-9 ]+-----|---(?:BEGIN|END)`)
 
 func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return nil, err
+	if before, _, hasDER := bytes.Cut(content, []byte(algorithmOIDPrefix)); hasDER {
+		return nil, fmt.Errorf("line %d: binary DER content, expected PEM; convert a certificate with `openssl x509 -inform der`", 1+bytes.Count(before, []byte("\n")))
 	}
+	// PEM is ASCII, so deleting NUL bytes decodes UTF-16, also where only a part of the file has that encoding.
+	text := bytes.ReplaceAll(content, []byte{0}, nil)
 	var values []T
 	for _, match := range pemPattern.FindAllSubmatchIndex(text, -1) {
 		addLine := func(err error) error {
@@ -106,7 +107,8 @@ func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byt
 		if match[2] < 0 {
 			return nil, addLine(errors.New("PEM block is truncated or has a damaged BEGIN or END line"))
 		}
-		der, err := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(text[match[4]:match[5]]), nil))
+		body := bytes.ToValidUTF8(text[match[4]:match[5]], nil) // A UTF-16 no-break space leaves one invalid byte.
+		der, err := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(body), nil))
 		if err != nil {
 			return nil, addLine(err)
 		}

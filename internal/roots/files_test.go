@@ -42,17 +42,24 @@ func hasExactly(set *Set, expected ...*chaintest.Certificate) bool {
 
 func TestLoadFileVariants(t *testing.T) {
 	a, b := chaintest.EncodePEM(rootA), chaintest.EncodePEM(rootB)
+	encodeUTF16 := func(order unicode.Endianness, text string) string {
+		return testutil.Must(unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text))
+	}
 	for name, contents := range map[string][]string{
-		"clean":            {a + b},
-		"two files":        {b, a},
-		"duplicates":       {a + b + a, b},
-		"CRLF":             {strings.ReplaceAll(a+b, "\n", "\r\n")},
-		"CR":               {strings.ReplaceAll(a+b, "\n", "\r")},
-		"BOM in each part": {"\ufeff" + a + "\ufeff" + b},
-		"UTF-16":           {testutil.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(a + b))},
-		"text in between":  {"# Autorit\xe9\n-------\n" + a + "\nB\n===\n" + b + "end"},
-		"no final newline": {strings.TrimSpace(a) + strings.TrimSpace(b)},
-		"indented":         {strings.ReplaceAll(a+b, "\n", " \n\t")},
+		"clean":             {a + b},
+		"two files":         {b, a},
+		"duplicates":        {a + b + a, b},
+		"CRLF":              {strings.ReplaceAll(a+b, "\n", "\r\n")},
+		"CR":                {strings.ReplaceAll(a+b, "\n", "\r")},
+		"BOM in each part":  {"\ufeff" + a + "\ufeff" + b},
+		"UTF-16":            {encodeUTF16(unicode.LittleEndian, "# Főtanúsítvány 根\n"+a+strings.ReplaceAll(b, "\n", "\u00a0\r\n"))},
+		"UTF-16LE appended": {a + encodeUTF16(unicode.LittleEndian, b)},
+		"UTF-16BE appended": {a + encodeUTF16(unicode.BigEndian, b)},
+		"UTF-8 appended":    {encodeUTF16(unicode.LittleEndian, a) + b},
+		"non-ASCII text":    {a + "# Főtanúsítvány 根\n" + b + "\x1a"},
+		"text in between":   {"# Autorit\xe9\n-------\n" + a + "\nB\n===\n" + b + "end"},
+		"no final newline":  {strings.TrimSpace(a) + strings.TrimSpace(b)},
+		"indented":          {strings.ReplaceAll(a+b, "\n", " \n\t")},
 	} {
 		if set, err := Load(Files{Roots: createFiles(t, contents...)}); err != nil || !hasExactly(set, rootA, rootB) {
 			t.Errorf("%s: expected roots A and B; error: %v", name, err)
@@ -75,7 +82,10 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{Files{}, "no root certificate"},
 		{Files{Roots: []string{filepath.Join(t.TempDir(), "absent.pem")}}, "absent.pem"},
 		{Files{Roots: createFiles(t, a, "")}, "input.pem: no PEM block"},
-		{Files{Roots: createFiles(t, string(rootA.DER))}, "no PEM block"},
+		{Files{Roots: createFiles(t, string(rootA.DER))}, "binary DER content"},
+		{Files{Roots: createFiles(t, a+string(rootB.DER))}, "binary DER content"},
+		{Files{Roots: createFiles(t, string(rootB.DER)+a)}, "binary DER content"},
+		{Files{Roots: createFiles(t, b), BlockedKeys: createFiles(t, a+string(rootC.PublicKeyInfo.FullBytes))}, secondBlock + "binary DER content"},
 		{Files{Roots: createFiles(t, a+b[:100])}, secondBlock + "PEM block is truncated"},
 		{Files{Roots: createFiles(t, a[:100]+b)}, "line 1: PEM block is truncated"},
 		{Files{Roots: createFiles(t, a[10:]+b)}, "damaged BEGIN"},
