@@ -53,8 +53,8 @@ func TestLoadExample(t *testing.T) {
 func TestLoadNamesEachMistake(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"version: 1", "version: 2\nfuture: true", "version 2 is newer"},
-		{"zone: a\n", "zoen: a\n", `[4:1] unknown field "zoen"`},
-		{"zone: a\n", "name: n2\n", `[4:1] mapping key "name" already defined`},
+		{"zone: a\n", "zoen: a\n", `config.yaml:4: zoen: unknown field "zoen"`},
+		{"zone: a\n", "name: n2\n", `config.yaml:4: mapping key "name" already defined`},
 		{"name: n1", "name: ../n1", "config.yaml:2: name:"},
 		{"zone: a\n", "roles: [storge]\n", `config.yaml:4: roles: unknown role "storge"`},
 		{"zone: a\n", "roles: [storage]\n", "config.yaml:26: shards[0].private_key_file:"},
@@ -66,7 +66,7 @@ func TestLoadNamesEachMistake(t *testing.T) {
 		{"{name: n2", "{name: n1", "config.yaml:16: seeds[1].name:"},
 		{"{name: n1", "{name: n4", "must list this node"},
 		{"shards:\n", "shards:\n" + strings.Repeat("  - {name: a}\n", 128), "has 129 shards"},
-		{"128/28", "128", "192.0.2.128"},
+		{"128/28", "128/33", "config.yaml:19: trusted_proxies[0]:"},
 		{"2027-07-01", "2026-07-01", "config.yaml:28: shards[0].not_after_limit:"},
 		{"2027-01-01T00:00:00Z", "January", "config.yaml:27: shards[0].not_after_start:"},
 	} {

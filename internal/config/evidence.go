@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -18,6 +17,8 @@ type OutsideEvidence struct {
 	IsNone    bool      `json:"-"`
 	Witnesses []Witness `json:"witnesses,omitempty"`
 	Mirror    Mirror    `json:"mirror,omitzero"`
+	// isInvalid is set by any other scalar than "none". Validation reports it with its line.
+	isInvalid bool
 }
 
 // Witness is a c2sp.org/tlog-witness service.
@@ -57,7 +58,7 @@ func (e OutsideEvidence) CountSources() int {
 }
 
 // IsZero reports whether the section is absent: it has no source and does not say "none".
-func (e OutsideEvidence) IsZero() bool { return !e.IsNone && !e.HasSources() }
+func (e OutsideEvidence) IsZero() bool { return !e.IsNone && !e.isInvalid && !e.HasSources() }
 
 // evidenceFields is OutsideEvidence without its YAML methods.
 type evidenceFields OutsideEvidence
@@ -76,9 +77,7 @@ func (e *OutsideEvidence) UnmarshalYAML(unmarshal func(any) error) error {
 	if unmarshal(&word) != nil {
 		return unmarshal((*evidenceFields)(e))
 	}
-	if e.IsNone = word == noEvidence; !e.IsNone {
-		return errors.New(`outside_evidence must be "none", or a mapping with witnesses or a mirror`)
-	}
+	e.IsNone, e.isInvalid = word == noEvidence, word != noEvidence
 	return nil
 }
 
@@ -95,6 +94,7 @@ func (p *Problems) checkURL(field, text string) (path string) {
 }
 
 func (e OutsideEvidence) validate(p *Problems) {
+	p.Require(!e.isInvalid, "outside_evidence", `must be "none", or a mapping with witnesses or a mirror`)
 	names := map[string]bool{}
 	for i, witness := range e.Witnesses {
 		field := fmt.Sprintf("outside_evidence.witnesses[%d]", i)

@@ -41,7 +41,7 @@ func TestOutsideEvidenceMistakes(t *testing.T) {
 			found = Problems{{Field: err.Error()}}
 		}
 		node.OutsideEvidence.validate(&found)
-		if len(found) == 0 || !strings.Contains(found[0].Field, expected) {
+		if len(found) == 0 || !strings.Contains(found[0].Field+": "+found[0].Message, expected) {
 			t.Errorf("%s gives %v, expected %q", text, found, expected)
 		}
 	}

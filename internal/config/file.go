@@ -3,7 +3,9 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -47,13 +49,12 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 	if yaml.Unmarshal(content, &header) == nil && header.Version > Version {
 		return nil, fmt.Errorf("%s: configuration format version %d is newer than the supported version %d", path, header.Version, Version)
 	}
-	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict(), yaml.CustomUnmarshaler(decodeTime)); err != nil {
-		// The source excerpt is left out: path may be a key file given by mistake.
-		message := yaml.FormatError(err, false, false)
+	if err := yaml.UnmarshalWithOptions(content, destination, yaml.Strict(), yaml.CustomUnmarshaler(decodeTime), yaml.CustomUnmarshaler(decodePrefix)); err != nil {
+		message := formatDecodeError(path, content, err)
 		if before, _, isFound := bytes.Cut(content, []byte("\u00a0")); isFound {
 			message += fmt.Sprintf("; line %d has a no-break space (U+00A0)", bytes.Count(before, []byte("\n"))+1)
 		}
-		return nil, fmt.Errorf("%s: %s", path, message)
+		return nil, errors.New(message)
 	}
 	return content, nil
 }
@@ -67,6 +68,18 @@ func decodeTime(destination *time.Time, text []byte) error {
 		*destination = parsed // The YAML library lacks this form.
 	} else if yaml.Unmarshal(text, destination) != nil || destination.IsZero() {
 		*destination = invalidTime
+	}
+	return nil
+}
+
+// decodePrefix also accepts a single address. Other text gives an invalid prefix,
+// which validation reports with its line.
+func decodePrefix(destination *netip.Prefix, encoded []byte) error {
+	var text string
+	_ = yaml.Unmarshal(encoded, &text)
+	*destination, _ = netip.ParsePrefix(text)
+	if address, err := netip.ParseAddr(text); err == nil {
+		*destination = netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen())
 	}
 	return nil
 }

@@ -2,12 +2,18 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 )
 
 // Problem is one invalid field, named by its YAML path.
@@ -50,4 +56,43 @@ func findLine(content []byte, field string) int {
 		}
 	}
 	return 1
+}
+
+var kindNames = map[reflect.Kind]string{
+	reflect.Bool: "true or false", reflect.Int: "an integer", reflect.String: "a string",
+}
+
+// formatDecodeError gives an error of the YAML library the format of Locate. It has no
+// source excerpt, because path may be a key file given by mistake.
+func formatDecodeError(path string, content []byte, err error) string {
+	located, isLocated := errors.AsType[yaml.Error](err)
+	if !isLocated || located.GetToken() == nil {
+		return path + ": " + yaml.FormatError(err, false, false)
+	}
+	message := located.GetMessage()
+	if mismatch, isMismatch := errors.AsType[*yaml.TypeError](err); isMismatch {
+		message = "must be " + cmp.Or(kindNames[mismatch.DstType.Kind()], "of another type")
+	}
+	finder := fieldFinder{position: *located.GetToken().Position}
+	if file, err := parser.ParseBytes(content, 0); err == nil && len(file.Docs) > 0 {
+		ast.Walk(&finder, file.Docs[0].Body)
+	}
+	if field, isField := strings.CutPrefix(finder.path, "$."); isField {
+		message = field + ": " + message
+	}
+	return fmt.Sprintf("%s:%d: %s", path, finder.position.Line, message)
+}
+
+// fieldFinder finds the YAML path of the innermost node at a position.
+type fieldFinder struct {
+	position token.Position
+	path     string
+}
+
+// Visit implements ast.Visitor.
+func (f *fieldFinder) Visit(node ast.Node) ast.Visitor {
+	if node != nil && node.GetToken() != nil && *node.GetToken().Position == f.position {
+		f.path = node.GetPath()
+	}
+	return f
 }

@@ -80,6 +80,10 @@ func (n *Node) Validate() Problems {
 	p.Require(slices.Contains([]int{1, 3, 5}, n.WriteSetSize), "write_set_size", "is %d, expected 1, 3 or 5", n.WriteSetSize)
 	p.Require(len(n.RootsFiles) > 0 || !n.HasRole(topology.RoleSubmit), "roots_files", "is required by the submit role")
 	p.Require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
+	p.Require(n.CCADBURL == "" || strings.HasPrefix(n.CCADBURL, "https://") || !n.HasRole(topology.RoleSubmit), "ccadb_url", "must be an https URL")
+	for i, prefix := range n.TrustedProxies {
+		p.Require(prefix.IsValid(), fmt.Sprintf("trusted_proxies[%d]", i), "must be an IP address, or a CIDR prefix such as 192.0.2.128/28")
+	}
 	n.PublicTLS.validate(&p)
 	n.validateSeeds(&p)
 	n.validateShards(&p)
@@ -140,8 +144,9 @@ func (n *Node) validateShards(p *Problems) {
 		p.Require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
 			"is required by the submit and sequencer roles, and forbidden without them")
 		p.Require(!shard.FreezeAt.Equal(invalidTime), field+".freeze_at", "must be a time such as 2027-07-01T00:00:00Z")
-		p.Require(shard.NotAfterStart.After(invalidTime), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
-		p.Require(shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time such as 2027-07-01T00:00:00Z, later than not_after_start")
+		p.Require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "is required, together with not_after_limit")
+		p.Require(shard.NotAfterStart.IsZero() || shard.NotAfterStart.After(invalidTime), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
+		p.Require(shard.NotAfterLimit.After(invalidTime) && shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time such as 2027-07-01T00:00:00Z, later than not_after_start")
 		for _, earlier := range n.Shards[:i] {
 			p.Require(earlier.Name != shard.Name, field+".name", "%q is listed twice", shard.Name)
 			p.Require(earlier.Origin != shard.Origin, field+".origin", "%q is also the origin of shard %s", shard.Origin, earlier.Name)
