@@ -25,6 +25,7 @@ keys, and renews certificates that expire within a year.`,
 	}
 	command.Flags().BoolVar(&options.RotateCertificates, "rotate-certificates", false, "replace the key and certificate of every node and operator")
 	command.Flags().StringVar((*string)(&options.RotateAuthority), "rotate-ca", "", "take the next `step` in replacing the cluster CA: prepare, switch or finish")
+	command.Flags().StringSliceVar(&options.ConfirmedShards, "confirm", nil, "apply a change to this `shard` that is otherwise refused as harmful")
 	return command
 }
 
@@ -35,7 +36,7 @@ func newConfigCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (errs error) {
 			for _, path := range paths {
-				if err := setup.CheckFile(path); err != nil {
+				if err := setup.CheckFile(path, command.ErrOrStderr()); err != nil {
 					errs = errors.Join(errs, err)
 				} else {
 					fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n", path)

@@ -50,6 +50,17 @@ func TestKeysAreRestoredAndRotated(t *testing.T) {
 	})
 }
 
+func TestInstallationNeverReplacesALogKey(t *testing.T) {
+	s := newSite(t)
+	s.runSection("Describe the cluster")
+	s.runScript("install_bundles n1; cp -r ../hosts/n1/etc expected; rm -r log-keys nodes operator")
+	s.requireRefusal("tilelog init cluster.yaml", "restore it from the backup")
+	// Without ca/, init has no evidence of the earlier run.
+	s.runScript("rm -r ca; tilelog init cluster.yaml")
+	s.requireRefusal("install_bundles n1", "log-keys/2027h1.key.pem")
+	s.runScript("diff -r expected ../hosts/n1/etc")
+}
+
 func TestShardLifecycle(t *testing.T) {
 	s := newSite(t)
 	s.deployCluster()

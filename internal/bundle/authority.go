@@ -32,6 +32,9 @@ func (d Directory) hasAuthority(name string) bool {
 	return !d.isMissing(pki.FilesIn(name).CertificateFile)
 }
 
+// HasClusterAuthority reports whether an earlier run has created the CA.
+func (d Directory) HasClusterAuthority() bool { return d.hasAuthority(currentAuthority) }
+
 // openAuthority creates the CA only for a new cluster: bundles from another CA could not join.
 func (d Directory) openAuthority() (*pki.Authority, error) {
 	if d.isMissing("log-keys") && !d.hasAuthority(currentAuthority) {

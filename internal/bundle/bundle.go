@@ -38,6 +38,9 @@ func (d Directory) ConfigFile(name topology.NodeName) string {
 // PublicKeyFile returns the path of a shard's public key.
 func (d Directory) PublicKeyFile(shard ct.ShardName) string { return d.join(publicKeyPath(shard)) }
 
+// PrivateKeyFile returns the path of a shard's private key.
+func (d Directory) PrivateKeyFile(shard ct.ShardName) string { return d.join(privateKeyPath(shard)) }
+
 // OperatorDirectory returns the directory that operator commands take as --operator.
 func (d Directory) OperatorDirectory() string { return d.join("operator") }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/pki"
 )
@@ -19,12 +20,20 @@ func (d Directory) isMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// ListKeyFiles returns the files, relative to d, that earlier runs wrote for a shard's key.
+func (d Directory) ListKeyFiles(shard ct.ShardName) (paths []string) {
+	for _, parent := range []string{"", "nodes/*/", "operator/", "operators/*/"} {
+		matches, _ := fs.Glob(os.DirFS(string(d)), parent+"log-keys/"+string(shard)+".*") // A shard name has no metacharacter.
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
 // prepareLogKey stores the key and origin of a new shard, and refuses a change to
 // those of an existing one.
 func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, mayGenerate bool) error {
 	if d.isMissing(publicKeyPath(shard.Name)) {
-		// The operator directory has the public key of every shard of an earlier plan.
-		if err := d.createLogKey(shard, mayGenerate && d.isMissing("operator/"+publicKeyPath(shard.Name))); err != nil {
+		if err := d.createLogKey(shard, mayGenerate && len(d.ListKeyFiles(shard.Name)) == 0); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package setup
 import (
 	"crypto/x509"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 
@@ -18,8 +19,8 @@ import (
 )
 
 // CheckFile checks a cluster file or a node's configuration, and the files that it
-// names. It writes nothing and uses no network.
-func CheckFile(path string) error {
+// names. It changes no file and uses no network. Warnings go to output.
+func CheckFile(path string, output io.Writer) error {
 	content, err := config.ReadTextFile(path)
 	if err != nil {
 		return err
@@ -29,7 +30,7 @@ func CheckFile(path string) error {
 		Nodes *[]struct{} `json:"nodes"`
 	}
 	if yaml.Unmarshal(content, &header) != nil || header.URL != nil || header.Nodes != nil {
-		_, err := LoadPlan(path)
+		_, err := LoadPlan(path, nil, output)
 		return err
 	}
 	node, err := config.Load(path)

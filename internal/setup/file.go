@@ -4,6 +4,8 @@ package setup
 
 import (
 	"cmp"
+	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -51,8 +53,11 @@ type clusterShard struct {
 	Retired  bool  `json:"retired"`
 }
 
-// LoadPlan reads a cluster file, and reports every mistake with its line and field.
-func LoadPlan(path string) (bundle.Plan, error) {
+func (s clusterShard) isImported() bool { return s.Imported != nil && *s.Imported }
+
+// LoadPlan reads a cluster file, and reports every mistake with its line and field. It
+// writes to output the settings that are correct only in unusual deployments.
+func LoadPlan(path string, confirmedShards []string, output io.Writer) (bundle.Plan, error) {
 	var file clusterFile
 	content, err := config.DecodeFile(path, &file)
 	if err != nil {
@@ -68,6 +73,12 @@ func LoadPlan(path string) (bundle.Plan, error) {
 	if err := file.validate(plan).Locate(path, content); err != nil {
 		return bundle.Plan{}, err
 	}
+	if err := file.checkChanges(plan, confirmedShards).Locate(path, content); err != nil {
+		return bundle.Plan{}, err
+	}
+	if warnings := file.comparePublicTLS(plan.SourceDirectory).Locate(path, content); warnings != nil {
+		fmt.Fprintln(output, warnings)
+	}
 	shards := plan.Shards
 	plan.Shards = nil
 	for i, shard := range file.Shards {
@@ -76,7 +87,7 @@ func LoadPlan(path string) (bundle.Plan, error) {
 		} else {
 			plan.Shards = append(plan.Shards, shards[i])
 		}
-		if shard.Imported != nil && *shard.Imported {
+		if shard.isImported() {
 			plan.ImportedShards = append(plan.ImportedShards, shard.Name)
 		}
 	}

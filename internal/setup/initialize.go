@@ -18,13 +18,15 @@ type Options struct {
 	RotateCertificates bool
 	// RotateAuthority is empty unless a step of a CA rotation is due.
 	RotateAuthority bundle.RotationStep
+	// ConfirmedShards may have the changes that are otherwise refused as harmful.
+	ConfirmedShards []string
 	// Output receives messages for the user.
 	Output io.Writer
 }
 
 // Initialize writes or updates the CA, log keys and bundles in the directory of the cluster file.
 func Initialize(options Options) error {
-	plan, err := LoadPlan(options.ClusterFile)
+	plan, err := LoadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -67,7 +68,18 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"[tls/cluster-ca.pem]", "[../roots.pem]", "within the directory"},
 		{"tls/key.pem", "other-ca/key.pem", "cluster.yaml:4: public_tls:"},
 		{"outside_evidence: none", "", "outside_evidence: is required"},
-		{"outside_evidence: none", "outside_evidence: none\nrots: 1", `[6:1] unknown field "rots"`},
+		{"outside_evidence: none", "outside_evidence: none\nrots: 1", `cluster.yaml:6: rots: unknown field "rots"`},
+		{"none", "none\ntrusted_proxies:\n  - 192.0.2.9\n  - lb.example.com", "cluster.yaml:8: trusted_proxies[1]: must be an IP address"},
+		{"none", "none\ntrusted_proxies: 192.0.2.9", "cluster.yaml:6: trusted_proxies: string was used where sequence is expected"},
+		{"none", "none\nwrite_set_size: three", "cluster.yaml:6: write_set_size: must be an integer"},
+		{"none", "none\nccadb_url: http://ccadb.example", "cluster.yaml:6: ccadb_url:"},
+		{"none", "nothing", `cluster.yaml:5: outside_evidence: must be "none"`},
+		{"none", "\n  mirror:\n    bucket: [logs]", "cluster.yaml:7: outside_evidence.mirror.bucket: must be a string"},
+		{"2027h2", "2027h2, retired: yes", "cluster.yaml:13: shards[1].retired: must be true or false"},
+		{"2027h2", "2027h2, imported: yes", "cluster.yaml:13: shards[1].imported: must be true or false"},
+		{"2027h2", "2027h2, not_after_limit: 2028-02-30T00:00:00Z", "cluster.yaml:13: shards[1].not_after_limit: must be a time"},
+		{"2027h2", "2027h2, not_after_limit: 2028-02-01T00:00:00Z", "cluster.yaml:13: shards[1].not_after_start: is required"},
+		{"2027h2}", "2027h2", "cluster.yaml:13: "},
 		{"outside_evidence: none", "write_set_size: 5", "3 hosts have the storage role, expected at least 5"},
 		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: ct}}", "cluster.yaml:5: outside_evidence.mirror.bucket:"},
 		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: tls/key.pem}}", "has no [default] section"},
@@ -85,7 +97,7 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"2027h2", "2027h2, private_key_file: tls/key.pem", "cluster.yaml:13: shards[1].imported:"},
 	} {
 		require.ErrorContains(t, runInitialize(t, test[0], test[1]), test[2])
-		require.ErrorContains(t, CheckFile("cluster.yaml"), test[2])
+		require.ErrorContains(t, CheckFile("cluster.yaml", io.Discard), test[2])
 		require.NoDirExists(t, "ca")
 	}
 }
@@ -116,16 +128,16 @@ func TestBundlesHoldOnlyTheSecretsOfTheirRoles(t *testing.T) {
 	info, err := os.Stat("nodes/n1")
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
-	require.NoError(t, CheckFile("nodes/n1/config.yaml"))
+	require.NoError(t, CheckFile("nodes/n1/config.yaml", io.Discard))
 	require.NoError(t, runInitialize(t))
 	require.Len(t, readFiles(t, "nodes/n4/log-keys/*.key.pem"), 2)
 	require.NoError(t, os.Chmod("nodes/n1/log-keys/2027h2.key.pem", 0o644))
-	require.Regexp(t, `config.yaml:\d\d: shards\[1\].private_key_file: .* has mode 0644`, CheckFile("nodes/n1/config.yaml"))
+	require.Regexp(t, `config.yaml:\d\d: shards\[1\].private_key_file: .* has mode 0644`, CheckFile("nodes/n1/config.yaml", io.Discard))
 
 	require.NoError(t, runInitialize(t, "submit, sequencer", "storage"))
 	require.Empty(t, readFiles(t, "nodes/n4/log-keys/*.key.pem", "nodes/n4/files/tls/*", "operator/log-keys/*.key.pem"))
 	for path := range readFiles(t, "nodes/*/config.yaml") {
-		require.NoError(t, CheckFile(path))
+		require.NoError(t, CheckFile(path, io.Discard))
 	}
 }
 
@@ -138,7 +150,32 @@ func TestSuppliedKeyIsUsedForOneShard(t *testing.T) {
 	require.Equal(t, []ct.ShardName{"2027h2"}, operator.ImportedShards)
 	keys := readFiles(t, "other-ca/key.pem", "nodes/n1/log-keys/2027h2.key.pem")
 	require.Equal(t, keys["other-ca/key.pem"], keys["nodes/n1/log-keys/2027h2.key.pem"])
-	require.ErrorContains(t, runInitialize(t, "2027h1", "2028h1, imported: false, private_key_file: other-ca/key.pem"), "each shard needs its own")
+	require.ErrorContains(t, runInitialize(t, "2027h1", "2027h1}\n  - {name: 2028h1, imported: false, private_key_file: other-ca/key.pem"), "each shard needs its own")
+}
+
+func TestTrustedProxyMayBeAnAddress(t *testing.T) {
+	enterDirectory(t)
+	require.NoError(t, runInitialize(t, "none", "none\ntrusted_proxies:\n  - 127.0.0.1 # comment\n  - '::1'\n  - 2001:db8::/32\n  - 10.0.0.0/8"))
+	node, err := config.Load("nodes/n1/config.yaml")
+	require.NoError(t, err)
+	require.Equal(t, "[127.0.0.1/32 ::1/128 2001:db8::/32 10.0.0.0/8]", fmt.Sprint(node.TrustedProxies))
+}
+
+func TestPublicTLSIsComparedWithURL(t *testing.T) {
+	enterDirectory(t)
+	const files, acme = "certificate_file: tls/certificate.pem, key_file: tls/key.pem", "acme: {directory_url: 'https://acme.example', domain: "
+	for _, test := range [][3]string{
+		{"ct.example.com", pki.NodeDNSName("public") + ":8443", "^$"},
+		{"ct.example.com", "other.example.com", "^cluster.yaml:4: public_tls.certificate_file: warning: .* other.example.com.*\n$"},
+		{"https://ct.example.com", "http://" + pki.NodeDNSName("public"), "^cluster.yaml:2: url: warning: .*\n$"},
+		{files, acme + "ct.example.com}", "^$"},
+		{files, acme + "other.example.com}", "^cluster.yaml:4: public_tls.acme.domain: warning: "},
+	} {
+		var output strings.Builder
+		require.NoError(t, os.WriteFile("cluster.yaml", []byte(strings.ReplaceAll(validFile, test[0], test[1])), 0o600))
+		require.NoError(t, CheckFile("cluster.yaml", &output))
+		require.Regexp(t, test[2], output.String())
+	}
 }
 
 func FuzzLoadPlan(f *testing.F) {
@@ -150,7 +187,7 @@ func FuzzLoadPlan(f *testing.F) {
 			t.Skip("the input could name a file outside the test's directory")
 		}
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		plan, _ := LoadPlan(path) // An invalid file has no nodes.
+		plan, _ := LoadPlan(path, nil, io.Discard) // An invalid file has no nodes.
 		for _, node := range plan.BuildConfigurations() {
 			node.ApplyDefaults()
 			require.Empty(t, node.Validate())

@@ -2,18 +2,22 @@ package setup
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"navarretrust.example/tilelog/internal/bundle"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
@@ -137,4 +141,24 @@ func (f *clusterFile) validateFiles(p *config.Problems, sourceDirectory string) 
 		*path.Value = filepath.Join(sourceDirectory, *path.Value)
 	}
 	checkSharedFiles(p, shared)
+}
+
+// comparePublicTLS returns warnings, because a proxy may serve url with another scheme or certificate.
+func (f *clusterFile) comparePublicTLS(sourceDirectory string) (p config.Problems) {
+	parsed, err := url.Parse(f.URL)
+	if err != nil || f.PublicTLS == (config.PublicTLS{}) {
+		return nil
+	}
+	p.Require(parsed.Scheme == "https", "url", "warning: the scheme is http, but with public_tls the nodes accept only https")
+	const format = "warning: the certificate does not cover %s, the host of url; clients will refuse it unless a proxy terminates their TLS"
+	host := parsed.Hostname()
+	if domain := f.PublicTLS.ACME.Domain; domain != "" {
+		p.Require(strings.EqualFold(domain, host), "public_tls.acme.domain", format, host)
+	} else if path := f.PublicTLS.CertificateFile; !filepath.IsAbs(path) {
+		if chain, err := roots.ReadChainFile(filepath.Join(sourceDirectory, path)); err == nil {
+			leaf, err := x509.ParseCertificate(chain[0])
+			p.Require(err != nil || leaf.VerifyHostname(host) == nil, "public_tls.certificate_file", format, host)
+		}
+	}
+	return p
 }
