@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,5 +30,13 @@ func TestTimeMayHaveASpaceAfterTheDate(t *testing.T) {
 		var actual time.Time
 		require.NoError(t, decodeTime(&actual, []byte(text)))
 		require.Equal(t, time.Date(2027, 7, 8, 0, 0, 0, 0, time.UTC), actual.UTC(), text)
+	}
+}
+
+func TestTrustedProxiesNeedNoQuotes(t *testing.T) {
+	for _, list := range []string{"[::1/128, ::/0, fd00::/8, &lb 10.0.0.0/8, *lb]", "\n  - ::1/128\n  # comment\n  - ::/0\n  - fd00::/8 # comment\n  - &lb 10.0.0.0/8\n  - *lb"} {
+		node, err := loadText(t, t.TempDir(), strings.Replace(readExample(t), "[192.0.2.128/28]", list, 1))
+		require.NoError(t, err)
+		require.Equal(t, "[::1/128 ::/0 fd00::/8 10.0.0.0/8 10.0.0.0/8]", fmt.Sprint(node.TrustedProxies))
 	}
 }
