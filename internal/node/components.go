@@ -181,11 +181,10 @@ func (n *node) openWriteSets(c *components) error {
 			Transport:     transport,
 			Nodes:         c.registry.ListJoinedNodes,
 			WallClock:     n.options.Now,
+			IsLockLeader:  c.isLockLeader,
 			FetchEvidence: c.fetchEvidence,
 			Registerer:    n.metrics,
 			Logger:        slog.Default(),
-
-			IsLockLeader: c.isLockLeader, ResignLockLeadership: c.resignLockLeadership,
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

@@ -53,18 +53,14 @@ func (c *components) isStandby() bool {
 	return c.sequencer != nil && slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.IsStandby })
 }
 
-func (c *components) resignLockLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
-	if err := c.lockMember.Resign(ctx); err != nil {
-		slog.Warn("the lock's leadership was not transferred", "error", err)
-	}
-}
-
 func (c *components) transferLeadership(ctx context.Context, latency, peerLatency time.Duration) {
 	slog.Warn("this node's disk or link is slow; handing over its leading roles", "latency", latency, "peer_latency", peerLatency)
 	if c.lockMember != nil {
-		c.resignLockLeadership(ctx)
+		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		if err := c.lockMember.Resign(ctx); err != nil {
+			slog.Warn("the lock's leadership was not transferred", "error", err)
+		}
 	}
 	if c.sequencer != nil {
 		c.sequencer.HandOverShards()

@@ -26,8 +26,6 @@ func (e environment) IsLockLeader() bool {
 	return e.options.IsLockLeader != nil && e.options.IsLockLeader()
 }
 
-func (e environment) ResignLockLeadership() { go e.options.ResignLockLeadership(e.lifetime) }
-
 func (e environment) After(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { e.postEvent(callback) })
 }

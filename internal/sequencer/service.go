@@ -39,9 +39,8 @@ type Options struct {
 	Nodes        func() []topology.Node
 	WallClock    func() time.Time
 	FreezeTimes  map[ct.ShardName]ct.Timestamp
-	// IsLockLeader and ResignLockLeadership may both be nil.
-	IsLockLeader         func() bool
-	ResignLockLeadership func(context.Context)
+	// IsLockLeader may be nil.
+	IsLockLeader func() bool
 	// FetchEvidence returns the newest verified tree head known outside the
 	// cluster, or zero. It is nil if no source is configured.
 	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)

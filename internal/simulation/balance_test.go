@@ -267,17 +267,6 @@ func TestStarvedNodeHandsShardsOverWithBackoff(t *testing.T) {
 	}
 }
 
-func TestStarvedLockLeaderResignsFirstAndOncePerBackoff(t *testing.T) {
-	w := startShardedWorld(t, 5)
-	a := w.hosts[0]
-	a.isLockLeader, a.responseDelay = true, starvedDelay
-	w.runFor(3 * time.Second)
-	w.expect(!a.isLockLeader && a.countShards() == 1, "A to resign, and to keep its shard")
-	a.isLockLeader = true
-	w.runFor(10 * time.Second)
-	w.expect(a.isLockLeader && a.countShards() == 0, "A to hand its shard over, and not to resign again")
-}
-
 func TestDelayThatLoadExplainsMovesNothing(t *testing.T) {
 	t.Run("only sequencer", func(t *testing.T) {
 		w := startShardedWorld(t, 1)

@@ -124,7 +124,6 @@ func (p *process) WallClock() time.Time   { return p.world.now().Add(p.clockOffs
 func (p *process) Random() uint64         { return p.world.random.Uint64() }
 func (p *process) Nodes() []topology.Node { return p.world.nodes }
 func (p *process) IsLockLeader() bool     { return p.isLockLeader }
-func (p *process) ResignLockLeadership()  { p.isLockLeader = false }
 
 // After postpones callback past any pause, and drops it after a crash.
 func (p *process) After(delay time.Duration, callback func()) {

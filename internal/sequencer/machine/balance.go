@@ -16,15 +16,13 @@ const (
 	maxLoadRatio = 0.8
 	// A shard with less than minMovedShare of the load of the node's busiest one is not worth a move.
 	minMovedShare = 0.125
-
-	starvedReason = "node is short of CPU time"
 )
 
 // balancer is the state of the decisions in balance.go, node_status.go and impairment.go.
 type balancer struct {
 	impairment
-	standbyPeers                                                map[topology.NodeName]*standbyPeer
-	startTime, nextQueryTime, nextMoveTime, nextResignationTime time.Time
+	standbyPeers                           map[topology.NodeName]*standbyPeer
+	startTime, nextQueryTime, nextMoveTime time.Time
 }
 
 func newBalancer(now time.Time) balancer {
@@ -45,12 +43,6 @@ func (m *Machine) rebalance() {
 		s.sampleRate()
 	}
 	m.refreshImpairment()
-	if now := m.Environment.Now(); m.Environment.IsLockLeader() && now.After(m.nextResignationTime) && m.isStarved() && m.canStartMove() {
-		m.Logger.Info("handing the lock's leadership over", "reason", starvedReason)
-		m.startBackoff()
-		m.nextMoveTime, m.nextResignationTime = now.Add(moveInterval), m.backoffEndTime
-		m.Environment.ResignLockLeadership()
-	}
 	if successor := m.selectMove().successor; successor != "" && !m.standbyPeers[successor].isQueried {
 		m.queryStandby(successor, true, func() {
 			if confirmed := m.selectMove(); confirmed.successor == successor {
@@ -65,7 +57,7 @@ func (m *Machine) startMove(confirmed move) {
 	m.nextMoveTime = m.Environment.Now().Add(moveInterval)
 	reason := "rebalancing"
 	if confirmed.isStarved {
-		reason = starvedReason
+		reason = "node is short of CPU time"
 		m.startBackoff()
 	}
 	confirmed.shard.handOver(confirmed.successor, reason)

@@ -24,8 +24,6 @@ type Environment interface {
 	Nodes() []topology.Node
 	// IsLockLeader reports whether this node leads the embedded lock.
 	IsLockLeader() bool
-	// ResignLockLeadership asks for another leader. It may fail.
-	ResignLockLeadership()
 
 	CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
 	// GetRecord yields the lock record, or nil if there is none.
