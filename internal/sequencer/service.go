@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -135,11 +134,13 @@ func (s *Service) HandOverShards() { s.postEvent(s.machine.HandOverShards) }
 // over or ctx ends. The node never takes over again.
 func (s *Service) Resign(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
-	s.postEvent(s.machine.Resign)
-	for slices.ContainsFunc(s.Status(), func(status machine.ShardStatus) bool { return status.Successor != "" }) {
+	for {
+		// The only error is that the service has stopped, which ends its handovers.
+		if isPending, _ := callMachine(s.lifetime, s, func(done func(bool, error)) { done(s.machine.Resign(), nil) }); !isPending {
+			return nil
+		}
 		if !wait.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}
-	return nil
 }

@@ -188,6 +188,14 @@ func TestPinnedShardsStayUntilFailover(t *testing.T) {
 	w.expectShardCounts(0, 0, 1, 1, 1)
 }
 
+func TestStoppingNodeHandsOverArrivingShard(t *testing.T) {
+	w := startShardedWorld(t, 1)
+	b := w.hosts[1]
+	b.startTakeover()
+	w.runUntil(time.Second, func() bool { return !b.process.machine.Resign() })
+	w.expect(w.countHandovers() == 2 && w.findSequencer() != nil && w.findSequencer() != b, "another sequencer by the time that B may stop")
+}
+
 func TestIneligibleNodeReceivesNoShard(t *testing.T) {
 	for name, setIneligible := range map[string]func(h *host, isIneligible bool){
 		"draining": func(h *host, isIneligible bool) { h.world.nodes[0].Draining = isIneligible },

@@ -158,8 +158,12 @@ func (m *Machine) HandOverShards() {
 	m.advance()
 }
 
-// Resign hands every shard over and takes over none again.
-func (m *Machine) Resign() {
+// Resign hands every shard over and takes over none again. It may be repeated, and reports
+// whether a handover from or to this node is still in progress.
+func (m *Machine) Resign() (isPending bool) {
 	m.isResigning = true
 	m.advance()
+	return slices.ContainsFunc(m.shards, func(s *shard) bool {
+		return s.successor != "" || s.term != nil && s.term.cause == CauseHandover && !s.isServing()
+	})
 }

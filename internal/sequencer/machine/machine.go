@@ -135,8 +135,6 @@ type ShardStatus struct {
 	IsServing bool
 	// IsStandby means that this node is one of those that may take over.
 	IsStandby bool
-	// Successor is set while this node hands the shard over.
-	Successor topology.NodeName
 	// Epoch and Head are the latest known here, committed or not.
 	Epoch protocol.Epoch
 	Head  protocol.Head
@@ -162,7 +160,7 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Successor: s.successor, Problem: s.problem, Takeovers: s.takeovers,
+			Problem: s.problem, Takeovers: s.takeovers,
 		})
 	}
 	return statuses
