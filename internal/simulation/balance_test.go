@@ -131,15 +131,29 @@ func TestShardsSpreadInFailoverAndAfterReturn(t *testing.T) {
 	w.expectNoHandover(10 * time.Second)
 }
 
-func TestShardsLeaveOneNodeOneAtATime(t *testing.T) {
-	w := startShardedWorld(t, 8)
+// collectShards drains all hosts but E for half a second.
+func (w *world) collectShards() {
 	for _, isDraining := range []bool{true, false} {
 		for i := range 4 {
 			w.nodes[i].Draining = isDraining
 		}
 		w.runFor(500 * time.Millisecond)
-		w.expectShardCounts(0, 0, 0, 0, 8)
+		w.expectShardCounts(0, 0, 0, 0, len(w.signers))
 	}
+}
+
+func TestNoShardMovesWhileMemberCatchesUp(t *testing.T) {
+	w := startShardedWorld(t, 2)
+	w.collectShards()
+	w.hosts[0].pausedUntil = w.elapsed + 800*time.Millisecond
+	w.expectNoHandover(5500 * time.Millisecond)
+	w.runFor(time.Second)
+	w.expectShardCounts(0, 0, 0, 1, 1)
+}
+
+func TestShardsLeaveOneNodeOneAtATime(t *testing.T) {
+	w := startShardedWorld(t, 8)
+	w.collectShards()
 	clear(w.takeoverTimes)
 	w.runFor(20 * time.Second)
 	w.expectShardCounts(1, 1, 2, 2, 2)
@@ -177,13 +191,7 @@ func TestPinnedShardsStayUntilFailover(t *testing.T) {
 	w.expectNoHandover(15 * time.Second)
 	w.expect(w.getPlacement() == "AAA", "all shards on A")
 
-	for _, isDraining := range []bool{true, false} {
-		for i := range 4 {
-			w.nodes[i].Draining = isDraining
-		}
-		w.runFor(500 * time.Millisecond)
-	}
-	w.expect(w.getPlacement() == "EEE", "the drain to move all shards to E")
+	w.collectShards()
 	w.runFor(6 * time.Second)
 	w.expectShardCounts(0, 0, 1, 1, 1)
 }

@@ -5,12 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/protocol"
 	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (
 	// moveInterval is the least time between any takeover and the next rebalancing move.
 	moveInterval = 2 * time.Second
+	// catchUpDuration is the least time between a member's return and the next move. The
+	// member's catch-up would slow the takeover.
+	catchUpDuration = 5 * time.Second
 	// A move must leave the successor with at most maxLoadRatio of the load that this node had. Each move
 	// therefore lowers the sum of the squared loads, and only a large change of rates reverses it.
 	maxLoadRatio = 0.8
@@ -23,6 +27,9 @@ type balancer struct {
 	impairment
 	standbyPeers                           map[topology.NodeName]*standbyPeer
 	startTime, nextQueryTime, nextMoveTime time.Time
+	// silentMembers are those of the last tick, and returnTime is when one last answered again.
+	silentMembers protocol.WriteSet
+	returnTime    time.Time
 }
 
 func newBalancer(now time.Time) balancer {
@@ -39,10 +46,15 @@ type move struct {
 // rebalance hands one shard over if this node has too much load. The successor first
 // confirms its status and reserves itself, so that it is alive and no other node chooses it too.
 func (m *Machine) rebalance() {
+	var members protocol.WriteSet
 	for _, s := range m.shards {
 		s.sampleRate()
+		if s.isWatched() {
+			members = members.Union(s.latestHead.Membership.Current)
+		}
 	}
-	m.refreshImpairment()
+	m.refreshImpairment(members)
+	m.detectReturns(members)
 	if successor := m.selectMove().successor; successor != "" && !m.standbyPeers[successor].isQueried {
 		m.queryStandby(successor, true, func() {
 			if confirmed := m.selectMove(); confirmed.successor == successor {
@@ -51,6 +63,14 @@ func (m *Machine) rebalance() {
 		})
 	}
 	m.queryStandbys()
+}
+
+func (m *Machine) detectReturns(members protocol.WriteSet) {
+	isAnswering := func(member topology.NodeName) bool { return !m.isSilent(member, silenceTimeout) }
+	if slices.ContainsFunc(m.silentMembers, isAnswering) {
+		m.returnTime = m.Environment.Now()
+	}
+	m.silentMembers = slices.DeleteFunc(slices.Clone(members), isAnswering)
 }
 
 func (m *Machine) startMove(confirmed move) {
@@ -64,10 +84,14 @@ func (m *Machine) startMove(confirmed move) {
 	confirmed.shard.advance()
 }
 
-// canStartMove reports whether every watched shard has had the same working sequencer for moveInterval.
+// canStartMove reports whether every watched shard has had the same working sequencer for moveInterval,
+// and no member has just returned.
 func (m *Machine) canStartMove() bool {
 	now := m.Environment.Now()
-	return !m.isResigning && !now.Before(m.nextMoveTime) && !slices.ContainsFunc(m.shards, func(s *shard) bool {
+	if m.isResigning || now.Before(m.nextMoveTime) || now.Sub(m.returnTime) < catchUpDuration {
+		return false
+	}
+	return !slices.ContainsFunc(m.shards, func(s *shard) bool {
 		return s.isWatched() && (now.Sub(s.epochTime) < moveInterval || s.isSequencerMissing() || s.term != nil && (!s.isServing() || !s.isLeading()) ||
 			m.isSilent(s.latestEpoch.Owner, silenceTimeout))
 	})

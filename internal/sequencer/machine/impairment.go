@@ -36,13 +36,7 @@ type impairment struct {
 	backoffEndTime  time.Time
 }
 
-func (m *Machine) refreshImpairment() {
-	var members protocol.WriteSet
-	for _, s := range m.shards {
-		if s.isWatched() {
-			members = members.Union(s.latestHead.Membership.Current)
-		}
-	}
+func (m *Machine) refreshImpairment(members protocol.WriteSet) {
 	now, local := m.Environment.Now(), m.Environment.WallClock()
 	var offsets, roundTrips []time.Duration
 	for _, member := range members {
