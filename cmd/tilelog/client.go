@@ -68,6 +68,8 @@ func newSubmitCommand() *cobra.Command {
 		log, err := catalog.FindByNotAfter(submission.NotAfter)
 		if *shard != "" {
 			log, err = catalog.FindByName(*shard)
+		} else if err != nil && submission.IsCA {
+			err = fmt.Errorf("%w; the first certificate is a CA, so check that the chain starts with its leaf", err)
 		}
 		if err != nil {
 			return err

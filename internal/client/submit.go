@@ -19,8 +19,10 @@ import (
 // Submission is a chain with the entry that a log must make of it.
 type Submission struct {
 	NotAfter time.Time
-	chain    [][]byte
-	entry    ct.Entry
+	// IsCA means that the first certificate is a CA's, as in a reversed chain.
+	IsCA  bool
+	chain [][]byte
+	entry ct.Entry
 }
 
 // NewSubmission takes DER certificates, the leaf first.
@@ -32,7 +34,7 @@ func NewSubmission(chain [][]byte) (*Submission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("first certificate: %w", err)
 	}
-	submission := &Submission{NotAfter: leaf.NotAfter, chain: chain, entry: ct.Entry{Certificate: leaf.DER}}
+	submission := &Submission{NotAfter: leaf.NotAfter, IsCA: leaf.CheckCA() == nil, chain: chain, entry: ct.Entry{Certificate: leaf.DER}}
 	if isPrecertificate, err := leaf.CheckPoison(); err != nil || !isPrecertificate {
 		return submission, err
 	}

@@ -81,7 +81,7 @@ func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path
 		}
 		return content, err
 	case http.StatusNotFound, http.StatusForbidden: // S3 answers 403 unless the caller may list the bucket.
-		return nil, backoff.Permanent(fmt.Errorf("%w (status %d)", ErrNotFound, response.StatusCode))
+		return nil, backoff.Permanent(fmt.Errorf("GET %s: %w (status %d)", request.URL.Redacted(), ErrNotFound, response.StatusCode))
 	default:
 		return nil, fmt.Errorf("GET %s: status %d", request.URL.Redacted(), response.StatusCode)
 	}
