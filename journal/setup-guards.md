@@ -38,8 +38,13 @@ A `freeze_at` with a wrong year froze a shard permanently, a deleted line took a
 
 One flag, `--confirm SHARD`, covers the legitimate cases: a shard that was never created, or the import of a frozen log.
 
-Not detected: changes to existing shards in the first run after a restore, which has no `operator/`; and
-`retired: true` on an active shard, which the procedure after a fork needs.
+Not detected: changes to existing shards in the first run after a restore, which has no `operator/`.
+
+The first version left `retired: true` unguarded, and a retest took an active shard offline with it. `init` uses no
+network, so it cannot read the tombstone. Accepting the field once the NotAfter range has ended would miss a mistake of
+one line between two old shards, and would refuse the released procedure for a current one. Instead, `shard retire`
+writes an empty file in its operator directory. A shard without that file needs `--confirm`, unless another shard covers its
+range, as in the procedure after a fork.
 
 ## Mixed encodings in a roots file
 

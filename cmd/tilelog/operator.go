@@ -17,9 +17,9 @@ const operatorVariable = "TILELOG_OPERATOR"
 // runAsOperator gives command the --operator flag, and makes it call run with a
 // connection to that cluster. It returns command.
 func runAsOperator(command *cobra.Command, run func(command *cobra.Command, connection *operator.Connection, arguments []string) error) *cobra.Command {
-	flag := command.Flags().String("operator", "", "operator `directory` that init or dev wrote (default $"+operatorVariable+")")
+	command.Flags().String("operator", "", "operator `directory` that init or dev wrote (default $"+operatorVariable+")")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		directory := cmp.Or(*flag, os.Getenv(operatorVariable))
+		directory := getOperatorDirectory(command)
 		if directory == "" {
 			return errors.New("--operator or " + operatorVariable + " is required")
 		}
@@ -31,6 +31,11 @@ func runAsOperator(command *cobra.Command, run func(command *cobra.Command, conn
 		return run(command, connection, arguments)
 	}
 	return command
+}
+
+// getOperatorDirectory needs a command from runAsOperator.
+func getOperatorDirectory(command *cobra.Command) string {
+	return cmp.Or(command.Flag("operator").Value.String(), os.Getenv(operatorVariable))
 }
 
 // newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.

@@ -3,10 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/durable"
 	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/topology"
 )
@@ -122,6 +125,13 @@ func advanceRetirement(command *cobra.Command, connection *operator.Connection, 
 	if err != nil {
 		return "", err
 	}
+	if err := connection.RetireShard(command.Context(), command.ErrOrStderr(), log); err != nil {
+		return "", err
+	}
+	// The operator directory may be read-only.
+	if err := durable.WritePrivateFile(filepath.Join(getOperatorDirectory(command), config.RetirementFile(name)), nil); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "`tilelog init` will need `--confirm %s`: %v\n", name, err)
+	}
 	return "is retired. To free its storage, set `retired: true` in the cluster file, run `tilelog init`,\n" +
-		"restart the nodes with their new bundles, and repeat this command", connection.RetireShard(command.Context(), command.ErrOrStderr(), log)
+		"restart the nodes with their new bundles, and repeat this command", nil
 }

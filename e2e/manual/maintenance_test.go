@@ -86,8 +86,9 @@ func TestShardLifecycle(t *testing.T) {
 		require.Regexp(t, `2020h1 +frozen`, s.runScript("tilelog shard create 2020h1; tilelog shard list"))
 
 		s.replaceLine("name: 2027h1", s.readBlocks("Retire a shard", "yaml")[0])
-		s.requireRefusal("cp -r operator old-operator; cp -r nodes/n1 old-n1; tilelog init cluster.yaml; "+retirement[0], "no tombstone")
-		s.runScript("TILELOG_OPERATOR=old-operator; " + retirement[0])
+		s.requireRefusal("cp -r nodes/n1 old-n1; tilelog init cluster.yaml", "run `tilelog shard retire` first")
+		s.requireRefusal("cp -r . ../copy; tilelog init --confirm 2027h1 ../copy/cluster.yaml; TILELOG_OPERATOR=../copy/operator; "+retirement[0], "no tombstone")
+		s.runScript(retirement[0] + "tilelog init cluster.yaml")
 		s.requireRefusal(retirement[0], "still serves it")
 		s.runScript(retirement[1])
 	})

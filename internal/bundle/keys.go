@@ -21,9 +21,19 @@ func (d Directory) isMissing(path string) bool {
 }
 
 // ListKeyFiles returns the files, relative to d, that earlier runs wrote for a shard's key.
-func (d Directory) ListKeyFiles(shard ct.ShardName) (paths []string) {
+func (d Directory) ListKeyFiles(shard ct.ShardName) []string {
+	return d.listMatches("log-keys/" + string(shard) + ".*")
+}
+
+// HasRetirementFile reports whether any operator directory has the shard's config.RetirementFile.
+func (d Directory) HasRetirementFile(shard ct.ShardName) bool {
+	return len(d.listMatches(config.RetirementFile(shard))) > 0
+}
+
+// listMatches applies pattern in d, in each bundle and in each operator directory.
+func (d Directory) listMatches(pattern string) (paths []string) {
 	for _, parent := range []string{"", "nodes/*/", "operator/", "operators/*/"} {
-		matches, _ := fs.Glob(os.DirFS(string(d)), parent+"log-keys/"+string(shard)+".*") // A shard name has no metacharacter.
+		matches, _ := fs.Glob(os.DirFS(string(d)), parent+pattern) // A shard name has no metacharacter.
 		paths = append(paths, matches...)
 	}
 	return paths

@@ -14,6 +14,10 @@ import (
 // OperatorFile is the name of an operator directory's configuration.
 const OperatorFile = "operator.yaml"
 
+// RetirementFile returns the empty file, relative to an operator directory, by which
+// `tilelog shard retire` tells `tilelog init` that the shard has its tombstone.
+func RetirementFile(shard ct.ShardName) string { return "retired/" + string(shard) }
+
 // Operator is what an operator's commands know about a cluster. It names no private log key.
 type Operator struct {
 	Version      int          `json:"version"`

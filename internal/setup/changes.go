@@ -34,10 +34,18 @@ func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (
 			"shard %s is no longer listed but is not retired, so the nodes would stop serving it; list it again, or retire it with `tilelog shard retire`; if it was never created", shard.Name)
 	}
 	for i, shard := range plan.Shards {
+		name, prefix := shard.Name, fmt.Sprintf("shards[%d].", i)
 		if f.Shards[i].Retired {
+			// A forked shard has no tombstone, but a replacement that covers its NotAfter range.
+			isReplaced := false
+			for j, other := range plan.Shards {
+				isReplaced = isReplaced || !f.Shards[j].Retired && !other.NotAfterStart.After(shard.NotAfterStart) && !other.NotAfterLimit.Before(shard.NotAfterLimit)
+			}
+			_, wasServed := findShard(previous.Shards, name)
+			requireOrConfirm(!wasServed || isReplaced || directory.HasRetirementFile(name), name, prefix+"retired",
+				"the nodes would stop serving shard %s, which may be active; run `tilelog shard retire` first; if you did so with an operator directory elsewhere, or the shard was never created", name)
 			continue
 		}
-		name, prefix := shard.Name, fmt.Sprintf("shards[%d].", i)
 		keyFiles, privateKeyFile := directory.ListKeyFiles(name), directory.PrivateKeyFile(name)
 		if _, err := os.Stat(privateKeyFile); errors.Is(err, fs.ErrNotExist) && shard.PrivateKeyFile == "" {
 			switch {

@@ -55,6 +55,7 @@ func TestHarmfulChangeNeedsConfirmation(t *testing.T) {
 	for name, test := range map[string][3]string{
 		"deleted":   {"  - {name: 2027h2}\n", "", "cluster.yaml:12: shards: shard 2027h2 is no longer listed"},
 		"renamed":   {"2027h2", "2028h2", "cluster.yaml:12: shards: shard 2027h2 is no longer listed"},
+		"retired":   {"2027h2", "2027h2, retired: true", "cluster.yaml:13: shards[1].retired: the nodes would stop serving"},
 		"start":     {"2027h2", "2027h2, not_after_start: 2027-08-01, not_after_limit: 2028-01-01", "cluster.yaml:13: shards[1].not_after_start: was 2027-07-01T00:00:00Z"},
 		"limit":     {"2027h2", "2027h2, not_after_start: 2027-07-01, not_after_limit: 2028-02-01", "cluster.yaml:13: shards[1].not_after_limit: was 2028-01-01T00:00:00Z"},
 		"freeze_at": {"2027h2", "2027h2, freeze_at: 2020-07-08", "cluster.yaml:13: shards[1].freeze_at: 2020-07-08T00:00:00Z is in the past"},
