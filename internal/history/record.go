@@ -58,6 +58,7 @@ type Event struct {
 	Class Class
 	// Scheduled and FirstStart are the planned and actual times of a submission's
 	// first attempt. They are set, with Last, only on its last attempt.
+	// FirstStart equals Start unless the attempt is a retry.
 	Scheduled, FirstStart time.Duration
 	Last                  bool
 	// Key and ChainDigest identify the submitted entry (see DigestEntry).

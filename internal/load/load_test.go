@@ -95,6 +95,25 @@ func TestLatencyIncludesRetryAfter(t *testing.T) {
 	f.requireValidHistory()
 }
 
+func TestRecordDistinguishesRetriesFromFirstAttempts(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addEndpoint(failOnce(submissionPaths, http.StatusServiceUnavailable, "1")(f.log))
+	report := f.runLoad()
+	record, err := history.OpenRecord(f.options.RecordFile, new(history.Header))
+	require.NoError(t, err)
+	defer record.Close()
+	retryCount := 0
+	require.NoError(t, record.ForEach(func(event *history.Event) error {
+		if event.Last && event.Start != event.FirstStart {
+			retryCount++
+		}
+		return nil
+	}))
+	require.Positive(t, retryCount)
+	require.LessOrEqual(t, retryCount, int(report.Refusals+report.TransportErrors))
+}
+
 func TestCancellationCompletesRecord(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -24,8 +25,8 @@ const (
 // RetryTimeout or ctx ends.
 func (r *run) submit(ctx context.Context, s *submission) {
 	policy := retryPolicy{endpoint: s.firstEndpoint, endpointCount: len(r.logs[0].Endpoints)}
-	firstStart := time.Since(r.start)
-	deadline := firstStart + r.options.RetryTimeout
+	var firstStart time.Duration
+	deadline := time.Since(r.start) + r.options.RetryTimeout
 	retries := r.options.Retries
 	if retries != nil {
 		defer retries.removeSubmission(s)
@@ -36,6 +37,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 			timeout = max(timeout, deadline-time.Since(r.start))
 		}
 		event := r.sendAttempt(s, policy.endpoint, timeout)
+		firstStart = cmp.Or(firstStart, event.Start)
 		r.statistics.addAttempt(s, event)
 		if event.Receipt == nil && !event.IsFinalError() {
 			if retries != nil {
