@@ -78,6 +78,7 @@ func (e environment) QueryNodeStatus(node topology.NodeName, isReservation bool,
 		return machine.NodeStatus{
 			Uptime: time.Duration(status.GetUptimeNanoseconds()), Load: machine.Load(status.GetLoad()), Delay: time.Duration(status.GetDelayNanoseconds()),
 			AcceptsShard: status.GetAcceptsShard(), IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
+			LockLeaderDuration: time.Duration(status.GetLockLeaderNanoseconds()),
 		}, err
 	})
 }

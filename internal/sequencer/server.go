@@ -111,7 +111,7 @@ func (s *server) GetNodeStatus(ctx context.Context, request *sequencerpb.NodeSta
 		own := s.service.machine.ReportNodeStatus(request.IsReservation)
 		respond(&sequencerpb.NodeStatus{
 			UptimeNanoseconds: int64(own.Uptime), Load: float64(own.Load), DelayNanoseconds: int64(own.Delay),
-			AcceptsShard: own.AcceptsShard, IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
+			AcceptsShard: own.AcceptsShard, IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock, LockLeaderNanoseconds: int64(own.LockLeaderDuration),
 		}, nil)
 	})
 }

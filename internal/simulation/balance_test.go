@@ -131,8 +131,11 @@ func TestShardsSpreadInFailoverAndAfterReturn(t *testing.T) {
 	w.expectNoHandover(10 * time.Second)
 }
 
-// collectShards drains all hosts but E for half a second.
+// collectShards hands every shard over to E by draining, and returns 2 s before the shards may move again.
 func (w *world) collectShards() {
+	w.nodes[4].Draining = true
+	w.runFor(500 * time.Millisecond)
+	w.nodes[4].Draining = false
 	for _, isDraining := range []bool{true, false} {
 		for i := range 4 {
 			w.nodes[i].Draining = isDraining
@@ -140,6 +143,49 @@ func (w *world) collectShards() {
 		w.runFor(500 * time.Millisecond)
 		w.expectShardCounts(0, 0, 0, 0, len(w.signers))
 	}
+	w.expectNoHandover(17 * time.Second)
+}
+
+func TestNoShardMovesWhileCommitsAreSlow(t *testing.T) {
+	w := startShardedWorld(t, 2)
+	w.collectShards()
+	w.network.intercept = func(m message) bool {
+		if m.request.GetAppend() != nil {
+			w.schedule(450*time.Millisecond, m.deliver)
+		}
+		return m.request.GetAppend() != nil
+	}
+	w.expectNoHandover(10 * time.Second)
+	w.network.intercept = nil
+	w.runFor(3 * time.Second)
+	w.expectShardCounts(0, 0, 0, 1, 1)
+}
+
+func TestUnconfirmedMoveDelaysTheNext(t *testing.T) {
+	w := startShardedWorld(t, 3)
+	w.collectShards()
+	w.network.intercept = func(m message) bool {
+		if m.request.GetFence() != nil {
+			w.schedule(360*time.Millisecond, m.deliver)
+		}
+		return m.request.GetFence() != nil
+	}
+	w.runFor(4 * time.Second)
+	w.network.intercept = nil
+	w.expectNoHandover(55 * time.Second)
+	w.expectShardCounts(0, 0, 0, 1, 2)
+	w.runFor(5 * time.Second)
+	w.expectShardCounts(0, 0, 1, 1, 1)
+}
+
+func TestTakeoverCountsLoadOfLockLeader(t *testing.T) {
+	w := startShardedWorld(t, 2)
+	w.hosts[2].isLockLeader = true
+	w.startTraffic(1, 30)
+	w.runFor(10 * time.Second)
+	w.hosts[0].crash()
+	w.runFor(400 * time.Millisecond)
+	w.expect(w.getPlacement() == "DB", "D to take over without waiting for B or C")
 }
 
 func TestNoShardMovesWhileMemberCatchesUp(t *testing.T) {
@@ -147,7 +193,7 @@ func TestNoShardMovesWhileMemberCatchesUp(t *testing.T) {
 	w.collectShards()
 	w.hosts[0].pausedUntil = w.elapsed + 800*time.Millisecond
 	w.expectNoHandover(5500 * time.Millisecond)
-	w.runFor(time.Second)
+	w.runFor(1600 * time.Millisecond) // The successor's status may be 1 s old.
 	w.expectShardCounts(0, 0, 0, 1, 1)
 }
 

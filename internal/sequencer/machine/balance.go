@@ -15,11 +15,20 @@ const (
 	// catchUpDuration is the least time between a member's return and the next move. The
 	// member's catch-up would slow the takeover.
 	catchUpDuration = 5 * time.Second
+	// minResidenceDuration is how long a shard stays after a handover, unless its node is starved.
+	minResidenceDuration = 20 * time.Second
+	// A takeover lasts as long as several commits. A node whose commits exceed maxCommitLatency
+	// therefore accepts no shard, and hands one over only if it is starved.
+	maxCommitLatency = 300 * time.Millisecond
+	// failedMoveDelay follows a move that the successor did not confirm in time.
+	failedMoveDelay = time.Minute
 	// A move must leave the successor with at most maxLoadRatio of the load that this node had. Each move
 	// therefore lowers the sum of the squared loads, and only a large change of rates reverses it.
 	maxLoadRatio = 0.8
 	// A shard with less than minMovedShare of the load of the node's busiest one is not worth a move.
 	minMovedShare = 0.125
+
+	rebalancingReason = "rebalancing"
 )
 
 // balancer is the state of the decisions in balance.go, node_status.go and impairment.go.
@@ -30,6 +39,10 @@ type balancer struct {
 	// silentMembers are those of the last tick, and returnTime is when one last answered again.
 	silentMembers protocol.WriteSet
 	returnTime    time.Time
+	// slowCommitTime is when a commit last exceeded maxCommitLatency.
+	slowCommitTime time.Time
+	// lockLeaderTime is since when this node has led the lock, or zero.
+	lockLeaderTime time.Time
 }
 
 func newBalancer(now time.Time) balancer {
@@ -49,10 +62,14 @@ func (m *Machine) rebalance() {
 	var members protocol.WriteSet
 	for _, s := range m.shards {
 		s.sampleRate()
+		if s.isServing() && s.term.computePendingCommitAge() > maxCommitLatency {
+			m.slowCommitTime = m.Environment.Now()
+		}
 		if s.isWatched() {
 			members = members.Union(s.latestHead.Membership.Current)
 		}
 	}
+	m.lockLeaderTime = updateStartTime(m.lockLeaderTime, m.Environment.Now(), m.Environment.IsLockLeader())
 	m.refreshImpairment(members)
 	m.detectReturns(members)
 	if successor := m.selectMove().successor; successor != "" && !m.standbyPeers[successor].isQueried {
@@ -65,6 +82,18 @@ func (m *Machine) rebalance() {
 	m.queryStandbys()
 }
 
+// computePendingCommitAge returns the age of the oldest unpublished batch, or 0.
+func (t *term) computePendingCommitAge() time.Duration {
+	if t.publishedCount == len(t.batches) {
+		return 0
+	}
+	return t.env.Now().Sub(t.lastBatchTime) + t.head.Timestamp.Time().Sub(t.batches[t.publishedCount].head.Timestamp.Time())
+}
+
+func (m *Machine) hasSlowCommits() bool {
+	return m.Environment.Now().Sub(m.slowCommitTime) < moveInterval
+}
+
 func (m *Machine) detectReturns(members protocol.WriteSet) {
 	isAnswering := func(member topology.NodeName) bool { return !m.isSilent(member, silenceTimeout) }
 	if slices.ContainsFunc(m.silentMembers, isAnswering) {
@@ -75,7 +104,7 @@ func (m *Machine) detectReturns(members protocol.WriteSet) {
 
 func (m *Machine) startMove(confirmed move) {
 	m.nextMoveTime = m.Environment.Now().Add(moveInterval)
-	reason := "rebalancing"
+	reason := rebalancingReason
 	if confirmed.isStarved {
 		reason = "node is short of CPU time"
 		m.startBackoff()
@@ -100,7 +129,7 @@ func (m *Machine) canStartMove() bool {
 func (m *Machine) selectMove() (best move) {
 	served := slices.DeleteFunc(slices.Clone(m.shards), func(s *shard) bool { return !s.isServing() })
 	isStarved := m.isStarved()
-	if len(served) < 2 && !isStarved || !m.canStartMove() {
+	if (len(served) < 2 || m.hasSlowCommits()) && !isStarved || !m.canStartMove() {
 		return move{}
 	}
 	slices.SortStableFunc(served, func(x, y *shard) int { return cmp.Compare(y.estimateLoad(), x.estimateLoad()) })
@@ -113,6 +142,9 @@ func (m *Machine) selectMove() (best move) {
 		}
 		if isStarved {
 			return move{shard: s, successor: successor, isStarved: true}
+		}
+		if s.term.cause == CauseHandover && s.env.Now().Sub(s.term.startTime) < minResidenceDuration {
+			continue
 		}
 		load := s.estimateLoad()
 		// gain is half the decrease of the sum of the squared loads.
@@ -128,9 +160,9 @@ func (m *Machine) selectMove() (best move) {
 func (s *shard) findLeastLoadedStandby(isStarved bool) (best topology.NodeName, bestStatus NodeStatus) {
 	m := s.machine
 	// A standby with less load can still be the busier node.
-	maxDelay := max(minStarvedDelay, 2*m.computeDelayQuantile(0.5))
+	maxDelay := minStarvedDelay
 	if isStarved {
-		maxDelay = m.computeDelayQuantile(0.25) / starvedDelayRatio
+		maxDelay = min(maxDelay, m.computeDelayQuantile(0.25)/starvedDelayRatio)
 	}
 	for _, name := range s.plan.standbys[:s.plan.healthyStandbyCount] {
 		status, _ := m.getNodeStatus(name)

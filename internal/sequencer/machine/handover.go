@@ -109,6 +109,9 @@ func (s *shard) requestTakeover(successor topology.NodeName, reason string, isPi
 		s.successor = ""
 		if err != nil {
 			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
+			if reason == rebalancingReason {
+				s.machine.nextMoveTime = s.env.Now().Add(failedMoveDelay)
+			}
 		}
 	})
 	s.endTerm(ErrNotSequencer)

@@ -54,6 +54,13 @@ func (s *shard) estimateBatchLoad() Load {
 
 func (s *shard) estimateLoad() Load { return s.estimateBatchLoad() + Load(s.computeRate()/unitRate) }
 
+func (s *shard) estimateLockLoad() Load {
+	return lockLeaderShare * (s.estimateBatchLoad() - idleShardLoad)
+}
+
+// roundUp returns the load in half units.
+func (l Load) roundUp() int { return int(math.Ceil(2 * float64(l))) }
+
 // isWatched reports whether this node's polls keep the shard's epoch and head current.
 func (s *shard) isWatched() bool {
 	return (s.term != nil || s.isStandby()) && s.latestHead.IsCreated()
@@ -66,7 +73,7 @@ func (m *Machine) estimateLoad() (load Load) {
 			load += s.estimateLoad()
 		}
 		if isLockLeader && s.isWatched() {
-			load += lockLeaderShare * (s.estimateBatchLoad() - idleShardLoad)
+			load += s.estimateLockLoad()
 		}
 	}
 	return load
@@ -83,18 +90,27 @@ func (s *shard) rankStandbys() []topology.NodeName {
 	if slices.ContainsFunc(s.plan.standbys, m.lacksNodeStatus) {
 		return s.plan.standbys
 	}
-	roundLoad := func(s *shard) int { return int(math.Ceil(2 * float64(s.estimateLoad()))) }
+	roundLoad := func(s *shard) int { return s.estimateLoad().roundUp() }
 	loads := map[topology.NodeName]int{}
 	var unassigned []*shard
+	var lockLoad Load
 	for _, other := range m.shards {
+		if other != s && (!other.isWatched() || !other.hasStandbys(s.plan.standbys)) {
+			continue
+		}
+		lockLoad += other.estimateLockLoad()
 		switch otherOwner := other.latestEpoch.Owner; {
-		case other != s && (!other.isWatched() || !other.hasStandbys(s.plan.standbys)):
 		case other != s && other.term != nil && owner != m.Name:
 			loads[m.Name] += roundLoad(other) // This node may not have claimed the epoch yet.
 		case otherOwner == owner || m.isSilent(otherOwner, standbyStagger):
 			unassigned = append(unassigned, other)
 		default:
 			loads[otherOwner] += roundLoad(other)
+		}
+	}
+	for _, name := range s.plan.standbys {
+		if m.isKnownAsLockLeader(name) {
+			loads[name] += lockLoad.roundUp()
 		}
 	}
 	slices.SortStableFunc(unassigned, func(x, y *shard) int { return roundLoad(y) - roundLoad(x) })

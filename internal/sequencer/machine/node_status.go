@@ -23,9 +23,11 @@ const (
 type NodeStatus struct {
 	Uptime time.Duration
 	Load   Load
+	// LockLeaderDuration is for how long the node has led the lock, or 0.
+	LockLeaderDuration time.Duration
 	// Delay is the median round trip to the nearest member, most of which is queueing on a busy node.
 	Delay time.Duration
-	// AcceptsShard means that the node is ready, and that it knows of no recent or imminent takeover.
+	// AcceptsShard means that the node is ready, commits quickly, and knows of no recent or imminent takeover.
 	AcceptsShard  bool
 	IsSlow        bool
 	HasWrongClock bool
@@ -35,7 +37,8 @@ type NodeStatus struct {
 type standbyPeer struct {
 	isQueried bool
 	// status is the last answer, or zero.
-	status NodeStatus
+	status     NodeStatus
+	statusTime time.Time
 	// availableTime is that of the first answer since the last failure. It is zero while queries fail.
 	availableTime time.Time
 	// hasReturned means that availableTime ended an outage. It was not this node's own, which was leading then.
@@ -50,8 +53,11 @@ func (m *Machine) ReportNodeStatus(isReservation bool) NodeStatus {
 	node, _ := topology.Find(m.Environment.Nodes(), m.Name)
 	status := NodeStatus{
 		Uptime: now.Sub(m.startTime), Load: m.estimateLoad(), Delay: m.computeDelayQuantile(0.5),
-		AcceptsShard: node.State == topology.StateReady && !node.Draining && m.canStartMove(),
+		AcceptsShard: node.State == topology.StateReady && !node.Draining && m.canStartMove() && !m.hasSlowCommits(),
 		IsSlow:       now.Before(m.slowEndTime), HasWrongClock: !m.wrongClockTime.IsZero(),
+	}
+	if !m.lockLeaderTime.IsZero() {
+		status.LockLeaderDuration = now.Sub(m.lockLeaderTime)
 	}
 	if isReservation && status.AcceptsShard {
 		m.nextMoveTime = now.Add(moveInterval)
@@ -97,7 +103,7 @@ func (m *Machine) queryStandby(name topology.NodeName, isReservation bool, done 
 			if p.availableTime.IsZero() {
 				p.availableTime, p.hasReturned = now, p.status != NodeStatus{} && slices.ContainsFunc(m.shards, (*shard).isLeading)
 			}
-			p.status = status
+			p.status, p.statusTime = status, now
 		}
 		p.isQueried = false
 		done()
@@ -133,6 +139,15 @@ func (m *Machine) isKnownAsImpaired(name topology.NodeName) bool {
 	}
 	p := m.standbyPeers[name]
 	return p != nil && (p.status.IsSlow || p.status.HasWrongClock)
+}
+
+// isKnownAsLockLeader becomes true on all standbys at once, when each has had the time to learn of the election.
+func (m *Machine) isKnownAsLockLeader(name topology.NodeName) bool {
+	if name == m.Name {
+		return m.hasPropagated(m.lockLeaderTime)
+	}
+	p := m.standbyPeers[name]
+	return p != nil && p.status.LockLeaderDuration > 0 && m.hasPropagated(p.statusTime.Add(-p.status.LockLeaderDuration))
 }
 
 func (m *Machine) hasPropagated(changeTime time.Time) bool {

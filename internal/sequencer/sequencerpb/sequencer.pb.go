@@ -465,15 +465,16 @@ func (x *NodeStatusRequest) GetIsReservation() bool {
 
 // See machine.NodeStatus.
 type NodeStatus struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	Load              float64                `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
-	DelayNanoseconds  int64                  `protobuf:"varint,3,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
-	AcceptsShard      bool                   `protobuf:"varint,4,opt,name=accepts_shard,json=acceptsShard,proto3" json:"accepts_shard,omitempty"`
-	IsSlow            bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HasWrongClock     bool                   `protobuf:"varint,6,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds     int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	Load                  float64                `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
+	DelayNanoseconds      int64                  `protobuf:"varint,3,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	AcceptsShard          bool                   `protobuf:"varint,4,opt,name=accepts_shard,json=acceptsShard,proto3" json:"accepts_shard,omitempty"`
+	IsSlow                bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock         bool                   `protobuf:"varint,6,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	LockLeaderNanoseconds int64                  `protobuf:"varint,7,opt,name=lock_leader_nanoseconds,json=lockLeaderNanoseconds,proto3" json:"lock_leader_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -546,6 +547,13 @@ func (x *NodeStatus) GetHasWrongClock() bool {
 		return x.HasWrongClock
 	}
 	return false
+}
+
+func (x *NodeStatus) GetLockLeaderNanoseconds() int64 {
+	if x != nil {
+		return x.LockLeaderNanoseconds
+	}
+	return 0
 }
 
 // The first message of an import has no chunk, and the others have nothing else.
@@ -854,7 +862,7 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\":\n" +
 	"\x11NodeStatusRequest\x12%\n" +
-	"\x0eis_reservation\x18\x01 \x01(\bR\risReservation\"\xe2\x01\n" +
+	"\x0eis_reservation\x18\x01 \x01(\bR\risReservation\"\x9a\x02\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x12\n" +
@@ -862,7 +870,8 @@ const file_internal_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x11delay_nanoseconds\x18\x03 \x01(\x03R\x10delayNanoseconds\x12#\n" +
 	"\raccepts_shard\x18\x04 \x01(\bR\facceptsShard\x12\x17\n" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12&\n" +
-	"\x0fhas_wrong_clock\x18\x06 \x01(\bR\rhasWrongClock\"\xab\x01\n" +
+	"\x0fhas_wrong_clock\x18\x06 \x01(\bR\rhasWrongClock\x126\n" +
+	"\x17lock_leader_nanoseconds\x18\a \x01(\x03R\x15lockLeaderNanoseconds\"\xab\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
 	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
