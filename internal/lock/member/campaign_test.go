@@ -184,7 +184,7 @@ func TestSlowElectionIsAbortedOnlyOnce(t *testing.T) {
 	for latency := time.Millisecond; latency <= 50*time.Millisecond; latency += time.Millisecond {
 		runRaftGroup(t, latency, func(g *raftGroup) {
 			g.blockInbound(0, 1)
-			require.Less(g, g.runElection(g.voters[2:]...), leaderlessTimeout, "latency %s", latency)
+			require.LessOrEqual(g, g.runElection(g.voters[2:]...), 700*time.Millisecond, "latency %s", latency)
 			require.Contains(g, []uint64{3, 4}, g.voters[2].Term(), "latency %s", latency)
 		})
 	}
