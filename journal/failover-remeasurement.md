@@ -26,7 +26,7 @@ new client: `failover --count 10 --duration 150s --partition --tls`. Nodes, HAPr
 | 420242d | 0.58, 0.59, 0.58 | 1.01, 0.91, 1.39 | 0.05, 0, 0.02 | 3, 4, 4 |
 | e5fcb4a | 0.58, 0.59, 0.63 | 1.63, 0.94, 1.83 | 0.45, 0, 0.28 | 20, 13, 14 |
 
-The three worst gaps of the new commit each had one takeover of about 0.8 s, and no competing one. All came within 13,000 entries after a segment's end, so sealing
+The two worst gaps in that table, and the worst after a crash, each had one takeover of about 0.8 s, and no competing one. All came within 13,000 entries after a segment's end, so sealing
 probably competed with the handshakes. A takeover now avoids the lock's leader, so the harness makes more planned moves, which changes the spacing of its faults.
 **Whether the new code is slower under CPU shortage is open.** No profile was taken.
 
