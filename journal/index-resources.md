@@ -1,6 +1,6 @@
 # The index's descriptors, memory and scrub
 
-**Problem.** In the [60-minute soak](final-check.md), a node's index had 126 descriptors at minute 20 and 187 at minute 58, one for each run.
+**Problem.** In the [60-minute soak](promise-check-804c862.md), a node's index had 126 descriptors at minute 20 and 187 at minute 58, one for each run.
 Nobody knew the index's share of the growth in memory. And a damaged run stayed on a `ready` node until a lookup read it.
 
 All figures are from a shared 8-core AMD EPYC virtual machine, with a load average of 4 to 59. Only large differences mean anything.

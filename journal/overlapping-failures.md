@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The final check](final-check.md) had a write gap of 1.513 s: one of five nodes was cut off silently, and 1.2 s later the lock's leader was killed.
+[The check of 804c862](promise-check-804c862.md) had a write gap of 1.513 s: one of five nodes was cut off silently, and 1.2 s later the lock's leader was killed.
 A healthy sequencer lost its shard too. The loss of the leader and another node together cost 1.39 s.
 
 The real stall was longer than reported. A retried submission that the index answered ended a gap, although nothing had committed. One shard had

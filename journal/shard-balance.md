@@ -1,6 +1,6 @@
 # Spreading the sequencers
 
-**Problem.** In the [final check](final-check.md), shards never moved back after a failover. One node typically had 5 or 6 of 8, and once all of them. A survivor that
+**Problem.** In the [check of 804c862](promise-check-804c862.md), shards never moved back after a failover. One node typically had 5 or 6 of 8, and once all of them. A survivor that
 was short of CPU time kept the two busiest for 38 s, which lost 2.2 issuance seconds. A sequencer with a wrong clock kept its shards while S3 refused its requests.
 
 **Result.** Shards spread during a failover and within about 20 s of a node's return, and a wrong clock causes a handover. [The rules](../docs/architecture.md#placement-of-sequencers)

@@ -1,4 +1,4 @@
-# The final check, on 804c862
+# The promise check of 804c862
 
 **Problem.** Takeovers, lock elections, stall handling and the memory limit had changed since the [first](promise-check.md) and the
 [second](promise-recheck.md) check. This one recorded what clients sent and received for an hour while machines failed, and compared it with each promise.
@@ -115,7 +115,7 @@ In the three quiet periods, the median second had a p50 of 55, 72 and 62 ms and 
 
 ## Resources
 
-![Memory, descriptors, goroutines, etcd's size, latency and write gaps over the hour](../docs/plots/soak.png)
+![Memory, descriptors, goroutines, etcd's size, latency and write gaps over the hour](soak-804c862.png)
 
 Medians of n4, which was paused three times, but neither restarted nor rejoined the lock:
 
