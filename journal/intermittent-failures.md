@@ -40,3 +40,8 @@ reproduce that, nor did starting its tasks late. Delaying only n3's catalog reco
 gives segment 2 to the new node, and the cluster is balanced without moving segment 0. The failed run recorded no placement, so this is its probable cause.
 
 The test now accepts any segment, and also requires that the node keeps a copy once the surplus ones are removed.
+
+## A progress message in a status assertion
+
+`TestNodeIsAddedDrainedAndRemoved` failed in one of three runs on 2 cores. It requires that `status` omits a removed node, but ran `node wait` in the same script.
+While a restored node was still recovering, that command's progress named the removed one. The final status was right. The commands now run separately.

@@ -119,13 +119,15 @@ func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 		// A cold start loses the lock's record of the removal.
 		s.controlNodes("kill", "n2 n3 n4")
 		s.controlNodes("start", "n2 n3 n4")
-		require.NotContains(t, s.runScript("tilelog node wait n4; tilelog status --wait 30s 2>/dev/null"), "n1")
+		s.runScript("tilelog node wait n4")
+		require.NotContains(t, s.runScript("tilelog status --wait 30s 2>/dev/null"), "n1")
 
 		// A disk from before the removal lists n1, but the other disks have its tombstone.
 		s.controlNodes("kill", "n2 n3 n4")
 		s.runScript("rm -r ../hosts/n4/data; mv ../hosts/n4/old-data ../hosts/n4/data")
 		s.controlNodes("start", "n2 n3 n4")
-		require.NotContains(t, s.runScript("tilelog node wait n4; tilelog status --wait 30s 2>/dev/null"), "n1")
+		s.runScript("tilelog node wait n4")
+		require.NotContains(t, s.runScript("tilelog status --wait 30s 2>/dev/null"), "n1")
 		restored, err := config.Load(s.join("hosts", "n4", "etc", "config.yaml"))
 		require.NoError(t, err)
 		s.waitUntil(func() error {
