@@ -58,4 +58,4 @@ member's cache of compressed tiles. That cache holds 32 MiB. It filled only whil
 | Expire the member's cache | A timer, and each tile is still compressed twice. Not built. |
 | **Local reads use the member's cache too** | Chosen. Both caches then hold the same slices. |
 
-Its gain was not measured by itself. [The index's share](index-resources.md) was.
+Local reads of full tiles now share that cache's one compressing core, where they had a quarter of the cores. Neither that cost nor the gain was measured by itself. [The index's share](index-resources.md) was.
