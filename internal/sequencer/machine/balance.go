@@ -27,8 +27,6 @@ const (
 	maxLoadRatio = 0.8
 	// A shard with less than minMovedShare of the load of the node's busiest one is not worth a move.
 	minMovedShare = 0.125
-
-	rebalancingReason = "rebalancing"
 )
 
 // balancer is the state of the decisions in balance.go, node_status.go and impairment.go.
@@ -104,12 +102,12 @@ func (m *Machine) detectReturns(members protocol.WriteSet) {
 
 func (m *Machine) startMove(confirmed move) {
 	m.nextMoveTime = m.Environment.Now().Add(moveInterval)
-	reason := rebalancingReason
 	if confirmed.isStarved {
-		reason = "node is short of CPU time"
 		m.startBackoff()
+		confirmed.shard.handOver(handover{successor: confirmed.successor, reason: "node is short of CPU time"})
+	} else {
+		confirmed.shard.handOver(handover{successor: confirmed.successor, reason: "rebalancing", failureDelay: failedMoveDelay})
 	}
-	confirmed.shard.handOver(confirmed.successor, reason)
 	confirmed.shard.advance()
 }
 
@@ -121,7 +119,7 @@ func (m *Machine) canStartMove() bool {
 		return false
 	}
 	return !slices.ContainsFunc(m.shards, func(s *shard) bool {
-		return s.isWatched() && (now.Sub(s.epochTime) < moveInterval || s.isSequencerMissing() || s.term != nil && (!s.isServing() || !s.isLeading()) ||
+		return s.isWatched() && (now.Sub(s.epochTime) < moveInterval || s.isSequencerMissing() || s.term != nil && (!s.canHandOver() || !s.isLeading()) ||
 			m.isSilent(s.latestEpoch.Owner, silenceTimeout))
 	})
 }

@@ -116,7 +116,7 @@ func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func
 			done(nil)
 			return nil
 		}
-		if !s.isServing() || successor == m.Name {
+		if !s.canHandOver() || successor == m.Name {
 			return ErrNotSequencer
 		}
 		if !slices.ContainsFunc(s.env.Nodes(), func(node topology.Node) bool {
@@ -127,7 +127,7 @@ func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func
 		if status, _ := m.getNodeStatus(successor); status.HasWrongClock {
 			return fmt.Errorf("the clock of node %s differs from the write set's by more than %v", successor, maxClockOffset)
 		}
-		s.requestTakeover(successor, "operator request", true)
+		s.handOver(handover{successor: successor, reason: "operator request", isPinned: true})
 		done(nil)
 		return nil
 	})
@@ -150,20 +150,20 @@ func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, isPinned bool
 // HandOverShards hands every shard over that has a successor.
 func (m *Machine) HandOverShards() {
 	for _, s := range m.shards {
-		if successor := s.findSuccessor(); successor != "" && s.isServing() {
+		if successor := s.findSuccessor(); successor != "" && s.canHandOver() {
 			m.startBackoff()
-			s.handOver(successor, "node is slow")
+			s.handOver(handover{successor: successor, reason: "node is slow"})
 		}
 	}
 	m.advance()
 }
 
 // Resign hands every shard over and takes over none again. It may be repeated, and reports
-// whether a handover from or to this node is still in progress.
+// whether a renewal, or a handover from or to this node, is still in progress.
 func (m *Machine) Resign() (isPending bool) {
 	m.isResigning = true
 	m.advance()
 	return slices.ContainsFunc(m.shards, func(s *shard) bool {
-		return s.successor != "" || s.term != nil && s.term.cause == CauseHandover && !s.isServing()
+		return s.successor != "" || s.term != nil && !s.canHandOver() && (s.isServing() || s.term.cause == CauseHandover || s.term.cause == CauseNewMemberBoot)
 	})
 }

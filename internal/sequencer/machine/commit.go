@@ -39,6 +39,10 @@ func (t *term) advanceCommits() {
 	for _, f := range t.followers {
 		t.replicate(f) // 2. Members verify and fsync the entries.
 	}
+	t.finishDurableBatches()
+}
+
+func (t *term) finishDurableBatches() {
 	t.commitDurableBatches() // 3. Compare-and-swap, and only then sign.
 	for _, f := range t.followers {
 		t.publishCheckpoint(f) // 4. Members hold the checkpoint.
@@ -54,7 +58,7 @@ func (t *term) isBatchDue() bool {
 	}
 	elapsed := t.env.Now().Sub(t.lastBatchTime)
 	isIdle := t.publishedCount == len(t.batches)
-	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && !t.isMembershipChangeDue()) {
+	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && t.renewal == nil && !t.isMembershipChangeDue()) {
 		return false
 	}
 	remaining := t.computeBatchInterval() - elapsed
@@ -155,13 +159,13 @@ func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[c
 // commitDurableBatches starts a compare-and-swap to the newest durable head,
 // unless one is pending.
 func (t *term) commitDurableBatches() {
-	if !t.swapStartTime.IsZero() {
+	if !t.getSwapStartTime().IsZero() {
 		return
 	}
 	for _, b := range slices.Backward(t.batches[t.publishedCount:]) {
 		if b.head.IsAfter(t.record.Head) && t.isDurable(b.head) {
 			t.swapStartTime = t.env.Now()
-			t.swapRecord(protocol.NewLockRecord(t.signer, t.epoch, b.head))
+			t.swapRecord(protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head))
 			return
 		}
 	}

@@ -54,6 +54,16 @@ type follower struct {
 	sentTimestamp ct.Timestamp
 }
 
+// newFollowers returns the current boot of each reachable member.
+func (m *Machine) newFollowers(members protocol.WriteSet) (followers []*follower) {
+	for _, member := range members {
+		if m.isReachable(member) {
+			followers = append(followers, &follower{name: member, bootID: m.peers[member].bootID})
+		}
+	}
+	return followers
+}
+
 // findFollower returns the named follower, or nil.
 func (t *term) findFollower(name topology.NodeName) *follower {
 	for _, f := range t.followers {
@@ -195,20 +205,41 @@ func (t *term) replicate(f *follower) {
 }
 
 // isCopyDeferred keeps a returned member's catch-up from delaying commits. Unless a majority
-// needs f, its copy follows the first publication, and that of any other shard.
+// needs f, its copy follows the first publication, that of any other shard, and any pause.
 func (t *term) isCopyDeferred(f *follower) bool {
+	holderTimeout, firstCommitTimeout, isPaused := standbyStagger, crashTimeout, false
+	if t.isFarBehind(f) {
+		// A long copy cannot replace a holder soon, and would slow a busy one further.
+		holderTimeout, firstCommitTimeout = silenceTimeout, heartbeatTimeout
+		isPaused = t.env.Now().Before(t.machine.peers[f.name].nextCopyTime)
+	}
 	holdsTail := func(name topology.NodeName) bool {
 		other := t.findFollower(name)
 		return other != nil && other != f && other.isBound && other.verifiedSize >= t.head.CommittedSize && other.verifiedSize >= t.adopted.Size &&
-			!t.machine.isSilent(name, standbyStagger)
+			!t.machine.isSilent(name, holderTimeout)
 	}
 	isCopying := func(s *shard) bool {
 		return s.term != nil && slices.ContainsFunc(s.term.followers, func(other *follower) bool {
 			return other.name == f.name && other.isCopying && other.replicationCount > 0
 		})
 	}
-	isFirstCommit := !t.published.Exists() && t.env.Now().Sub(t.lastBatchTime) < crashTimeout
-	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || slices.ContainsFunc(t.machine.shards, isCopying))
+	isFirstCommit := !t.published.Exists() && t.env.Now().Sub(t.lastBatchTime) < firstCommitTimeout
+	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || isPaused || slices.ContainsFunc(t.machine.shards, isCopying))
+}
+
+// isFarBehind reports whether f has missed more than the last few batches.
+func (t *term) isFarBehind(f *follower) bool {
+	const maxLagMilliseconds = 2000
+	report, isKnown := t.getReport(f.name)
+	return isKnown && report.Head.Timestamp+maxLagMilliseconds < max(t.adopted.Timestamp, t.published.Timestamp)
+}
+
+// pauseCopies halves the rate of the copies to member while commits are slow. It does so only
+// for outageTimeout after a return, so that the member also catches up under lasting overload.
+func (m *Machine) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
+	if now := m.Environment.Now(); m.hasSlowCommits() && now.Sub(m.returnTime) < outageTimeout {
+		m.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
+	}
 }
 
 // extendPipeline transfers further batches while f still writes the earlier ones.
@@ -286,6 +317,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 	f.isCopying = true
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
 	f.pendingRead = read
+	startTime := t.env.Now()
 	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
 		if f.pendingRead != read {
 			return // Another source has replaced it.
@@ -304,6 +336,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			}
 			f.nextSize = ct.TreeSize(chunk.GetStart()) + ct.TreeSize(len(leaves))
 			f.copiedChunkCount++
+			t.machine.pauseCopies(f.name, startTime)
 		})
 	})
 }

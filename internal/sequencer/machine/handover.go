@@ -17,35 +17,31 @@ func (s *shard) reviewTerm() {
 	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
 		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
 	case t.hasLostAdoptedTail():
-		s.restartTakeover()
+		s.succeedTerm(t, t.cause) // Adopting another tail needs a new epoch.
 	case !s.isServing():
-	case (s.machine.isResigning || s.plan.isDraining) && s.findSuccessor() != "":
-		s.handOver(s.findSuccessor(), "node is stopping or draining")
-	case t.hasBrokenLink() && s.findSuccessor() != "":
-		s.handOver(s.findSuccessor(), "a member that is up is unreachable from this node")
-	case s.machine.hasPropagated(s.machine.wrongClockTime) && s.findSuccessorWithCorrectClock() != "":
-		s.handOver(s.findSuccessorWithCorrectClock(), "node's clock is wrong")
-	case t.hasUnboundMember():
-		// A new boot can be written to only in a new epoch.
-		if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
-			s.setProblem(err.Error())
-		} else {
-			s.renewTerm()
+	case t.renewal != nil:
+		s.advanceRenewal()
+	default:
+		t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember())
+		if successor, reason := s.selectHandover(); successor != "" {
+			s.handOver(handover{successor: successor, reason: reason})
+		} else if !t.unboundTime.IsZero() {
+			s.advanceRenewal()
 		}
 	}
 }
 
-// renewTerm first publishes the batches in flight, so that no request is refused. The
-// next term inherits what it would otherwise read from the lock and the members.
-func (s *shard) renewTerm() {
-	const flushTimeout = 300 * time.Millisecond
-	t := s.term
-	canCommit := t.head.Membership.HasMajority(func(member topology.NodeName) bool { return s.machine.isReachable(member) && !t.isUnbound(member) })
-	t.isFlushing = t.publishedCount < len(t.batches) && canCommit && s.env.Now().Sub(t.lastBatchTime) < flushTimeout
-	if !t.isFlushing {
-		s.startTerm(CauseNewMemberBoot, nil)
-		s.term.record, s.term.inheritedHead, s.term.inheritedWindow = t.record, t.head.TreeHead, t.window
-		s.term.isPinned = t.isPinned
+// selectHandover returns the successor and the reason if the node must give the shard up, or an empty name.
+func (s *shard) selectHandover() (successor topology.NodeName, reason string) {
+	switch {
+	case s.machine.isResigning || s.plan.isDraining:
+		return s.findSuccessor(), "node is stopping or draining"
+	case s.term.hasBrokenLink():
+		return s.findSuccessor(), "a member that is up is unreachable from this node"
+	case s.machine.hasPropagated(s.machine.wrongClockTime):
+		return s.findSuccessorWithCorrectClock(), "node's clock is wrong"
+	default:
+		return "", ""
 	}
 }
 
@@ -58,17 +54,6 @@ func (t *term) hasBrokenLink() bool {
 		duration = min(duration, t.env.Now().Sub(t.startTime), t.env.Now().Sub(t.machine.peers[name].downTime))
 		return duration > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
 	})
-}
-
-// isUnbound reports whether member answers polls with a boot ID that the term cannot write to.
-func (t *term) isUnbound(member topology.NodeName) bool {
-	f, p := t.findFollower(member), t.machine.peers[member]
-	return p != nil && (f == nil || f.bootID != p.bootID) && t.machine.isReachable(member)
-}
-
-func (t *term) hasUnboundMember() bool {
-	return slices.ContainsFunc(t.head.Membership.Current, t.isUnbound) || slices.ContainsFunc(t.head.Membership.Next, t.isUnbound) ||
-		slices.ContainsFunc(t.plan.writeSet, t.isUnbound)
 }
 
 // findSuccessor returns the first other standby that seems to work, or "".
@@ -95,22 +80,26 @@ func (s *shard) findMatchingSuccessor(matches func(topology.NodeName) bool) topo
 	return ""
 }
 
-func (s *shard) handOver(successor topology.NodeName, reason string) {
-	s.requestTakeover(successor, reason, false)
+type handover struct {
+	successor topology.NodeName
+	reason    string
+	isPinned  bool
+	// failureDelay suspends rebalancing if the successor does not confirm.
+	failureDelay time.Duration
 }
 
-// requestTakeover stops committing at once, so that the successor's compare-and-swap does
+// handOver stops committing at once, so that the successor's compare-and-swap does
 // not compete with this node's. If the request is lost, the heartbeats have
 // stopped and a standby takes over.
-func (s *shard) requestTakeover(successor topology.NodeName, reason string, isPinned bool) {
-	s.logger.Info("handing the shard over", "successor", successor, "reason", reason)
-	s.successor, s.nextAttemptTime = successor, s.env.Now().Add(heartbeatTimeout)
-	s.env.RequestTakeover(successor, s.signer.Name, s.latestEpoch, isPinned, heartbeatTimeout, func(err error) {
+func (s *shard) handOver(h handover) {
+	s.logger.Info("handing the shard over", "successor", h.successor, "reason", h.reason)
+	s.successor, s.nextAttemptTime = h.successor, s.env.Now().Add(heartbeatTimeout)
+	s.env.RequestTakeover(h.successor, s.signer.Name, s.latestEpoch, h.isPinned, heartbeatTimeout, func(err error) {
 		s.successor = ""
 		if err != nil {
-			s.logger.Warn("handover is not confirmed", "successor", successor, "error", err)
-			if reason == rebalancingReason {
-				s.machine.nextMoveTime = s.env.Now().Add(failedMoveDelay)
+			s.logger.Warn("handover is not confirmed", "successor", h.successor, "error", err)
+			if h.failureDelay > 0 {
+				s.machine.nextMoveTime = s.env.Now().Add(h.failureDelay)
 			}
 		}
 	})

@@ -37,14 +37,11 @@ type impairment struct {
 }
 
 func (m *Machine) refreshImpairment(members protocol.WriteSet) {
-	now, local := m.Environment.Now(), m.Environment.WallClock()
-	var offsets, roundTrips []time.Duration
+	now := m.Environment.Now()
+	var roundTrips []time.Duration
 	for _, member := range members {
-		if p := m.peers[member]; m.isReachable(member) {
-			offsets = append(offsets, p.estimateClock(now).Sub(local))
-			if member != m.Name {
-				roundTrips = append(roundTrips, max(p.roundTrip, p.pendingDuration))
-			}
+		if p := m.peers[member]; member != m.Name && m.isReachable(member) {
+			roundTrips = append(roundTrips, max(p.roundTrip, p.pendingDuration))
 		}
 	}
 	if len(roundTrips) > 0 {
@@ -53,7 +50,7 @@ func (m *Machine) refreshImpairment(members protocol.WriteSet) {
 	if m.isStarved() {
 		m.MarkSlow()
 	}
-	if len(offsets) >= members.Majority() {
+	if offsets := m.listClockOffsets(members, m.Environment.WallClock()); len(offsets) >= members.Majority() {
 		m.wrongClockTime = updateStartTime(m.wrongClockTime, now, isMedianFarOff(offsets))
 	}
 	m.impairmentTime = updateStartTime(m.impairmentTime, now, !m.wrongClockTime.IsZero() || now.Before(m.slowEndTime))
@@ -71,9 +68,8 @@ func updateStartTime(startTime, now time.Time, isActive bool) time.Time {
 	}
 }
 
-// isMedianFarOff reports whether more than half of offsets exceed maxClockOffset in one direction.
+// isMedianFarOff reports whether more than half of the sorted offsets exceed maxClockOffset in one direction.
 func isMedianFarOff(offsets []time.Duration) bool {
-	slices.Sort(offsets)
 	return offsets[(len(offsets)-1)/2] > maxClockOffset || offsets[len(offsets)/2] < -maxClockOffset
 }
 

@@ -32,9 +32,11 @@ type peer struct {
 	answerTime, completionTime, failureTime time.Time
 	// downTime is when the membership table last listed the failing node as down.
 	downTime time.Time
-	bootID   protocol.BootID
-	clock    time.Time
-	reports  map[ct.ShardName]protocol.Report
+	// nextCopyTime delays the next chunk of a catch-up that no commit waits for.
+	nextCopyTime time.Time
+	bootID       protocol.BootID
+	clock        time.Time
+	reports      map[ct.ShardName]protocol.Report
 }
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
@@ -158,22 +160,28 @@ func (t *term) probeStorageNodes() (silent []topology.Node) {
 	return silent
 }
 
+// listClockOffsets returns how far each reachable member's clock is ahead of the local one, in ascending order.
+func (m *Machine) listClockOffsets(members protocol.WriteSet, local time.Time) (offsets []time.Duration) {
+	now := m.Environment.Now()
+	for _, member := range members {
+		if m.isReachable(member) {
+			offsets = append(offsets, m.peers[member].estimateClock(now).Sub(local))
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
 // readBoundedClock returns the local time, limited to maxClockDeviation around the
 // latest time that a majority of writeSet has reached. A minority of wrong clocks,
 // the local one included, therefore cannot move the log into the future. It
 // returns zero while no majority is reachable.
 func (m *Machine) readBoundedClock(writeSet protocol.WriteSet) ct.Timestamp {
-	now, local := m.Environment.Now(), m.Environment.WallClock()
-	var offsets []time.Duration
-	for _, member := range writeSet {
-		if p := m.peers[member]; m.isReachable(member) {
-			offsets = append(offsets, p.estimateClock(now).Sub(local))
-		}
-	}
+	local := m.Environment.WallClock()
+	offsets := m.listClockOffsets(writeSet, local)
 	if len(offsets) < writeSet.Majority() {
 		return 0
 	}
-	slices.Sort(offsets)
 	median := offsets[len(offsets)-writeSet.Majority()]
 	return ct.NewTimestamp(local.Add(min(max(0, median-maxClockDeviation), median+maxClockDeviation)))
 }

@@ -105,6 +105,17 @@ func (s *shard) startTerm(cause Cause, done func(error)) {
 	s.term = newTerm(s, cause, done)
 }
 
+// succeedTerm starts a takeover that inherits from previous what it would otherwise read from
+// the lock and the members.
+func (s *shard) succeedTerm(previous *term, cause Cause) {
+	done := previous.onTakeover
+	previous.onTakeover = nil
+	s.observe(previous.record.Epoch, previous.record.Head)
+	s.startTerm(cause, done)
+	s.term.record, s.term.isPinned = previous.record, previous.isPinned
+	s.term.inheritedHead, s.term.inheritedWindow = previous.head.TreeHead, previous.window
+}
+
 func (s *shard) endTerm(cause error) {
 	if t := s.term; t != nil {
 		s.term = nil

@@ -16,6 +16,9 @@ import (
 // takeOver makes this node the sequencer. It is safe at any time, also while
 // another sequencer is alive. What it reads does not depend on the tree size.
 func (t *term) takeOver() error {
+	if t.epoch.Counter != 0 {
+		return t.enterEpoch() // A renewal has learned the boot IDs and claimed the epoch.
+	}
 	if err := t.readRecord(); err != nil {
 		return err
 	}
@@ -31,7 +34,12 @@ func (t *term) takeOver() error {
 	if err := t.claimEpoch(); err != nil {
 		return err
 	}
-	// From here on it cannot reach a majority either, even if the lock rolls back.
+	return t.enterEpoch()
+}
+
+// enterEpoch is the part of a takeover that follows the claim.
+func (t *term) enterEpoch() error {
+	// From here on the previous sequencer cannot reach a majority, even if the lock rolls back.
 	reports, err := t.fenceTwice()
 	if err != nil {
 		return err
@@ -138,20 +146,21 @@ func (t *term) learnBootIDs() error {
 		isSettled := wasPolling || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
 		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
 	})
-	for _, member := range members {
-		if t.machine.isReachable(member) {
-			t.followers = append(t.followers, &follower{name: member, bootID: t.machine.peers[member].bootID})
-		}
-	}
+	t.followers = t.machine.newFollowers(members)
 	if t.err != nil || t.cause == CauseOperatorRecovery {
 		return t.err
 	}
 	return t.checkQuorumAvailable(membership)
 }
 
-// claimEpoch swaps the record to an epoch above all that this node has seen.
+// newEpoch returns an epoch above all that this node has seen.
+func (s *shard) newEpoch() protocol.Epoch {
+	return protocol.Epoch{Counter: s.latestEpoch.Counter + 1, Nonce: s.env.Random(), Owner: s.machine.Name}
+}
+
+// claimEpoch swaps the record to a new epoch.
 func (t *term) claimEpoch() error {
-	epoch := protocol.Epoch{Counter: t.latestEpoch.Counter + 1, Nonce: t.env.Random(), Owner: t.machine.Name}
+	epoch := t.newEpoch()
 	for previous := t.record.Epoch; t.record.Epoch != epoch; {
 		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
 		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
@@ -304,15 +313,6 @@ func (t *term) hasLostAdoptedTail() bool {
 	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.followers, func(f *follower) bool {
 		return f.verifiedSize >= t.adopted.Size && !t.machine.isSilent(f.name, crashTimeout)
 	})
-}
-
-// restartTakeover adopts a tail again, which needs a new epoch.
-func (s *shard) restartTakeover() {
-	t := s.term
-	done := t.onTakeover
-	t.onTakeover = nil
-	s.startTerm(t.cause, done)
-	s.term.record, s.term.isPinned = t.record, t.isPinned
 }
 
 // loadWindow reads the most recent unsealed keys, which starts the service.

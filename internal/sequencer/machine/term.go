@@ -85,6 +85,12 @@ type term struct {
 	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
 	inheritedWindow *window
 	inheritedHead   ct.TreeHead
+	// unboundTime is since when a member has had a boot ID that the term cannot write to, or zero.
+	unboundTime time.Time
+	// renewal is nil until the term starts to claim the next epoch.
+	renewal *renewal
+	// predecessor is the renewed term until its batches are published, or nil. Its swaps precede this term's.
+	predecessor *term
 	// isFlushing prevents further batches before a renewal.
 	isFlushing bool
 	// isPinned exempts the shard from rebalancing, because an operator chose this node.
@@ -105,6 +111,9 @@ func newTerm(s *shard, cause Cause, onTakeover func(error)) *term {
 }
 
 func (t *term) advance() {
+	if t.err == nil && t.predecessor != nil {
+		t.advancePredecessor()
+	}
 	if t.err == nil {
 		t.resumeTakeover()
 	}
@@ -119,8 +128,17 @@ func (t *term) advance() {
 
 func (t *term) hasTakenOver() bool { return t.window != nil && t.published.Exists() }
 
+// getSwapStartTime returns the swapStartTime of the term or of its predecessor.
+func (t *term) getSwapStartTime() time.Time {
+	if t.predecessor != nil && t.swapStartTime.IsZero() {
+		return t.predecessor.swapStartTime
+	}
+	return t.swapStartTime
+}
+
 func (t *term) isLockStalled() bool {
-	return !t.swapStartTime.IsZero() && t.env.Now().Sub(t.swapStartTime) > lockStallTimeout
+	startTime := t.getSwapStartTime()
+	return !startTime.IsZero() && t.env.Now().Sub(startTime) > lockStallTimeout
 }
 
 func (t *term) fail(err error) {
@@ -135,6 +153,9 @@ func (t *term) close(cause error) {
 	t.fail(cause)
 	t.stopTakeover()
 	t.finishTakeover(t.err)
+	if t.predecessor != nil {
+		t.predecessor.close(t.err)
+	}
 	for _, b := range t.batches[t.publishedCount:] {
 		for _, r := range b.requests {
 			t.refuseRequest(r)
@@ -206,7 +227,7 @@ func (t *term) callFollower(f *follower, request *protocolpb.Request, callback f
 		if refusal := response.GetRefusal(); refusal != protocolpb.Refusal_REFUSAL_NONE {
 			err = fmt.Errorf("%s answered %s", f.name, refusal)
 			f.hasRestarted = f.hasRestarted || refusal == protocolpb.Refusal_REFUSAL_BOOT_ID
-			if report, parseErr := protocol.ParseReport(f.name, response, 0); parseErr == nil && !report.Promised.Admits(t.epoch) {
+			if report, parseErr := protocol.ParseReport(f.name, response, 0); parseErr == nil && !report.Promised.Admits(t.epoch) && report.Promised != t.getClaimedEpoch() {
 				t.observe(report.Promised, report.Head)
 				t.fail(fmt.Errorf("%w: %s has promised epoch %v", errSuperseded, f.name, report.Promised))
 			}
