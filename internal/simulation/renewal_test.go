@@ -61,6 +61,18 @@ func TestRenewalWaitsUpToThreeSecondsForSlowCommits(t *testing.T) {
 	w.expect(w.getLockEpoch().Counter == epoch.Counter+1 && len(w.takeoverTimes[machine.CauseNewMemberBoot]) == 1, "one renewal for both members")
 }
 
+func TestMembersThatStartTogetherShareRenewal(t *testing.T) {
+	w := startWorld(t, 5, 5)
+	w.hosts[3].crash()
+	w.hosts[4].crash()
+	w.runFor(time.Second)
+	w.hosts[3].start()
+	w.runFor(200 * time.Millisecond)
+	w.hosts[4].start()
+	w.runFor(200 * time.Millisecond)
+	w.expect(w.hosts[4].getReplica().IsFollowing() && len(w.takeoverTimes[machine.CauseNewMemberBoot]) == 1, "one renewal for both members")
+}
+
 // Polls of 200 ms do not mean that the majority needs the returned members.
 func TestLongCatchUpFollowsSlowFirstCommit(t *testing.T) {
 	w := startWorld(t, 5, 5)

@@ -12,6 +12,8 @@ const (
 	// maxRenewalDelay bounds the wait for slow commits to end. Clients that were blocked on
 	// a failed node tend to retry in a burst as it returns.
 	maxRenewalDelay = 3 * time.Second
+	// joinDelay lets members that start together share one renewal.
+	joinDelay = 300 * time.Millisecond
 	// appendStallTimeout is how long a renewal waits for a batch to become durable without the new boots.
 	appendStallTimeout = 500 * time.Millisecond
 )
@@ -68,7 +70,7 @@ func (s *shard) advanceRenewal() {
 			s.succeedTerm(t, CauseNewMemberBoot)
 		}
 	case t.renewal == nil:
-		if !s.machine.hasSlowCommits() || s.env.Now().Sub(t.unboundTime) >= maxRenewalDelay {
+		if s.env.Now().Sub(t.unboundTime) >= t.computeRenewalDelay() {
 			t.renewal = &renewal{followers: s.machine.newFollowers(t.head.Membership.Members().Union(s.plan.writeSet)), epoch: s.newEpoch()}
 		}
 	case t.record.Epoch == t.renewal.epoch:
@@ -77,6 +79,17 @@ func (s *shard) advanceRenewal() {
 			s.succeedTerm(t, CauseNewMemberBoot)
 			s.term.predecessor, s.term.epoch, s.term.followers = t, t.renewal.epoch, t.renewal.followers
 		}
+	}
+}
+
+func (t *term) computeRenewalDelay() time.Duration {
+	switch members := t.head.Membership.Current; {
+	case t.machine.hasSlowCommits():
+		return maxRenewalDelay
+	case members.Count(t.machine.isReachable) < len(members):
+		return joinDelay
+	default:
+		return 0
 	}
 }
 
