@@ -44,9 +44,24 @@ const (
 	successorQueryInterval = 40 * time.Millisecond
 	probeTimeout           = 2 * time.Second
 	probeRetryDelay        = 20 * time.Millisecond
+	// A shard whose probes have failed for longer than maxFailoverDuration is in an outage.
+	// A call then waits only for one probe, and at most for outageProbeTimeout.
+	maxFailoverDuration = 1500 * time.Millisecond
+	outageProbeTimeout  = 250 * time.Millisecond
 )
 
 var errTakeover = errors.New("a takeover is in progress")
+
+// ErrOutage says that waiting for the sequencer is pointless. A later call may succeed.
+var ErrOutage = fmt.Errorf("no sequencer has answered for over %v", maxFailoverDuration)
+
+// probeFailures has the times of a shard's first and last failed probe since it last answered a submission.
+type probeFailures struct{ firstTime, lastTime time.Time }
+
+// isCurrent is false once the shard may have recovered unobserved.
+func (f probeFailures) isCurrent(now time.Time) bool {
+	return now.Sub(f.lastTime) < probeTimeout+outageProbeTimeout
+}
 
 // Submission is a validated entry that the index lacks below Watermark.
 type Submission struct {
@@ -76,11 +91,15 @@ type Client struct {
 	sequencers map[ct.ShardName]topology.NodeName
 	// answerTimes has the time of each shard's last answered submission.
 	answerTimes map[ct.ShardName]time.Time
+	failures    map[ct.ShardName]probeFailures
 }
 
 // NewClient returns a client that knows no sequencer yet.
 func NewClient(options ClientOptions) *Client {
-	return &Client{options: options, sequencers: map[ct.ShardName]topology.NodeName{}, answerTimes: map[ct.ShardName]time.Time{}}
+	return &Client{
+		options: options, sequencers: map[ct.ShardName]topology.NodeName{},
+		answerTimes: map[ct.ShardName]time.Time{}, failures: map[ct.ShardName]probeFailures{},
+	}
 }
 
 // Submit makes one attempt to log submissions, and returns one result for each.
@@ -99,12 +118,21 @@ func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topolo
 	var probeErr error
 	for !errors.Is(probeErr, writeset.ErrNotCreated) {
 		c.mutex.Lock()
-		target := c.sequencers[shard]
+		target, failures := c.sequencers[shard], c.failures[shard]
 		c.mutex.Unlock()
 		if target != "" {
 			return target, nil
 		}
+		var timeout <-chan time.Time
+		if failures.isCurrent(time.Now()) && failures.lastTime.Sub(failures.firstTime) > maxFailoverDuration {
+			if probeErr != nil {
+				return "", fmt.Errorf("%w: %w", ErrOutage, probeErr)
+			}
+			timeout = time.After(outageProbeTimeout)
+		}
 		select {
+		case <-timeout:
+			return "", ErrOutage
 		case probe := <-c.probes.DoChan(string(shard), func() (any, error) { return nil, c.probeSequencer(shard) }):
 			probeErr = probe.Err
 		case <-ctx.Done():
@@ -117,16 +145,28 @@ func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topolo
 func (c *Client) probeSequencer(shard ct.ShardName) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
+	startTime := time.Now()
 	target, err := c.locateSequencer(ctx, shard)
 	if err == nil {
 		_, err = c.submitTo(ctx, target, shard, nil)
 	}
 	if err != nil {
+		c.recordProbeFailure(shard, startTime)
 		time.Sleep(probeRetryDelay)
 		return err
 	}
 	c.replaceSequencer(shard, "", target)
 	return nil
+}
+
+func (c *Client) recordProbeFailure(shard ct.ShardName, startTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := probeFailures{firstTime: time.Now(), lastTime: time.Now()}
+	if previous := c.failures[shard]; previous.isCurrent(startTime) {
+		failures.firstTime = previous.firstTime
+	}
+	c.failures[shard] = failures
 }
 
 func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard ct.ShardName, submissions []Submission) ([]Result, error) {
@@ -152,6 +192,9 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 	}
 	c.mutex.Lock()
 	c.answerTimes[shard] = time.Now()
+	if len(submissions) > 0 { // A takeover that halts answers probes briefly.
+		delete(c.failures, shard)
+	}
 	c.mutex.Unlock()
 	results := make([]Result, len(submissions))
 	for i := range results {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,4 +41,42 @@ func TestPendingCallsShareQueriesForSuccessor(t *testing.T) {
 		calls.Wait()
 		require.EqualValues(t, expectedQueryCount, lock.readCount.Load())
 	})
+}
+
+// failingLock fails each read after delay.
+type failingLock struct{ delay time.Duration }
+
+func (l failingLock) Get(context.Context, ct.LogID) ([]byte, error) {
+	time.Sleep(l.delay)
+	return nil, errors.New("the lock has no leader")
+}
+
+func TestSubmitWaitsOnlyDuringFailover(t *testing.T) {
+	for lockDelay, maxOutageWait := range map[time.Duration]time.Duration{0: probeRetryDelay, 900 * time.Millisecond: outageProbeTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			client := NewClient(ClientOptions{WriteSets: writeset.NewClient(writeset.Options{
+				Logs: []*ct.Log{{Name: "shard"}}, Lock: failingLock{lockDelay}, Nodes: func() []topology.Node { return nil },
+			})})
+			measureSubmit := func() (time.Duration, error) {
+				ctx, cancel := context.WithTimeout(t.Context(), maxFailoverDuration)
+				defer cancel()
+				startTime := time.Now()
+				_, err := client.Submit(ctx, "shard", nil)
+				return time.Since(startTime), err
+			}
+			// An idle period separates two outages.
+			for range 2 {
+				duration, err := measureSubmit()
+				require.NotErrorIs(t, err, ErrOutage)
+				require.Equal(t, maxFailoverDuration, duration)
+				_, err = measureSubmit()
+				require.ErrorIs(t, err, ErrOutage)
+				time.Sleep(time.Second)
+				duration, err = measureSubmit()
+				require.ErrorIs(t, err, ErrOutage)
+				require.Equal(t, maxOutageWait, duration)
+				time.Sleep(time.Minute)
+			}
+		})
+	}
 }

@@ -3,6 +3,8 @@ package submit
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +43,27 @@ func TestForwardBatchSignsExactlyTheCommittedEntries(t *testing.T) {
 	}
 	_, err := h.forwardBatch(t.Context(), signer.Name, submissions[1:])
 	require.Error(t, err)
+}
+
+type failingSequencer struct{ err error }
+
+func (s failingSequencer) Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error) {
+	return nil, s.err
+}
+
+func TestSubmissionIsHeldUnlessShardIsInOutage(t *testing.T) {
+	for sequencerErr, expectedDuration := range map[error]time.Duration{errTakeover: holdTimeout, sequencer.ErrOutage: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			shard := &shardState{}
+			h := &Handler{sequencer: failingSequencer{sequencerErr}, shards: map[ct.ShardName]*shardState{"": shard}}
+			shard.submissions.send = h.forwardBatch
+			pending := submission{handler: h, shard: shard, clientContext: t.Context(), isMiss: true, isVerified: true}
+			ctx, cancel := context.WithTimeout(t.Context(), holdTimeout)
+			defer cancel()
+			startTime := time.Now()
+			_, err := pending.logWithRetries(ctx)
+			require.True(t, isRetryable(err))
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		})
+	}
 }

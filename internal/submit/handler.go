@@ -111,6 +111,8 @@ type shardState struct {
 	submissions  batcher[sequencer.Submission, forwardResult]
 	progress     progress
 	reachability reachability
+	// outageTime is when the last batch ended with sequencer.ErrOutage, or nil if it did not.
+	outageTime atomic.Pointer[time.Time]
 }
 
 // NewHandler registers the handler's metrics.

@@ -69,11 +69,12 @@ func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	return logged, err
 }
 
-// logWithRetries holds the request across transient failures until ctx ends.
+// logWithRetries holds the request across transient failures until ctx ends. During an
+// outage, held requests would only accumulate.
 func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		logged, err := s.logOnce(ctx)
-		if err == nil || !isRetryable(err) {
+		if err == nil || !isRetryable(err) || s.shard.isInOutage() {
 			return logged, err
 		}
 		if !wait.Sleep(ctx, delay) {
