@@ -140,7 +140,7 @@ func (r *Replica) readUpperTile(tile ct.Tile) ([]byte, error) {
 
 // ReadKeys returns the keys of at most limit published entries from start.
 func (r *Replica) ReadKeys(start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
-	first, records := r.readUnsealedKeys(ct.TreeSize(start), limit)
+	first, records := r.readUnsealedKeys(ct.TreeSize(start), limit, false)
 	if first != ct.TreeSize(start) {
 		return nil, ErrSealed
 	}
@@ -149,9 +149,13 @@ func (r *Replica) ReadKeys(start ct.LeafIndex, limit int) ([]ct.KeyRecord, error
 
 // readUnsealedKeys returns the keys of the readable part of [start, start+limit),
 // and the index of the first.
-func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int) (ct.TreeSize, []ct.KeyRecord) {
+func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int, includesUnpublished bool) (ct.TreeSize, []ct.KeyRecord) {
 	current := r.getState()
-	end := min(current.published, start+ct.TreeSize(min(limit, ct.SegmentSize)))
+	end := current.published
+	if includesUnpublished {
+		end = current.tail.end.Size()
+	}
+	end = min(end, start+ct.TreeSize(min(limit, ct.SegmentSize)))
 	if start = max(start, current.tail.base.Size()); start >= end {
 		return start, nil
 	}

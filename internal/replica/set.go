@@ -166,7 +166,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		copy(fingerprint[:], operation.ReadIssuerFingerprint)
 		response.Content = replica.issuers.get(fingerprint)
 	case *protocolpb.Request_ReadKeys:
-		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit))
+		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit), operation.ReadKeys.IncludesUnpublished)
 		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))
 		response.IsFollowing = replica.IsFollowing()
 	default:

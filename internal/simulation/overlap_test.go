@@ -65,3 +65,28 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 		}
 	}
 }
+
+// The calls are the claim, two fences, the append of the tail, two swaps and a publication. The append of
+// the submission overlaps the first swap. A tail that a member lacks adds one read.
+func TestRoundTripsFromDetectionToReceipt(t *testing.T) {
+	const roundTrip = 50 * time.Millisecond
+	for isTailUnequal, expectedCount := range map[bool]time.Duration{false: 7, true: 8} {
+		w := startWorld(t, 3, 3)
+		sequencer, successor := w.hosts[0], w.hosts[1]
+		successor.responseDelay, w.hosts[2].isLockBlocked = roundTrip, true
+		w.holdMessages(func(m message) bool {
+			return isTailUnequal && m.from == sequencer && m.to == w.hosts[2] && m.request.GetAppend() != nil
+		})
+		w.expectReceipts(1)
+		w.pause(time.Minute, sequencer)
+		for successor.process.pendingSubmitCount == 0 && w.elapsed < time.Minute {
+			w.runFor(time.Millisecond)
+			successor.submit(1000, 0)
+		}
+		startTime, receiptCount := w.elapsed, w.checker.receiptCount
+		w.runUntil(time.Second, func() bool { return w.checker.receiptCount > receiptCount })
+		if count := (w.elapsed - startTime) / roundTrip; count != expectedCount {
+			t.Errorf("isTailUnequal=%t: %d round trips, expected %d", isTailUnequal, count, expectedCount)
+		}
+	}
+}

@@ -1105,8 +1105,10 @@ type ReadKeys struct {
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// A protocol.KeyFilter.
 	OmittedPrefixes uint32 `protobuf:"varint,4,opt,name=omitted_prefixes,json=omittedPrefixes,proto3" json:"omitted_prefixes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Read up to the end of the accepted tail. Only a sequencer may.
+	IncludesUnpublished bool `protobuf:"varint,5,opt,name=includes_unpublished,json=includesUnpublished,proto3" json:"includes_unpublished,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadKeys) Reset() {
@@ -1165,6 +1167,13 @@ func (x *ReadKeys) GetOmittedPrefixes() uint32 {
 		return x.OmittedPrefixes
 	}
 	return 0
+}
+
+func (x *ReadKeys) GetIncludesUnpublished() bool {
+	if x != nil {
+		return x.IncludesUnpublished
+	}
+	return false
 }
 
 type Response struct {
@@ -1748,12 +1757,13 @@ const file_internal_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
 	"\rissuer_offset\x18\x03 \x01(\x04R\fissuerOffset\"\a\n" +
-	"\x05Query\"u\n" +
+	"\x05Query\"\xa8\x01\n" +
 	"\bReadKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
-	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\"\xc6\x02\n" +
+	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
+	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\xc6\x02\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +

@@ -53,7 +53,7 @@ func (t *term) finishDurableBatches() {
 // isBatchDue implements group commit: submissions accumulate while the previous
 // batch is being written, and for at least BatchInterval.
 func (t *term) isBatchDue() bool {
-	if !t.hasTakenOver() || t.isFlushing || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
+	if t.window == nil || t.isFlushing || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
 		return false
 	}
 	elapsed := t.env.Now().Sub(t.lastBatchTime)

@@ -330,11 +330,17 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			t.finishCall(&f.replicationCount, err)
 			return
 		}
+		// In a takeover, the last chunk carries the first head, which saves an fsync and a round trip.
+		start := ct.TreeSize(chunk.GetStart())
+		if !t.published.Exists() && len(leaves) > 0 && start+ct.TreeSize(len(leaves)) == t.batches[0].head.Size && f.acceptedTimestamp == 0 {
+			t.sendBatches(f, []*batch{{start: start, entries: chunk.Entries, issuers: chunk.Issuers, head: t.batches[0].head}})
+			return
+		}
 		t.sendAppend(f, chunk, protocol.Head{}, func() {
 			if chunk.GetBase() == nil && len(leaves) == 0 {
 				f.copiedIssuerCount += uint64(len(chunk.GetIssuers()))
 			}
-			f.nextSize = ct.TreeSize(chunk.GetStart()) + ct.TreeSize(len(leaves))
+			f.nextSize = start + ct.TreeSize(len(leaves))
 			f.copiedChunkCount++
 			t.machine.pauseCopies(f.name, startTime)
 		})

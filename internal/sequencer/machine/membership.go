@@ -48,7 +48,7 @@ func (t *term) isMembershipChangeDue() bool {
 // dropFormerMembers stops replicating to the followers that no batch needs, once
 // they know that they have left or are unreachable.
 func (t *term) dropFormerMembers() {
-	if !t.hasTakenOver() || t.published.Membership.Next != nil || t.head.Membership.Next != nil {
+	if !t.hasTakenOver || t.published.Membership.Next != nil || t.head.Membership.Next != nil {
 		return
 	}
 	t.followers = slices.DeleteFunc(t.followers, func(f *follower) bool {

@@ -43,8 +43,10 @@ type shard struct {
 	// rateSamples are recent heads, oldest first.
 	rateSamples []ct.TreeHead
 
-	plan         plan
-	nextHintTime time.Time
+	plan plan
+	// hint is the record that refreshHint last read, at hintTime.
+	hint                   protocol.LockRecord
+	hintTime, nextHintTime time.Time
 	// readStartTime is that of the first read of the lock since the last successful one, or
 	// zero. slowReadTime is when a read last ended more than pollInterval after that.
 	readStartTime, slowReadTime time.Time
@@ -97,7 +99,7 @@ func (s *shard) observeRecord(encoded []byte) (protocol.LockRecord, error) {
 	return record, s.checkForFork()
 }
 
-func (s *shard) isServing() bool { return s.term != nil && s.term.hasTakenOver() }
+func (s *shard) isServing() bool { return s.term != nil && s.term.hasTakenOver }
 
 // startTerm replaces any current term by a takeover, whose result goes to done.
 func (s *shard) startTerm(cause Cause, done func(error)) {

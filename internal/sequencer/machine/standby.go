@@ -197,10 +197,19 @@ func (s *shard) refreshHint() {
 	s.readLock(s.handleHint)
 }
 
+// isHintCurrent reports whether a takeover from a silent node can skip its read of the lock.
+// Its claim finds any later change.
+func (s *shard) isHintCurrent() bool {
+	return s.hint.Exists() && s.env.Now().Sub(s.hintTime) < silenceTimeout && s.hint.Epoch == s.latestEpoch &&
+		s.hint.Head.Size >= s.latestHead.CommittedSize && s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
+}
+
 func (s *shard) handleHint(encoded []byte, _ error) {
 	record, err := s.observeRecord(encoded)
 	if err != nil {
 		s.setProblem(err.Error())
+	} else {
+		s.hint, s.hintTime = record, s.env.Now()
 	}
 	// This swap also fails the next commit of a sequencer that knows of no fork.
 	if record.Exists() && record.ForkReason == "" && s.restriction.ForkReason != "" {

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/topology"
 	"navarretrust.example/tilelog/internal/tree"
 )
@@ -64,6 +62,10 @@ func (t *term) enterEpoch() error {
 func (t *term) readRecord() error {
 	if t.record.Exists() {
 		return nil // It is inherited, and claimEpoch finds any change.
+	}
+	if t.cause == CauseMissingHeartbeat && t.isHintCurrent() {
+		t.record = t.hint
+		return nil
 	}
 	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
 	encoded, err := awaitResult(t, t.readLock)
@@ -313,34 +315,4 @@ func (t *term) hasLostAdoptedTail() bool {
 	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.followers, func(f *follower) bool {
 		return f.verifiedSize >= t.adopted.Size && !t.machine.isSilent(f.name, crashTimeout)
 	})
-}
-
-// loadWindow reads the most recent unsealed keys, which starts the service.
-func (t *term) loadWindow() error {
-	start := t.head.Size - min(t.head.Size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))
-	read := &protocolpb.Request_ReadKeys{ReadKeys: &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(t.head.Size - start)}}
-	var loaded *window
-	// The keys delay later responses on their connection, so the members are asked one by one, from the local one on.
-	const hedgeDelay = 50 * time.Millisecond
-	sources := t.filterFollowers(t.holdsCheckpoint(t.published))
-	localIndex := max(0, slices.Index(sources, t.findFollower(t.machine.Name)))
-	for _, f := range slices.Concat(sources[localIndex:], sources[:localIndex]) {
-		t.callFollower(f, &protocolpb.Request{Operation: read}, func(response *protocolpb.Response, err error) {
-			if err != nil || loaded != nil {
-				return
-			}
-			first := ct.TreeSize(response.Start)
-			if records, err := protocol.ParseKeyRecords(response.Content, protocol.AllKeys); err == nil && first+ct.TreeSize(len(records)) == t.head.Size {
-				loaded = newWindow(t.machine.Limits.WindowKeys, first, records)
-			}
-		})
-		if t.waitUntil(hedgeDelay, func() bool { return loaded != nil }) || t.err != nil {
-			break
-		}
-	}
-	if !t.waitUntil(heartbeatTimeout, func() bool { return loaded != nil }) {
-		return errors.New("waiting for a member to supply the recent deduplication keys")
-	}
-	t.window = loaded
-	return nil
 }

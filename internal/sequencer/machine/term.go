@@ -46,6 +46,8 @@ type term struct {
 	resumeTakeover func() (struct{}, bool)
 	stopTakeover   func()
 	yield          func(struct{}) bool
+	// hasTakenOver implies that window and published exist.
+	hasTakenOver bool
 	// onTakeover receives the takeover's result. It may be nil.
 	onTakeover func(error)
 	// imported is set only for the cutover of an import.
@@ -81,7 +83,8 @@ type term struct {
 	// sentIssuers are part of an earlier batch of this term.
 	sentIssuers map[ct.Fingerprint]bool
 	// window is nil until it is loaded or inherited.
-	window *window
+	window              *window
+	hasPrefetchedWindow bool
 	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
 	inheritedWindow *window
 	inheritedHead   ct.TreeHead
@@ -118,6 +121,7 @@ func (t *term) advance() {
 		t.resumeTakeover()
 	}
 	if t.err == nil && t.head.Exists() {
+		t.prefetchWindow()
 		t.advanceCommits()
 		t.dropFormerMembers()
 	}
@@ -125,8 +129,6 @@ func (t *term) advance() {
 		t.resumeTakeover()
 	}
 }
-
-func (t *term) hasTakenOver() bool { return t.window != nil && t.published.Exists() }
 
 // getSwapStartTime returns the swapStartTime of the term or of its predecessor.
 func (t *term) getSwapStartTime() time.Time {
@@ -182,7 +184,7 @@ func (t *term) recordTakeover() {
 	t.takeovers = append(t.takeovers[max(0, len(t.takeovers)+1-maxRecordedTakeovers):], takeover)
 	t.logger.Info("took over", "epoch", t.epoch.Counter, "cause", t.cause, "duration", takeover.Duration,
 		"tree_size", t.head.Size, "write_set", t.head.Membership.Members())
-	t.requiredMembers = nil
+	t.hasTakenOver, t.requiredMembers = true, nil
 	t.setProblem("")
 	t.finishTakeover(nil)
 	t.env.After(0, t.shard.advance)
