@@ -113,6 +113,12 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		}
 		s.miss, s.isMiss = found, true
 	}
+	if s.shard.isInOutage() {
+		// Clients retry every second, so an empty batch precedes the costly verification.
+		if _, err := s.handler.forwardBatch(ctx, s.shard.submissions.shard, nil); err != nil {
+			return receipt{}, refusal.SequencerUnavailable.Wrap(err)
+		}
+	}
 	if !s.isVerified {
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
