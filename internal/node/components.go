@@ -63,6 +63,7 @@ type components struct {
 	roots       *roots.Manager
 	submissions *submit.Handler
 
+	congestion     admission.Congestion
 	refusals       *refusal.Writer
 	publicServer   *public.Server
 	publicHandlers public.Handlers
@@ -201,6 +202,7 @@ func (n *node) openSegments(c *components) (err error) {
 		Server:             c.peerServer,
 		Etcd:               c.lock.Etcd(),
 		WriteSet:           c.writeSets,
+		Congestion:         &c.congestion,
 		LockNeverRollsBack: len(n.config.ExternalLock.Endpoints) == 0,
 		WriteSetSize:       n.config.WriteSetSize,
 		GetReplica:         func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
@@ -289,7 +291,6 @@ func (n *node) openPublicAPI(c *components) error {
 		return nil
 	}
 	clients := admission.Identifier{TrustedProxies: n.config.TrustedProxies}
-	congestion := new(admission.Congestion)
 	var reads *read.Handler
 	if n.config.HasRole(topology.RoleRead) {
 		reads = read.NewHandler(read.Options{
@@ -298,7 +299,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Clients:            clients,
 			Refusals:           c.refusals,
 			Registerer:         n.metrics,
-			Congestion:         congestion,
+			Congestion:         &c.congestion,
 			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
 		})
 	}
@@ -313,7 +314,7 @@ func (n *node) openPublicAPI(c *components) error {
 			DescribeShard: c.writeSets.Describe,
 			Tiles:         c.tiles,
 			Clients:       clients,
-			Congestion:    congestion,
+			Congestion:    &c.congestion,
 			Refusals:      c.refusals,
 			Registerer:    n.metrics,
 		})

@@ -24,6 +24,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -94,6 +95,8 @@ type Options struct {
 
 	// RepairBytesPerSecond limits repair traffic in each direction; default 64 MiB.
 	RepairBytesPerSecond int
+	// Congestion, if not nil, slows repair and scrubbing while new entries are delayed.
+	Congestion *admission.Congestion
 	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
 	RepairDelay time.Duration
 	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
@@ -143,7 +146,7 @@ func Open(options Options) (*Store, error) {
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing,
-		RepairBytesPerSecond: cmp.Or(options.RepairBytesPerSecond, defaultRepairBytesPerSecond),
+		RepairBytesPerSecond: cmp.Or(options.RepairBytesPerSecond, defaultRepairBytesPerSecond), Congestion: options.Congestion,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,

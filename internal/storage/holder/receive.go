@@ -46,11 +46,17 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topolog
 	if err == nil {
 		return nil
 	}
+	waitForTile := func(ctx context.Context, content []byte) error {
+		return pacer{s.verifyLimiter, s.options.Congestion}.waitForCongestion(ctx, len(content))
+	}
+	if priority == storagepb.Priority_PRIORITY_SEALING {
+		waitForTile = new(segment.Pacer).WaitForTile
+	}
 	for _, i := range rand.Perm(len(sources)) {
 		download := func(output io.Writer) error {
-			return s.options.Client.Download(ctx, limitTransfer(ctx, output, s.receiveLimiter, priority), sources[i], id, priority)
+			return s.options.Client.Download(ctx, s.limitTransfer(ctx, output, s.receiveLimiter, priority), sources[i], id, priority)
 		}
-		if err = s.installCopy(ctx, id, priority == storagepb.Priority_PRIORITY_SEALING, download); err == nil {
+		if err = s.installCopy(ctx, id, waitForTile, download); err == nil {
 			return nil
 		}
 		err = fmt.Errorf("copy from node %s: %w", sources[i], err)
@@ -72,7 +78,7 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 	if err != nil {
 		return err
 	}
-	err = s.installCopy(ctx, id, false, func(output io.Writer) (err error) {
+	err = s.installCopy(ctx, id, func(ctx context.Context, _ []byte) error { return ctx.Err() }, func(output io.Writer) (err error) {
 		for ; err == nil; message, err = stream.Recv() {
 			if _, err := output.Write(message.GetContent()); err != nil {
 				return err
@@ -95,19 +101,13 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 
 // installCopy stores the file that receive writes, after recomputing its hashes
 // and keys from its entries. It never replaces a copy that has another root.
-func (s *Server) installCopy(ctx context.Context, id segment.ID, isPaced bool, receive func(io.Writer) error) error {
+func (s *Server) installCopy(ctx context.Context, id segment.ID, waitForTile func(context.Context, []byte) error, receive func(io.Writer) error) error {
 	verifyRoot, err := s.newRootVerifier(ctx, id)
 	if err != nil {
 		return err
 	}
 	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
-	var pacer segment.Pacer
-	visitTile := func(_ ct.Tile, content []byte) error {
-		if isPaced {
-			return pacer.WaitForTile(ctx, content)
-		}
-		return ctx.Err()
-	}
+	visitTile := func(_ ct.Tile, content []byte) error { return waitForTile(ctx, content) }
 	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
 		if err := verifyRoot(reader); err != nil {
 			return err

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/peer"
 	"navarretrust.example/tilelog/internal/pki"
@@ -45,6 +46,8 @@ type Options struct {
 	IsSealing func(segment.ID) bool
 	// RepairBytesPerSecond limits repair traffic in each direction.
 	RepairBytesPerSecond int
+	// Congestion, if not nil, slows repair and verification while new entries are delayed.
+	Congestion *admission.Congestion
 }
 
 // Server implements the Segments service.
@@ -123,7 +126,7 @@ func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream
 	if err != nil {
 		return err
 	}
-	output := limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request.GetPriority())
+	output := s.limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request.GetPriority())
 	return convertError(s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
 		_, err := reader.WriteTo(output)
 		return err
