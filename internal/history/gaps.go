@@ -13,6 +13,13 @@ const (
 	stateReceipt
 )
 
+const (
+	// A receipt is late if it trails its timestamp by lateReceiptDelay more than the last one that counted.
+	lateReceiptDelay = 200 * time.Millisecond
+	// lateReceiptWindow bounds the time for which late receipts prolong a gap.
+	lateReceiptWindow = 100 * time.Millisecond
+)
+
 // GapTracker finds the write gaps of one log, whatever the order of its events.
 // It uses one byte per millisecond and 16 per batch. The zero value is ready for use.
 type GapTracker struct {
@@ -56,11 +63,25 @@ func wasLoggedByEarlierAttempt(event *Event, start time.Time) bool {
 	return event.Start > event.FirstStart && int64(event.Receipt.Timestamp) < start.Add(event.Start).UnixMilli()
 }
 
+// markCommits skips the late receipts that interrupt a gap. They can come from a failed
+// sequencer's last batches, which only a load balancer's retry reveals.
+func (tracker *GapTracker) markCommits() {
+	var counted observation
+	var windowEnd time.Duration
+	for i, receipt := range tracker.advances {
+		if i > 0 && receipt.time-tracker.advances[i-1].time > lateReceiptDelay {
+			windowEnd = receipt.time + lateReceiptWindow
+		}
+		delay := receipt.time - counted.time - time.Duration(receipt.value-counted.value)*time.Millisecond
+		if receipt.time >= windowEnd || delay <= lateReceiptDelay {
+			counted, tracker.states[receipt.time.Milliseconds()] = receipt, stateReceipt
+		}
+	}
+}
+
 // VisitGaps calls visit for each gap in time order. start is Header.Start.
 func (tracker *GapTracker) VisitGaps(logName string, start time.Time, visit func(Gap)) {
-	for _, receipt := range tracker.advances {
-		tracker.states[receipt.time.Milliseconds()] = stateReceipt
-	}
+	tracker.markCommits()
 	length := 0
 	for i, state := range tracker.states {
 		if state == statePending {

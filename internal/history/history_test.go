@@ -65,6 +65,29 @@ func TestRetryEndsGapOnlyWithNewEntry(t *testing.T) {
 	}
 }
 
+func TestLateReceiptDoesNotSplitGap(t *testing.T) {
+	start := time.UnixMilli(0)
+	for name, test := range map[string]struct {
+		// Each receipt is its arrival time and its timestamp, in milliseconds.
+		receipts [][2]uint64
+		expected float64
+	}{
+		"last batches of a failed sequencer": {[][2]uint64{{50, 10}, {600, 20}, {620, 30}, {2050, 2010}}, 1.999},
+		"one commit between two failures":    {[][2]uint64{{50, 10}, {600, 560}, {2050, 2010}}, 1.449},
+		"stopped clock":                      {[][2]uint64{{50, 10}, {600, 11}, {750, 12}, {900, 13}, {1050, 14}}, 0.699},
+	} {
+		var tracker GapTracker
+		for _, receipt := range test.receipts {
+			tracker.AddEvent(&Event{Last: true, End: time.Duration(receipt[0]) * time.Millisecond, Receipt: &Receipt{Timestamp: receipt[1]}}, start)
+		}
+		var longest float64
+		tracker.VisitGaps("log", start, func(gap Gap) { longest = max(longest, gap.Seconds) })
+		if longest != test.expected {
+			t.Errorf("%s: the longest gap is %v s, expected %v s", name, longest, test.expected)
+		}
+	}
+}
+
 func TestRunningMaximumNeverOverestimates(t *testing.T) {
 	var maximum runningMaximum
 	maximum.addValue(10, 1)
