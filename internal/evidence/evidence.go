@@ -54,6 +54,7 @@ type shard struct {
 	collector witness.Collector
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
+	takeovers  chan struct{}
 
 	mutex sync.Mutex
 	// known merges every answer so far, so that a halted shard does not resume when
@@ -68,7 +69,7 @@ type shard struct {
 func NewService(options Options) (*Service, error) {
 	s := &Service{options: options, metrics: newMetrics(options.Registerer), shards: map[ct.ShardName]*shard{}}
 	for _, signer := range options.Signers {
-		s.shards[signer.Name] = &shard{sources: map[string]source{}}
+		s.shards[signer.Name] = &shard{sources: map[string]source{}, takeovers: make(chan struct{}, 1)}
 	}
 	for _, configured := range options.Sources.Witnesses {
 		client, err := witness.NewClient(configured)

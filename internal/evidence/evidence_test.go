@@ -85,3 +85,20 @@ func TestStuckSourceLagsAlone(t *testing.T) {
 		require.Empty(t, service.ListLaggingSources())
 	})
 }
+
+func TestNewSequencerPublishesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, sources := newTestService(t)
+		var isSequencer atomic.Bool
+		service.options.IsSequencer = func(ct.ShardName) bool { return isSequencer.Load() }
+		sources["mirror"] = slowSource{}
+		go func() { _ = service.Run(t.Context()) }()
+
+		time.Sleep(publishInterval * 3 / 2)
+		require.Zero(t, testutil.CollectAndCount(service.metrics.lag))
+		isSequencer.Store(true)
+		service.NotifyTakeover(tilestest.Shard)
+		time.Sleep(publishInterval / 10)
+		require.Equal(t, 1, testutil.CollectAndCount(service.metrics.lag))
+	})
+}

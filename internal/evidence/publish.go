@@ -53,12 +53,12 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 // Run publishes each shard while this node is its sequencer, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var shards sync.WaitGroup
-	for name := range s.shards {
+	for name, state := range s.shards {
 		shards.Go(func() {
-			for ticks := time.Tick(publishInterval); wait.Receive(ctx, ticks) && !s.shards[name].hasForked.Load(); {
+			for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
 				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 				if s.options.IsSequencer(name) {
-					s.publishShard(ctx, name, ticks)
+					s.publishShard(ctx, name)
 				}
 			}
 		})
@@ -67,9 +67,17 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
+// NotifyTakeover makes a new sequencer publish at once. It does not block.
+func (s *Service) NotifyTakeover(name ct.ShardName) {
+	select {
+	case s.shards[name].takeovers <- struct{}{}:
+	default:
+	}
+}
+
 // publishShard offers all sources the same checkpoints, so that their cosignatures
 // can be merged. A source that is still busy skips a checkpoint, and delays no other.
-func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-chan time.Time) {
+func (s *Service) publishShard(ctx context.Context, name ct.ShardName) {
 	var attempts sync.WaitGroup
 	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 	defer attempts.Wait()
@@ -89,6 +97,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, ticks <-c
 	}
 	s.shards[name].publishers.Store(&publishers)
 	defer s.shards[name].publishers.Store(nil)
+	ticks := time.Tick(publishInterval)
 	for isActive := true; isActive; isActive = wait.Receive(ctx, ticks) && s.options.IsSequencer(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)

@@ -174,18 +174,19 @@ func (n *node) openWriteSets(c *components) error {
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
 		c.sequencer = sequencer.NewService(sequencer.Options{
-			Name:          n.config.Name,
-			Signers:       n.keys.Signers,
-			WriteSetSize:  n.config.WriteSetSize,
-			FreezeTimes:   n.listFreezeTimes(),
-			Lock:          c.lock.WithHedging(),
-			Transport:     transport,
-			Nodes:         c.registry.ListJoinedNodes,
-			WallClock:     n.options.Now,
-			IsLockLeader:  c.isLockLeader,
-			FetchEvidence: c.fetchEvidence,
-			Registerer:    n.metrics,
-			Logger:        slog.Default(),
+			Name:           n.config.Name,
+			Signers:        n.keys.Signers,
+			WriteSetSize:   n.config.WriteSetSize,
+			FreezeTimes:    n.listFreezeTimes(),
+			Lock:           c.lock.WithHedging(),
+			Transport:      transport,
+			Nodes:          c.registry.ListJoinedNodes,
+			WallClock:      n.options.Now,
+			IsLockLeader:   c.isLockLeader,
+			FetchEvidence:  c.fetchEvidence,
+			NotifyTakeover: c.notifyTakeover,
+			Registerer:     n.metrics,
+			Logger:         slog.Default(),
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

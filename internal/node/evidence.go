@@ -40,3 +40,9 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (ct.
 	}
 	return c.evidence.FetchEvidence(ctx, shard)
 }
+
+func (c *components) notifyTakeover(shard ct.ShardName) {
+	if c.evidence != nil {
+		c.evidence.NotifyTakeover(shard)
+	}
+}

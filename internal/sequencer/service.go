@@ -43,8 +43,10 @@ type Options struct {
 	// FetchEvidence returns the newest verified tree head known outside the
 	// cluster, or zero. It is nil if no source is configured.
 	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
-	Registerer    prometheus.Registerer
-	Logger        *slog.Logger
+	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.
+	NotifyTakeover func(ct.ShardName)
+	Registerer     prometheus.Registerer
+	Logger         *slog.Logger
 }
 
 // Service runs a node's machine.Machine on one goroutine.
@@ -64,9 +66,16 @@ func NewService(options Options) *Service {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize, FreezeTimes: options.FreezeTimes,
-		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.metrics.countTakeover,
+		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
 	})
 	return s
+}
+
+func (s *Service) reportTakeover(name ct.ShardName, cause machine.Cause) {
+	s.metrics.countTakeover(name, cause)
+	if s.options.NotifyTakeover != nil {
+		s.options.NotifyTakeover(name)
+	}
 }
 
 // Run processes events until ctx ends.
