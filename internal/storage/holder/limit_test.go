@@ -1,0 +1,45 @@
+package holder
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+)
+
+func TestTransferRateFollowsReceiptLatency(t *testing.T) {
+	const mebibyte = 1 << 20
+	for name, test := range map[string]struct {
+		priority     storagepb.Priority
+		latency      time.Duration
+		expectedRate float64
+	}{
+		"tolerated delay": {storagepb.Priority_PRIORITY_URGENT, 100 * time.Millisecond, 64},
+		"delay":           {storagepb.Priority_PRIORITY_URGENT, 160 * time.Millisecond, 16},
+		"minimum rate":    {storagepb.Priority_PRIORITY_BACKGROUND, time.Second, 8},
+		"sealing":         {storagepb.Priority_PRIORITY_SEALING, time.Second, 48},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var congestion admission.Congestion
+				congestion.RecordLatency("shard", 10*time.Millisecond)
+				time.Sleep(time.Second)
+				server := NewServer(Options{RepairBytesPerSecond: 64 * mebibyte, Congestion: &congestion})
+				output := server.limitTransfer(t.Context(), io.Discard, server.sendLimiter, test.priority)
+				const chunkCount = 100
+				chunk, start := make([]byte, mebibyte), time.Now()
+				for range chunkCount {
+					congestion.RecordLatency("shard", test.latency)
+					_, err := output.Write(chunk)
+					require.NoError(t, err)
+				}
+				require.InEpsilon(t, test.expectedRate, chunkCount/time.Since(start).Seconds(), 0.02)
+			})
+		})
+	}
+}
