@@ -28,6 +28,7 @@ type batch struct {
 	head     protocol.Head
 	requests []*request
 	length   int
+	cutTime  time.Time
 }
 
 // advanceCommits moves every batch as far as it can go. Each batch passes the
@@ -72,18 +73,6 @@ func (t *term) isBatchDue() bool {
 	return remaining <= 0
 }
 
-// computeBatchInterval doubles BatchInterval while another shard is committing entries.
-// Most of a batch's cost is fixed, so a node that falls behind cuts fewer.
-func (t *term) computeBatchInterval() time.Duration {
-	isCommitting := func(s *shard) bool {
-		return s.term != nil && s.term != t && s.term.unpublishedBytes > batchOverheadBytes
-	}
-	if slices.ContainsFunc(t.machine.shards, isCommitting) {
-		return 2 * t.machine.Limits.BatchInterval
-	}
-	return t.machine.Limits.BatchInterval
-}
-
 // canPipelineBatch reports whether the queue is worth an fsync of its own before
 // the previous batch is durable.
 func (t *term) canPipelineBatch() bool {
@@ -94,7 +83,7 @@ func (t *term) canPipelineBatch() bool {
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
 // the batch is retried until it commits or the term ends.
 func (t *term) cutBatch() {
-	b := &batch{start: t.head.Size, length: batchOverheadBytes}
+	b := &batch{start: t.head.Size, length: batchOverheadBytes, cutTime: t.env.Now()}
 	entriesLength := 0
 	for t.window != nil && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
@@ -218,6 +207,7 @@ func (t *term) releasePublishedBatches() {
 			r.done(r.results, nil)
 		}
 		b.requests, t.published = nil, b.head
+		t.jitter.recordLatency(t.env.Now().Sub(b.cutTime))
 		t.publishedCount++
 		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
 	}

@@ -74,6 +74,7 @@ type term struct {
 	// published, and are retained only for lagging followers.
 	batches        []*batch
 	publishedCount int
+	jitter         latencyJitter
 	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
 	retainedBytes, unpublishedBytes int
 	lastBatchTime                   time.Time
