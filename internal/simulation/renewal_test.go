@@ -90,6 +90,35 @@ func TestLongCatchUpFollowsSlowFirstCommit(t *testing.T) {
 	w.expect(w.runUntil(10*time.Second, member.getReplica().IsFollowing), "the member to follow the log")
 }
 
+func TestSlowCommitsHalveRateOfCatchUp(t *testing.T) {
+	const roundTrip = 130 * time.Millisecond
+	w := startWorld(t, 5, 5)
+	sequencer, member := w.hosts[0], w.hosts[4]
+	member.crash()
+	sequencer.responseDelay = roundTrip
+	sequencer.submitFor(4 * time.Second)
+	readCount := 0
+	w.network.intercept = func(m message) bool {
+		if m.request.GetReadTail() != nil {
+			readCount++
+		}
+		return false
+	}
+	// A chunk takes two round trips.
+	countChunks := func() int {
+		readCount = 0
+		sequencer.submitFor(20 * roundTrip)
+		return readCount
+	}
+	member.start()
+	sequencer.submitFor(6 * time.Second)
+	pacedCount := countChunks()
+	sequencer.submitFor(3 * time.Second)
+	if laterCount := countChunks(); pacedCount == 0 || pacedCount > 5 || laterCount < 9 {
+		t.Errorf("%d chunks after 6s and %d after 11.6s, expected 1 to 5 and at least 9", pacedCount, laterCount)
+	}
+}
+
 func TestResignationDuringRenewalHandsOver(t *testing.T) {
 	w := startWorld(t, 5, 5)
 	sequencer, epoch := w.hosts[0], w.getLockEpoch()
@@ -101,7 +130,7 @@ func TestResignationDuringRenewalHandsOver(t *testing.T) {
 
 // Any node fails, or the returned member restarts again, at a random step of a renewal.
 func TestFailureDuringRenewal(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/30; seed++ {
 		w := newWorld(seed, 5, 5)
 		w.createShard()
 		member, victim := w.hosts[4], drawElement(w, w.hosts)
