@@ -54,8 +54,12 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		}
 	}
 	if required := t.restriction.RequiredHead; !adopted.Covers(required) {
-		return halt(fmt.Sprintf("an operator or outside evidence has a checkpoint of size %d or more, with timestamp %d, that is ahead of every tail",
-			required.Size, required.Timestamp))
+		evidence := fmt.Sprintf("an operator or outside evidence has a checkpoint of size %d or more, with timestamp %d, that is ahead of every tail",
+			required.Size, required.Timestamp)
+		if t.record.RequiredHead != required { // The claim of a renewal carries no restriction.
+			return haltUntilCovered(required, evidence)
+		}
+		return halt(evidence)
 	}
 	if adopted.Membership.HasMajority(reports.IsTrusted) {
 		return nil

@@ -115,7 +115,10 @@ func (s *shard) succeedTerm(previous *term, cause Cause) {
 	s.observe(previous.record.Epoch, previous.record.Head)
 	s.startTerm(cause, done)
 	s.term.record, s.term.isPinned = previous.record, previous.isPinned
-	s.term.inheritedHead, s.term.inheritedWindow = previous.head.TreeHead, previous.window
+	// Unless the adopted tail was committed, a prefetched window may have the keys of a later epoch's tail.
+	if previous.published.Exists() {
+		s.term.inheritedHead, s.term.inheritedWindow = previous.head.TreeHead, previous.window
+	}
 }
 
 func (s *shard) endTerm(cause error) {
