@@ -72,6 +72,10 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 
 // buildPartition indexes the sealed entries [start, end) of partition.
 func (r *replica) buildPartition(ctx context.Context, store *keystore.Store, partition keystore.Partition, start, end ct.TreeSize) error {
+	// Each build also costs fsyncs and a pass over the unsealed entries.
+	if err := r.index.buildPacer.WaitIfCongested(ctx, ct.SegmentSize/2); err != nil {
+		return err
+	}
 	prefixCount := choosePrefixesPerChunk(int(ct.LeafIndex(end).Segment() - ct.LeafIndex(start).Segment()))
 	bounds, warnings := partition.KeyRange(), rate.Sometimes{Interval: warningInterval}
 	return store.Ingest(ctx, partition, start, end, func(writeChunk func([]segment.IndexedKey) error) error {
@@ -143,6 +147,9 @@ func (r *replica) readSegments(ctx context.Context, keyRange segment.KeyRange, s
 					}
 				}
 				mutex.Unlock()
+				if err := r.index.buildPacer.WaitForBudget(ctx, len(keys)); err != nil {
+					return err
+				}
 			}
 			return ctx.Err()
 		})

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/dedup/assignment"
 	"navarretrust.example/tilelog/internal/dedup/deduppb"
@@ -35,6 +36,8 @@ import (
 const (
 	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
 	mergeBytesPerSecond = 48 << 20
+	// buildKeysPerSecond, over all shards, takes about one core. See journal/repair-pacing.md.
+	buildKeysPerSecond = 1_500_000
 	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
 	maxReaders = 512
 	// maxCachedFiles, over all shards, covers the runs that misses read in a shard of 10^9 entries on five nodes.
@@ -83,6 +86,8 @@ type Options struct {
 	Directory string
 	Server    grpc.ServiceRegistrar
 	Segments  Segments
+	// Congestion, if not nil, slows builds while new entries are delayed.
+	Congestion *admission.Congestion
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
 	// Fail is called after an unrecoverable disk error.
@@ -106,6 +111,7 @@ type Index struct {
 	readers                    *semaphore.Weighted
 	fileCache                  *keystore.FileCache
 	mergeLimiter, scrubLimiter *rate.Limiter
+	buildPacer                 admission.Pacer
 }
 
 // New returns an Index and, on a storage node, registers its service.
@@ -121,6 +127,7 @@ func New(options Options) (*Index, error) {
 		largeChunks:  semaphore.NewWeighted(1),
 		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
 		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
+		buildPacer:   admission.Pacer{Limiter: rate.NewLimiter(buildKeysPerSecond, ct.SegmentSize), Congestion: options.Congestion},
 		readers:      semaphore.NewWeighted(maxReaders),
 		fileCache:    keystore.NewFileCache(maxCachedFiles),
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/admission"
 )
 
 // syncIntervalBytes keeps the fsync of a large run from delaying the log's.
@@ -35,8 +37,8 @@ func (s *Store) writeRunFile(ctx context.Context, file vfs.File, id runID, limit
 	dirtyBytes := 0
 	output := writeAtFunc(func(content []byte, offset int64) (int, error) {
 		err := ctx.Err()
-		for remaining := len(content); limiter != nil && remaining > 0 && err == nil; remaining -= limiter.Burst() {
-			err = limiter.WaitN(ctx, min(remaining, limiter.Burst()))
+		if limiter != nil {
+			err = admission.Pacer{Limiter: limiter}.WaitForBudget(ctx, len(content))
 		}
 		if dirtyBytes += len(content); err == nil && dirtyBytes > syncIntervalBytes {
 			dirtyBytes, err = 0, file.SyncData()

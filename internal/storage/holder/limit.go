@@ -25,10 +25,6 @@ const (
 	// that an unrecoverable segment cannot stop all other repair.
 	maxDeferral          = 5 * time.Second
 	deferralPollInterval = 50 * time.Millisecond
-	// Repair slows down with the square of the receipts' excess latency, in units of
-	// toleratedExcessLatency, by at most maxSlowdown. See journal/repair-pacing.md.
-	toleratedExcessLatency = 60 * time.Millisecond
-	maxSlowdown            = 8
 )
 
 // NewLimiter returns a limiter of bytes whose burst is one chunk.
@@ -36,46 +32,27 @@ func NewLimiter(bytesPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), storagepb.MaxChunkBytes)
 }
 
-// pacer divides the rate of limiter by a slowdown while receipts are delayed.
-type pacer struct {
-	limiter *rate.Limiter
-	// congestion is nil for work that is never slowed.
-	congestion *admission.Congestion
-}
-
-// waitForCongestion charges length bytes once for each unit of slowdown above 1.
-func (p pacer) waitForCongestion(ctx context.Context, length int) error {
-	if p.congestion == nil {
-		return ctx.Err()
-	}
-	ratio := p.congestion.GetExcessLatency().Seconds() / toleratedExcessLatency.Seconds()
-	for range int(min(ratio*ratio, maxSlowdown)) - 1 {
-		if err := p.limiter.WaitN(ctx, min(length, p.limiter.Burst())); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (p pacer) limitWriter(ctx context.Context, output io.Writer) io.Writer {
+func limitRate(ctx context.Context, output io.Writer, pacer admission.Pacer) io.Writer {
 	return storagepb.ChunkWriter(func(chunk []byte) error {
-		if err := p.limiter.WaitN(ctx, len(chunk)); err != nil {
+		if err := pacer.WaitForBudget(ctx, len(chunk)); err != nil {
 			return err
 		}
-		if _, err := output.Write(chunk); err != nil {
-			return err
-		}
-		return p.waitForCongestion(ctx, len(chunk))
+		_, err := output.Write(chunk)
+		return err
 	})
+}
+
+func (s *Server) newPacer(limiter *rate.Limiter) admission.Pacer {
+	return admission.Pacer{Limiter: limiter, Congestion: s.options.Congestion}
 }
 
 // limitTransfer applies limiter, except that each transfer of sealing has its own.
 // Sealing is never slowed, because the WAL grows until it completes.
 func (s *Server) limitTransfer(ctx context.Context, output io.Writer, limiter *rate.Limiter, priority storagepb.Priority) io.Writer {
 	if priority == storagepb.Priority_PRIORITY_SEALING {
-		return pacer{limiter: NewLimiter(sealingBytesPerSecond)}.limitWriter(ctx, output)
+		return limitRate(ctx, output, admission.Pacer{Limiter: NewLimiter(sealingBytesPerSecond)})
 	}
-	return pacer{limiter, s.options.Congestion}.limitWriter(ctx, output)
+	return limitRate(ctx, output, s.newPacer(limiter))
 }
 
 // transferQueue admits incoming transfers by priority.

@@ -47,7 +47,7 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topolog
 		return nil
 	}
 	waitForTile := func(ctx context.Context, content []byte) error {
-		return pacer{s.verifyLimiter, s.options.Congestion}.waitForCongestion(ctx, len(content))
+		return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, len(content))
 	}
 	if priority == storagepb.Priority_PRIORITY_SEALING {
 		waitForTile = new(segment.Pacer).WaitForTile

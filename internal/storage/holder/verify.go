@@ -53,7 +53,7 @@ func (s *Server) Verify(ctx context.Context, request *storagepb.VerifyRequest) (
 // id, at the byte rate of limiter. A copy that fails is quarantined.
 func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Limiter) (*storagepb.CopyStatus, error) {
 	return s.confirmCopy(id, func(reader *segment.Reader) error {
-		if _, err := reader.WriteTo(pacer{limiter, s.options.Congestion}.limitWriter(ctx, io.Discard)); err != nil {
+		if _, err := reader.WriteTo(limitRate(ctx, io.Discard, s.newPacer(limiter))); err != nil {
 			return err
 		}
 		verifyRoot, err := s.newRootVerifier(ctx, id)
