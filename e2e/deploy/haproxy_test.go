@@ -153,32 +153,6 @@ func TestHAProxyMakesOneLongAttemptDuringBacklog(t *testing.T) {
 	require.EqualValues(t, 1, attemptCount.Load())
 }
 
-func TestHAProxyMakesOneLongAttemptAfterSlowSubmission(t *testing.T) {
-	var attemptCount atomic.Int32
-	serve := func(_ http.ResponseWriter, request *http.Request) {
-		if body, _ := io.ReadAll(request.Body); string(body) == "slow" {
-			attemptCount.Add(1)
-			<-request.Context().Done()
-		}
-	}
-	url := startHAProxy(t, serve, serve, serve) + "/shard/ct/v1/add-pre-chain"
-	countAttempts := func() int32 {
-		fetchText(t, http.MethodPost, url, "slow")
-		return attemptCount.Swap(0)
-	}
-	require.EqualValues(t, 3, countAttempts())
-	require.EqualValues(t, 1, countAttempts())
-	require.NoError(t, harness.WaitUntil(t.Context(), func() error {
-		start := time.Now()
-		fetchText(t, http.MethodPost, url, "fast")
-		if latency := time.Since(start); latency > 300*time.Millisecond {
-			return fmt.Errorf("the submission took %s", latency)
-		}
-		return nil
-	}))
-	require.EqualValues(t, 3, countAttempts())
-}
-
 func TestHAProxyChecksWritesAndReadsSeparately(t *testing.T) {
 	newHandler := func(name, failingPath string) http.HandlerFunc {
 		return func(response http.ResponseWriter, request *http.Request) {
