@@ -6,6 +6,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/protocol"
+	"navarretrust.example/tilelog/internal/testutil"
 )
 
 // runLoadedSeeds runs a schedule for a fraction of -seeds. Every node receives new entries and recent
@@ -135,4 +136,16 @@ func TestFailedSwapOfPredecessorEndsBothTerms(t *testing.T) {
 	w.expect(sequencer.process.pendingSubmitCount == 0 && w.checker.receiptCount == receiptCount, "refusals of the submission and its duplicate")
 	w.expect(w.checker.lastSigned == signed, "no signature")
 	w.expectRecovery()
+}
+
+// The swap that stores the operator's checkpoint competes with the predecessor's commits.
+func TestRenewalUnderLoadStoresCheckpointThatHaltsIt(t *testing.T) {
+	runLoadedSeeds(t, time.Second, func(w *world) {
+		required := w.checker.lastSigned
+		required.Size, required.Timestamp = 1_000_000, required.Timestamp+1
+		w.expect(w.hosts[0].runRecover(testutil.Must(getSigner().SignCheckpoint(required)).Note) == nil, "no takeover from a working sequencer")
+		w.runUntilRenewalStep()
+		w.runFor(500 * time.Millisecond)
+		w.expectNoSignature()
+	})
 }
