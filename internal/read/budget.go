@@ -25,7 +25,8 @@ const (
 	// maxQueueDelay and fetchTimeout add up to less than the shortest timeout of
 	// a known monitor, 10 s.
 	maxQueueDelay = 6 * time.Second
-	fetchTimeout  = 3 * time.Second
+	// fetchTimeout makes a node that hears no peer refuse a read as soon as a submission.
+	fetchTimeout = 1500 * time.Millisecond
 
 	bandwidthBurstBytes = 4 << 20
 )
