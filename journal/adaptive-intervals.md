@@ -26,9 +26,44 @@ Each figure is one such period: the median second's p50, and the mean busy share
 | Two stopped | 124, 122, 90, 92, 106, 129 | 82, 68, 92, 98, 178 |
 | Two stopped, and three busy loops on a survivor | 201, 240, 213, 149, 149, 152, 127 | 171, 266, 108, 117, 161, 119 |
 
-**Decision.** None is kept. The guess was wrong: all three intervals together saved about 8% of one node's CPU time. They lowered the median period's latency by
+**First decision.** None was kept. The guess was wrong: all three intervals together saved about 8% of one node's CPU time. They lowered the median period's latency by
 about a quarter, but had the worst period in both degraded series, which are the ones that matter. No single change exceeded the noise. They would also add
 an estimated 20 ms where the latency is distance and not queueing, as between zones.
 
 **A failed method.** Steal was first imitated by two real-time busy loops, pinned to two cores. Commits fell to about one a second for as long as they ran,
 probably because the kernel's per-core disk workers starved. With two nodes stopped, that is a third failure, and says nothing about steal.
+
+## Second attempt: a much longer batch interval
+
+That conclusion was too hasty. Half of each machine's busy time was outside the process, in the kernel and the network tunnel, and the intervals above may never have grown far.
+So the same machines and method first tried fixed extremes, to see what the CPU use depends on.
+
+| Change | p50 ms | p99 ms | Busy or stolen, % |
+|---|---|---|---|
+| None: about 480 batches a second | 47, 44, 48 | 116, 88, 106 | 66, 63, 62 |
+| Batch interval of 64 ms | 62, 57, 58 | 109, 101, 100 | 55, 41, 47 |
+| Forwarding interval of 20 ms, and lookup interval of 10 ms | 55, 62, 52 | 127, 152, 102 | 64, 67, 62 |
+| All three | 67, 64, 68 | 119, 108, 115 | 49, 42, 50 |
+| No fsync of the WAL, only as a bound | 38, 29 | 105, 56 | 65, 60 |
+
+| p50 ms by batch interval | 8 or 16 ms | 32 ms | 64 ms |
+|---|---|---|---|
+| No other load | 62, 58, 65 | 50, 58, 57 | 62, 83, 74 |
+| Three busy loops on each machine | 211, 211, 229 | 220, 195, 170 | 156, 189, 144 |
+
+Only the number of batches matters. A long interval saves a quarter of the CPU time, and lowers latency only when CPU time is short.
+
+**Decision.** The interval is six times the mean difference between the latencies of consecutive batches. Queueing raises that and distance does not, which answers the objection about zones.
+It is at most 8 ms for each busy shard, so one shard behaves as before, and it does not apply to a queue of 256 KiB. A sample counts for at most three times the mean plus 1 ms, so one stall changes little.
+No other factor than six was tried.
+
+With one busy loop and two nodes paused every 20 s, the median p50 of the second before a pause was 84 ms in eight periods without the rule, and 67 ms in eight with it.
+
+On one 32-core machine, `tilelog dev --nodes 5` served `tilelog load --rate 3000 --duration 22s` over 8 shards. The commits alternated; the other changes between them concern faults.
+
+| Cores for all five nodes | | 1bcbb7e | 166f85c |
+|---|---|---|---|
+| 20 | p50 ms | 13.8, 14.6, 13.5 | 15.2, 14.0, 14.0 |
+| | p99 ms | 26.6, 29.4, 26.6 | 28.3, 26.6, 27.2 |
+| 4 | p50 ms | 92, 90, 62 | 50, 44, 42 |
+| | p99 ms | 231, 261, 149 | 122, 110, 115 |
