@@ -53,3 +53,19 @@ The same comparison on 32 cores used 8 faults of each kind, and each commit's ow
 
 With the 100 joining nodes on the same machine, p99 had been 78 to 117 ms against 63 to 82 without them. With those nodes
 [on another machine](../docs/scale.md#membership-bursts), the medians do not differ. The shared machine was the likely cause.
+
+## At 6a2d41e
+
+The takeover has since [become shorter](member-return.md), and the measure stricter again. A failed sequencer's last batch has the latest timestamp, so HAProxy's retry could reveal it 600 ms into a gap
+and split that in two. For 100 ms, a receipt is now ignored if it trails its timestamp by 200 ms more than the previous one. Comparing the timestamp with the client's clock was rejected, because clocks are among the faults.
+
+The TLS comparison was repeated with everything on 8 cores of a 32-core machine, and the new client for both.
+
+| Commit | Median gap in a partition, s | Worst gap, s | Lost issuance, s |
+|---|---|---|---|
+| 420242d | 0.65, 0.53, 0.58 | 1.66, 1.08, 0.87 | 0, 0, 0 |
+| 6a2d41e | 0.53, 0.59, 0.59 | 0.85, 0.79, 1.04 | 0, 0, 0 |
+
+That shows no regression, but about three of those cores were idle, so it is a milder shortage than before. The old commit's first run was slightly disturbed.
+
+Three runs of `rolling-restart` failed, with submissions of up to 1.2 s, because they were started by mistake beside a `faults` run on the same cores. Alone, every run passed.

@@ -45,3 +45,9 @@ The test now accepts any segment, and also requires that the node keeps a copy o
 
 `TestNodeIsAddedDrainedAndRemoved` failed in one of three runs on 2 cores. It requires that `status` omits a removed node, but ran `node wait` in the same script.
 While a restored node was still recovering, that command's progress named the removed one. The final status was right. The commands now run separately.
+
+## Two timeouts beside a second cluster
+
+At 166f85c, the end-to-end tests ran beside a loaded five-node cluster and a simulation sweep, at a load average of up to 139 on 8 cores. `TestFailoverUnderLoad` had a write gap of 3.009 s against
+a limit of 3, as a member returned. `TestRandomFaultsOnFiveNodes` was still electing a lock leader 30 s after a cold start. Both passed at 6a2d41e once the machine was idle. Neither test was changed,
+and no cause other than the contention was found.
