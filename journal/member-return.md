@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The check of e5fcb4a](final-check.md) lost 1.31 issuance seconds when two of five nodes returned: all eight shards began a new epoch, and each stopped
+[The check of e5fcb4a](promise-check-e5fcb4a.md) lost 1.31 issuance seconds when two of five nodes returned: all eight shards began a new epoch, and each stopped
 for 0.6 to 1.05 s. Its longest gap was 1.40 s against a limit of 1.5 s. While a cold start waited for a lost member, refusals took up to 3.8 s.
 
 ## The return
