@@ -51,3 +51,8 @@ While a restored node was still recovering, that command's progress named the re
 At 166f85c, the end-to-end tests ran beside a loaded five-node cluster and a simulation sweep, at a load average of up to 139 on 8 cores. `TestFailoverUnderLoad` had a write gap of 3.009 s against
 a limit of 3, as a member returned. `TestRandomFaultsOnFiveNodes` was still electing a lock leader 30 s after a cold start. Both passed at 6a2d41e once the machine was idle. Neither test was changed,
 and no cause other than the contention was found.
+
+## A reused port
+
+`TestKeyFence` failed once with "the source still listens". It closed a listener, and needed that port to refuse connections for seconds, while other packages' tests bound port 0.
+One of them was probably assigned it. The test now keeps an accepted connection open, which reserves the port. Its assertions are unchanged.

@@ -118,6 +118,10 @@ func TestKeyFence(t *testing.T) {
 	_, err = applyFence(keyFile, log.Checkpoint.Note)
 	require.ErrorContains(t, err, "still listens")
 	require.FileExists(t, keyFile)
+	// The fence's connection keeps the port in use, so that no concurrent test is assigned it.
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
 	require.NoError(t, listener.Close())
 	_, err = applyFence(otherKeyFile, log.Checkpoint.Note)
 	require.ErrorContains(t, err, "is not the key")
