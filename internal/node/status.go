@@ -57,6 +57,9 @@ func (n *node) reportState(ctx context.Context, c *components) {
 		elapsed := time.Since(lastReady)
 		interval := min(recoveringPollInterval+elapsed/50, readyPollInterval)
 		if state == topology.StateReady {
+			if c.publicServer != nil {
+				c.publicServer.EndStartup()
+			}
 			if !isReadyLogged {
 				slog.Info("node is ready", "after", elapsed.Round(time.Millisecond))
 			}

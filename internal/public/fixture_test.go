@@ -112,6 +112,8 @@ func (b *backend) Submit(ctx context.Context, _ ct.ShardName, submissions []sequ
 	return results, nil
 }
 
+func (*backend) IsInOutage(ct.ShardName) bool { return false }
+
 func (b *backend) describeShard(ctx context.Context, name ct.ShardName) (description writeset.Description, err error) {
 	description.Checkpoint, err = b.ReadCheckpoint(ctx, name)
 	if modify := b.modifyDescription.Load(); modify != nil {
@@ -146,6 +148,7 @@ func newFixture(test testing.TB) *fixture { return newProtocolFixture(test, plai
 func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler) *fixture {
 	f, handlers := newStartingFixture(test, protocol, routes)
 	f.server.SetHandlers(handlers)
+	f.server.EndStartup()
 	return f
 }
 

@@ -147,10 +147,7 @@ type http1Response struct {
 	header   http.Header
 }
 
-var (
-	_ read.DeferredWriter = (*http1Response)(nil)
-	_ submit.HeaderTimer  = (*http1Response)(nil)
-)
+var _ read.DeferredWriter = (*http1Response)(nil)
 
 var http1Responses = sync.Pool{New: func() any { return &http1Response{header: http.Header{}} }}
 
@@ -195,8 +192,8 @@ func (r *http1Response) GetSocket() (connection *net.TCPConn, isEncrypted bool) 
 	return getSocket(r.exchange.Conn()).TCPConn, r.exchange.IsTLS()
 }
 
-// GetHeaderTime must precede SetReadDeadline.
-func (r *http1Response) GetHeaderTime() time.Time {
+// getHeaderTime must precede SetReadDeadline.
+func (r *http1Response) getHeaderTime() time.Time {
 	return getSocket(r.exchange.Conn()).getReadDeadline().Add(-submit.BodyTimeout)
 }
 

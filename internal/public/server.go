@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -64,7 +65,7 @@ type Server struct {
 
 // NewServer returns a server that is not yet listening. It may serve before SetHandlers.
 func NewServer(refusals *refusal.Writer) *Server {
-	s := &Server{router: router{refusals: refusals, started: make(chan struct{})}, connections: newConnectionTracker(refusals, maxConnections)}
+	s := &Server{router: router{refusals: refusals, handlersSet: make(chan struct{})}, connections: newConnectionTracker(refusals, maxConnections)}
 	// Failed TLS handshakes are routine on a public listener.
 	logger := slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
 	s.http1 = s.newHTTP1Server(logger)
@@ -115,13 +116,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 type router struct {
 	Handlers
 	refusals *refusal.Writer
-	// Closing started publishes Handlers.
-	started chan struct{}
+	// Closing handlersSet publishes Handlers, and precedes isStarted.
+	handlersSet chan struct{}
+	isStarted   atomic.Bool
 }
 
 func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	allowAnyOrigin(response)
-	response, err := r.awaitHandlers(response)
+	timing, err := r.awaitHandlers(getHeaderTime(response))
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
 		return
@@ -143,9 +145,9 @@ func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	case fullPath == "/health/read":
 		r.serveHealth(response, request, r.Read.CheckHealth)
 	case isSubmission:
-		r.Submit.ServeShard(response, request, ct.ShardName(shard), path)
+		r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
-		r.Read.ServeShard(response, request, ct.ShardName(shard), path)
+		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/refusal"
-	"navarretrust.example/tilelog/internal/submit"
 	"navarretrust.example/tilelog/internal/testutil"
 )
 
@@ -144,7 +143,7 @@ func TestHTTP1HandlerReceivesForwardedHopsAndHeaderTime(t *testing.T) {
 	t.Parallel()
 	const bodyDelay = 700 * time.Millisecond
 	f := newProtocolFixture(t, plainHTTP1, map[string]http.Handler{"/test": http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		fmt.Fprint(response, request.Header["X-Forwarded-For"], time.Since(response.(submit.HeaderTimer).GetHeaderTime()) >= bodyDelay)
+		fmt.Fprint(response, request.Header["X-Forwarded-For"], time.Since(getHeaderTime(response)) >= bodyDelay)
 	})})
 	connection := f.sendRaw("POST /test HTTP/1.1\r\nHost: log\r\nx-forwarded-for: a, b\r\nX-Forwarded-For: c\r\n" +
 		"Connection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")

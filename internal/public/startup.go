@@ -4,49 +4,52 @@ import (
 	"net/http"
 	"time"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/refusal"
-	"navarretrust.example/tilelog/internal/submit"
 )
 
-// maxStartupWait leaves a submission the time for one commit.
-const maxStartupWait = submit.BodyTimeout - 250*time.Millisecond
+// journal/startup-requests.md explains these values.
+const (
+	// startupHoldTimeout leaves room within 2 s for a retransmitted SYN or for a retry,
+	// each of which costs a client 1 s.
+	startupHoldTimeout = 500 * time.Millisecond
+	// maxStartupDuration counts from SetHandlers. A node that refills its disk serves
+	// normally long before it is ready.
+	maxStartupDuration = 10 * time.Second
+)
 
 var errStarting = refusal.Unavailable.Errorf("the node is starting")
 
-// SetHandlers ends the startup. It must be called at most once.
+// SetHandlers releases the held requests. It must be called at most once.
 func (s *Server) SetHandlers(handlers Handlers) {
 	s.router.Handlers = handlers
-	close(s.router.started)
+	close(s.router.handlersSet)
+	time.AfterFunc(maxStartupDuration, s.EndStartup)
 }
 
-// awaitHandlers holds a request that precedes SetHandlers. The returned writer makes
-// the wait count against a submission's time limit.
-func (r *router) awaitHandlers(response http.ResponseWriter) (http.ResponseWriter, error) {
-	select {
-	case <-r.started:
-		return response, nil
-	default:
+// EndStartup gives later requests the whole admission.HoldTimeout. It must follow SetHandlers.
+func (s *Server) EndStartup() { s.router.isStarted.Store(true) }
+
+// awaitHandlers sets a request's deadline, and holds a request that precedes SetHandlers.
+func (r *router) awaitHandlers(headerTime time.Time) (admission.Timing, error) {
+	if r.isStarted.Load() {
+		return admission.Timing{HeaderTime: headerTime, Deadline: headerTime.Add(admission.HoldTimeout)}, nil
 	}
-	headerTime := time.Now()
-	if timer, ok := response.(submit.HeaderTimer); ok {
-		headerTime = timer.GetHeaderTime()
-	} else {
-		response = heldResponse{response, headerTime}
-	}
+	timing := admission.Timing{HeaderTime: headerTime, Deadline: headerTime.Add(startupHoldTimeout)}
 	select {
-	case <-r.started:
-		if time.Since(headerTime) < maxStartupWait {
-			return response, nil
+	case <-r.handlersSet:
+		if time.Now().Before(timing.Deadline) {
+			return timing, nil
 		}
-	case <-time.After(maxStartupWait - time.Since(headerTime)):
+	case <-time.After(time.Until(timing.Deadline)):
 	}
-	return response, errStarting
+	return admission.Timing{}, errStarting
 }
 
-type heldResponse struct {
-	http.ResponseWriter
-	headerTime time.Time
+// getHeaderTime accounts for fasthttp, which calls the handler only once the body begins.
+func getHeaderTime(response http.ResponseWriter) time.Time {
+	if http1, ok := response.(*http1Response); ok {
+		return http1.getHeaderTime()
+	}
+	return time.Now()
 }
-
-func (r heldResponse) GetHeaderTime() time.Time    { return r.headerTime }
-func (r heldResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }

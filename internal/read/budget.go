@@ -22,11 +22,9 @@ const (
 	pauseFactor = 16
 	minPause    = time.Millisecond
 
-	// maxQueueDelay and fetchTimeout add up to less than the shortest timeout of
+	// maxQueueDelay and admission.HoldTimeout add up to less than the shortest timeout of
 	// a known monitor, 10 s.
 	maxQueueDelay = 6 * time.Second
-	// fetchTimeout makes a node that hears no peer refuse a read as soon as a submission.
-	fetchTimeout = 1500 * time.Millisecond
 
 	bandwidthBurstBytes = 4 << 20
 )
@@ -54,8 +52,11 @@ func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) (recen
 		&budget{admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/4), maxQueueDelay), maxConversionPause, bandwidth, congestion}
 }
 
-func (b *budget) runRequest(ctx context.Context, client admission.Client, produce func(context.Context) (resource, error)) (result resource, err error) {
-	if err := b.queue.Acquire(ctx, 0, client); err != nil {
+// runRequest extends q.deadline by the time in the queue. Under overload, every request
+// would otherwise get its slot too late to finish.
+func (b *budget) runRequest(q query, produce func(context.Context) (resource, error)) (result resource, err error) {
+	enqueueTime := time.Now()
+	if err := b.queue.Acquire(q.clientContext, 0, q.client); err != nil {
 		return resource{}, err
 	}
 	defer func() {
@@ -66,7 +67,7 @@ func (b *budget) runRequest(ctx context.Context, client admission.Client, produc
 		}
 	}()
 	// A disconnect must not free the slot while the work that it began continues.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetchTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), q.deadline.Add(time.Since(enqueueTime)))
 	defer cancel()
 	return produce(ctx)
 }

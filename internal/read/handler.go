@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -99,6 +100,10 @@ type query struct {
 	path     string
 	rawQuery string
 	client   admission.Client
+	// clientContext ends only when the client disconnects.
+	clientContext context.Context
+	// deadline covers all of the request's waits for other nodes and for disks.
+	deadline time.Time
 }
 
 // resource is a successful response.
@@ -176,7 +181,7 @@ func findRoute(path string) route {
 }
 
 // ServeShard answers a request for path, which is relative to the shard's prefix.
-func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, shard ct.ShardName, path string) {
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, shard ct.ShardName, path string, timing admission.Timing) {
 	matched := findRoute(path)
 	if h.shards[shard] == nil {
 		h.refusals.Write(response, matched.endpoint, refusal.NewUnknownShard(shard))
@@ -186,7 +191,9 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 		h.refusals.Write(response, matched.endpoint, err)
 		return
 	}
-	result, err := matched.serve(h, request.Context(), query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request)})
+	ctx, cancel := context.WithDeadline(request.Context(), timing.Deadline)
+	defer cancel()
+	result, err := matched.serve(h, ctx, query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request), request.Context(), timing.Deadline})
 	if err != nil {
 		h.refusals.Write(response, matched.endpoint, classifyError(err))
 		return
@@ -242,7 +249,7 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 	} else if tile.Kind == ct.DataTile && tile.Width < ct.TileWidth {
 		tileBudget = h.conversion
 	}
-	return tileBudget.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	return tileBudget.runRequest(q, func(ctx context.Context) (resource, error) {
 		buffer := tileBuffers.Get().(*[]byte)
 		if cached := h.tiles.ReadCachedTile(q.shard, tile, *buffer); cached.Content != nil {
 			*buffer = cached.Content
@@ -259,8 +266,8 @@ func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	body, err := h.namesTiles.Get(ctx, namesKey{q.shard, tile}, func() ([]byte, error) {
-		result, err := h.conversion.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	body, err := h.namesTiles.Get(q.clientContext, namesKey{q.shard, tile}, func() ([]byte, error) {
+		result, err := h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
 			content, err := h.tiles.ReadUncompressed(ctx, q.shard, tile)
 			if err != nil {
 				return resource{}, err
@@ -282,12 +289,12 @@ func (h *Handler) resolveTile(ctx context.Context, q query, path string) (ct.Til
 	return tile, h.tiles.CheckExistence(ctx, q.shard, tile)
 }
 
-func (h *Handler) getIssuer(ctx context.Context, q query) (resource, error) {
+func (h *Handler) getIssuer(_ context.Context, q query) (resource, error) {
 	fingerprint, err := ct.ParseIssuerPath(q.path)
 	if err != nil {
 		return resource{}, refusal.MalformedRequest.Wrap(err)
 	}
-	return h.recent.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	return h.recent.runRequest(q, func(ctx context.Context) (resource, error) {
 		der, err := h.tiles.ReadIssuer(ctx, q.shard, fingerprint)
 		return resource{body: der, header: issuerHeader}, err
 	})

@@ -67,12 +67,12 @@ func extractSignature(checkpoint ct.Checkpoint, origin string) ([]byte, error) {
 	return signature[keyIDAndTimestampLength:], nil
 }
 
-func (h *Handler) getSTHConsistency(ctx context.Context, q query) (resource, error) {
+func (h *Handler) getSTHConsistency(_ context.Context, q query) (resource, error) {
 	first, second, err := parseOrderedParameters(q.rawQuery, "first", "second")
 	if err != nil {
 		return resource{}, err
 	}
-	return h.bulk.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	return h.bulk.runRequest(q, func(ctx context.Context) (resource, error) {
 		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(second))
 		if err != nil {
 			return resource{}, classifyRangeError(err)
@@ -104,7 +104,7 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 			return resource{}, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)
 		}
 	}
-	return h.conversion.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
 		entries, err := h.readEntries(ctx, q.shard, start, end)
 		if err != nil {
 			return resource{}, err
@@ -113,7 +113,7 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 	})
 }
 
-func (h *Handler) getEntryAndProof(ctx context.Context, q query) (resource, error) {
+func (h *Handler) getEntryAndProof(_ context.Context, q query) (resource, error) {
 	index, size, err := parseOrderedParameters(q.rawQuery, "leaf_index", "tree_size")
 	if err != nil {
 		return resource{}, err
@@ -121,7 +121,7 @@ func (h *Handler) getEntryAndProof(ctx context.Context, q query) (resource, erro
 	if index == size {
 		return resource{}, refusal.MalformedRequest.Errorf("leaf_index %d must be less than tree_size %d", index, size)
 	}
-	return h.conversion.runRequest(ctx, q.client, func(ctx context.Context) (resource, error) {
+	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
 		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(size))
 		if err != nil {
 			return resource{}, classifyRangeError(err)

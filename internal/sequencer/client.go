@@ -50,10 +50,10 @@ const (
 	outageProbeTimeout  = 250 * time.Millisecond
 )
 
-var errTakeover = errors.New("a takeover is in progress")
-
-// ErrOutage says that waiting for the sequencer is pointless. A later call may succeed.
-var ErrOutage = fmt.Errorf("no sequencer has answered for over %v", maxFailoverDuration)
+var (
+	errTakeover = errors.New("a takeover is in progress")
+	errOutage   = fmt.Errorf("no sequencer has answered for over %v", maxFailoverDuration)
+)
 
 // probeFailures has the times of a shard's first and last failed probe since it last answered a submission.
 type probeFailures struct{ firstTime, lastTime time.Time }
@@ -112,27 +112,36 @@ func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []S
 	return c.submitTo(ctx, target, shard, submissions)
 }
 
+// IsInOutage reports whether shard has lacked a sequencer for longer than a failover
+// takes, so that waiting for one is pointless. A later Submit may succeed.
+func (c *Client) IsInOutage(shard ct.ShardName) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := c.failures[shard]
+	return c.sequencers[shard] == "" && failures.isCurrent(time.Now()) && failures.lastTime.Sub(failures.firstTime) > maxFailoverDuration
+}
+
 // awaitSequencer returns the known sequencer, or waits until one answers an empty
 // request. All callers share those probes, so an outage causes no retransmissions.
 func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
 	var probeErr error
 	for !errors.Is(probeErr, writeset.ErrNotCreated) {
 		c.mutex.Lock()
-		target, failures := c.sequencers[shard], c.failures[shard]
+		target := c.sequencers[shard]
 		c.mutex.Unlock()
 		if target != "" {
 			return target, nil
 		}
 		var timeout <-chan time.Time
-		if failures.isCurrent(time.Now()) && failures.lastTime.Sub(failures.firstTime) > maxFailoverDuration {
+		if c.IsInOutage(shard) {
 			if probeErr != nil {
-				return "", fmt.Errorf("%w: %w", ErrOutage, probeErr)
+				return "", fmt.Errorf("%w: %w", errOutage, probeErr)
 			}
 			timeout = time.After(outageProbeTimeout)
 		}
 		select {
 		case <-timeout:
-			return "", ErrOutage
+			return "", errOutage
 		case probe := <-c.probes.DoChan(string(shard), func() (any, error) { return nil, c.probeSequencer(shard) }):
 			probeErr = probe.Err
 		case <-ctx.Done():

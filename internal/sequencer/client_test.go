@@ -67,14 +67,16 @@ func TestSubmitWaitsOnlyDuringFailover(t *testing.T) {
 			// An idle period separates two outages.
 			for range 2 {
 				duration, err := measureSubmit()
-				require.NotErrorIs(t, err, ErrOutage)
+				require.NotErrorIs(t, err, errOutage)
 				require.Equal(t, maxFailoverDuration, duration)
+				require.False(t, client.IsInOutage("shard"))
 				_, err = measureSubmit()
-				require.ErrorIs(t, err, ErrOutage)
+				require.ErrorIs(t, err, errOutage)
 				time.Sleep(time.Second)
 				duration, err = measureSubmit()
-				require.ErrorIs(t, err, ErrOutage)
+				require.ErrorIs(t, err, errOutage)
 				require.Equal(t, maxOutageWait, duration)
+				require.True(t, client.IsInOutage("shard"))
 				time.Sleep(time.Minute)
 			}
 		})

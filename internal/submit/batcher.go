@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
 )
 
@@ -95,7 +96,7 @@ func (b *batcher[Item, Result]) sendBatch(pending *batch[Item, Result], sendAt t
 	b.lastSentAt, b.lastLength = time.Now(), len(pending.items)
 	b.mutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(context.Background(), holdTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), admission.HoldTimeout)
 	defer cancel()
 	pending.results, pending.err = b.send(ctx, b.shard, pending.items)
 	if pending.err == nil && len(pending.results) != len(pending.items) {

@@ -2,10 +2,8 @@ package submit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
@@ -26,7 +24,6 @@ type forwardResult struct {
 // signing each in its request's goroutine. See journal/speed.md.
 func (h *Handler) forwardBatch(ctx context.Context, name ct.ShardName, submissions []sequencer.Submission) ([]forwardResult, error) {
 	answers, err := h.sequencer.Submit(ctx, name, submissions)
-	h.shards[name].recordOutage(err)
 	if err != nil {
 		return nil, err
 	}
@@ -45,20 +42,6 @@ func (h *Handler) forwardBatch(ctx context.Context, name ct.ShardName, submissio
 		h.signReceipts(h.shards[name].Signer, receipts)
 	}
 	return results, nil
-}
-
-func (s *shardState) recordOutage(err error) {
-	var outageTime *time.Time
-	if errors.Is(err, sequencer.ErrOutage) {
-		outageTime = new(time.Now())
-	}
-	s.outageTime.Store(outageTime)
-}
-
-// isInOutage reports whether the shard has lacked a sequencer for longer than a failover takes.
-func (s *shardState) isInOutage() bool {
-	outageTime := s.outageTime.Load()
-	return outageTime != nil && time.Since(*outageTime) < holdTimeout
 }
 
 // signReceipts ignores errors: the request of an unsigned receipt signs it, and reports a failure.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/admission"
 	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/sequencer"
 	"navarretrust.example/tilelog/internal/testutil"
@@ -19,6 +20,8 @@ type fixedSequencer []sequencer.Result
 func (s fixedSequencer) Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error) {
 	return s, nil
 }
+
+func (fixedSequencer) IsInOutage(ct.ShardName) bool { return false }
 
 func TestForwardBatchSignsExactlyTheCommittedEntries(t *testing.T) {
 	newLeaf := func(i int) ct.Leaf { return testutil.Must((&ct.Entry{Certificate: []byte{byte(i)}}).Encode()) }
@@ -45,20 +48,22 @@ func TestForwardBatchSignsExactlyTheCommittedEntries(t *testing.T) {
 	require.Error(t, err)
 }
 
-type failingSequencer struct{ err error }
+type failingSequencer struct{ isInOutage bool }
 
 func (s failingSequencer) Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error) {
-	return nil, s.err
+	return nil, errTakeover
 }
 
+func (s failingSequencer) IsInOutage(ct.ShardName) bool { return s.isInOutage }
+
 func TestSubmissionIsHeldUnlessShardIsInOutage(t *testing.T) {
-	for sequencerErr, expectedDuration := range map[error]time.Duration{errTakeover: holdTimeout, sequencer.ErrOutage: 0} {
+	for isInOutage, expectedDuration := range map[bool]time.Duration{false: admission.HoldTimeout, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			shard := &shardState{}
-			h := &Handler{sequencer: failingSequencer{sequencerErr}, shards: map[ct.ShardName]*shardState{"": shard}}
+			shard := &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}}
+			h := &Handler{sequencer: failingSequencer{isInOutage}}
 			shard.submissions.send = h.forwardBatch
 			pending := submission{handler: h, shard: shard, clientContext: t.Context(), isMiss: true, isVerified: true}
-			ctx, cancel := context.WithTimeout(t.Context(), holdTimeout)
+			ctx, cancel := context.WithTimeout(t.Context(), admission.HoldTimeout)
 			defer cancel()
 			startTime := time.Now()
 			_, err := pending.logWithRetries(ctx)

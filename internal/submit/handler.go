@@ -25,19 +25,8 @@ import (
 	"navarretrust.example/tilelog/internal/writeset"
 )
 
-// holdTimeout bounds everything from the request's header to signing, including
-// retries across a takeover. With maxSigningDelay it stays under 2 s, after which
-// a CA has chosen another log.
-const holdTimeout = 1500 * time.Millisecond
-
 // BodyTimeout is the time after a request's header within which its body must arrive.
-const BodyTimeout = holdTimeout
-
-// HeaderTimer is the http.ResponseWriter of a server that may wait for the body
-// before it calls the handler.
-type HeaderTimer interface {
-	GetHeaderTime() time.Time
-}
+const BodyTimeout = admission.HoldTimeout
 
 const (
 	endpointPrefix  = "ct/v1/"
@@ -57,6 +46,7 @@ type Index interface {
 // Sequencer is the part of *sequencer.Client that a Handler uses.
 type Sequencer interface {
 	Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error)
+	IsInOutage(ct.ShardName) bool
 }
 
 // Shard is one shard's key and acceptance policy.
@@ -111,8 +101,6 @@ type shardState struct {
 	submissions  batcher[sequencer.Submission, forwardResult]
 	progress     progress
 	reachability reachability
-	// outageTime is when the last batch ended with sequencer.ErrOutage, or nil if it did not.
-	outageTime atomic.Pointer[time.Time]
 }
 
 // NewHandler registers the handler's metrics.
@@ -153,7 +141,7 @@ func IsEndpoint(path string) bool {
 }
 
 // ServeShard answers a request for path, which must satisfy IsEndpoint.
-func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string) {
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) {
 	var err error
 	switch shard := h.shards[name]; {
 	case shard == nil:
@@ -161,7 +149,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	case path == getRootsPath:
 		err = h.serveRoots(response, request)
 	default:
-		err = h.serveSubmission(response, request, shard, path == addPreChainPath)
+		err = h.serveSubmission(response, request, shard, path == addPreChainPath, timing)
 	}
 	if err == nil {
 		return
@@ -172,23 +160,19 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
 }
 
-func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, shard *shardState, isPrecertificate bool) error {
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, shard *shardState, isPrecertificate bool, timing admission.Timing) error {
 	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
 		return err
 	}
-	start := time.Now()
-	if timer, ok := response.(HeaderTimer); ok {
-		start = timer.GetHeaderTime()
-	}
-	deadline := start.Add(holdTimeout)
-	// The deadline also bounds the server's draining of a refused request's body.
-	if err := http.NewResponseController(response).SetReadDeadline(deadline); err != nil {
+	bodyDeadline := timing.HeaderTime.Add(BodyTimeout)
+	// bodyDeadline also bounds the server's draining of a refused request's body.
+	if err := http.NewResponseController(response).SetReadDeadline(bodyDeadline); err != nil {
 		return err
 	}
 	client := h.clients.IdentifyClient(request)
 	reservation := h.memory.NewReservation(client)
 	defer reservation.Release()
-	certificates, err := readChain(request, deadline, &reservation)
+	certificates, err := readChain(request, bodyDeadline, &reservation)
 	if err != nil {
 		return err
 	}
@@ -198,21 +182,21 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	}
 	pending := submission{
 		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed,
-		priority: selectPriority(isPrecertificate, start.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
+		priority: selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
 	}
 	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {
 		return err
 	}
 	// A disconnect does not cancel ctx, so that the reservation covers the entry for
 	// as long as a batch retains it.
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
 	defer cancel()
 	receipt, err := pending.obtainReceipt(ctx)
 	if err != nil {
 		return err
 	}
 	writeReceipt(response, shard.Signer.ID, receipt)
-	latency := time.Since(start)
+	latency := time.Since(timing.HeaderTime)
 	if !receipt.isDuplicate {
 		h.congestion.RecordLatency(shard.Signer.Name, latency)
 	}

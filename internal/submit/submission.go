@@ -74,7 +74,7 @@ func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		logged, err := s.logOnce(ctx)
-		if err == nil || !isRetryable(err) || s.shard.isInOutage() {
+		if err == nil || !isRetryable(err) || s.handler.sequencer.IsInOutage(s.shard.Signer.Name) {
 			return logged, err
 		}
 		if !wait.Sleep(ctx, delay) {
@@ -113,9 +113,9 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		}
 		s.miss, s.isMiss = found, true
 	}
-	if s.shard.isInOutage() {
+	if name := s.shard.Signer.Name; s.handler.sequencer.IsInOutage(name) {
 		// Clients retry every second, so an empty batch precedes the costly verification.
-		if _, err := s.handler.forwardBatch(ctx, s.shard.submissions.shard, nil); err != nil {
+		if _, err := s.handler.sequencer.Submit(ctx, name, nil); err != nil {
 			return receipt{}, refusal.SequencerUnavailable.Wrap(err)
 		}
 	}
