@@ -13,9 +13,9 @@ import (
 
 const (
 	// heartbeatTimeout is the heartbeat age at which a member reports the
-	// sequencer missing. silenceTimeout replaces it if the sequencer's node has not
-	// answered the standby's own poll for as long, and crashTimeout once those polls
-	// fail, as they do at once after a crash. See journal/write-gap.md.
+	// sequencer missing. It is one poll less than silenceTimeout if the sequencer's node has not
+	// answered the standby's own poll for silenceTimeout, and crashTimeout once those polls
+	// fail, as they do at once after a crash. See journal/write-gap.md and journal/failure-detection.md.
 	heartbeatTimeout = 700 * time.Millisecond
 	silenceTimeout   = 400 * time.Millisecond
 	crashTimeout     = 250 * time.Millisecond
@@ -102,7 +102,8 @@ func (s *shard) isSequencerMissing() bool {
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
 	} else if isOwnerSilent {
-		timeout = silenceTimeout
+		// A report is up to one poll old, and a node that only sends delivers one more heartbeat.
+		timeout = silenceTimeout - pollInterval
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)
@@ -182,11 +183,12 @@ func (s *shard) recordFailure(t *term) {
 }
 
 // refreshHint reads the lock while no majority of the last known write set has a
-// sequencer, because the write set may have moved. After a fork, it keeps the reason
-// in the lock.
+// sequencer, because the write set may have moved, and one poll before the sequencer's node
+// counts as silent. After a fork, it keeps the reason in the lock.
 func (s *shard) refreshHint() {
 	const hintInterval = 500 * time.Millisecond
-	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && !s.hasWorkingSequencer()
+	isOwnerSuspected := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout-pollInterval)
+	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && (isOwnerSuspected || !s.hasWorkingSequencer())
 	if !isNeeded && s.term == nil {
 		s.readStartTime = time.Time{} // A read that has failed is not repeated.
 	}
