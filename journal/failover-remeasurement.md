@@ -69,3 +69,14 @@ The TLS comparison was repeated with everything on 8 cores of a 32-core machine,
 That shows no regression, but about three of those cores were idle, so it is a milder shortage than before. The old commit's first run was slightly disturbed.
 
 Three runs of `rolling-restart` failed, with submissions of up to 1.2 s, because they were started by mistake beside a `faults` run on the same cores. Alone, every run passed.
+
+## At 7625dee
+
+After [the earlier detection](failure-detection.md), the three runs of 60 faults were repeated once each. Cells give the worst write gap in seconds.
+
+| Commit | Surviving nodes | TLS | TLS and evidence |
+|---|---|---|---|
+| 6a2d41e | 0.75 | 1.63 | 1.11 |
+| 7625dee | 0.75 | 1.29 | 1.10 |
+
+The versions did not alternate, and the change saves at most 0.1 s. So this does not show that a gap of over 1.5 s with TLS is gone.

@@ -68,7 +68,17 @@ In the simulation, each call to or from the sequencer was delayed by a random ti
 | Lock elections | 10, 3 | 5, 3 | 3 |
 | Longest write gap, s | 3.5, 2.9 | 5.2, 5.0 | 1.8 |
 
-**All five runs fail that command's check,** which [passed earlier](overlapping-failures.md#starvation) in this setting. Whether the host or an intervening commit is the cause is unknown.
+**All five runs fail that command's check,** which [passed earlier](overlapping-failures.md#starvation) in this setting.
+Runs of 120 s followed, each alone on the machine, with the last two versions alternating. Every history passed.
+
+| | 420242d | 1bcbb7e | Before | After |
+|---|---|---|---|---|
+| Five nodes: epoch changes of the loaded shard | 1 | 1 | 0, 1, 0 | 1, 1, 2 |
+| Lock elections | 7 | 4 | 3, 8, 1 | 1, 6, 2 |
+| Longest write gap, s | 6.4 | 3.4 | 3.7, 3.6, 3.6 | 3.0, 4.0, 6.3 |
+| Three nodes, the default | | | Passes | Passes |
+
+Commit 420242d passed earlier and fails now, so the host or an unrecorded setting differs; no later commit caused the failure. Each node has 0.4 cores here, and the failure is not fixed.
 
 On the real machines, 16 busy loops ran on every server for 38 s, with the versions alternating. There were 8, 19 and 14 such takeovers before, and 3, 5 and 10 after.
 Both versions fell under about 500 receipts/s, with gaps of tens of seconds. The client's backlog carried over between runs, so this shows only that there was no large increase.

@@ -54,5 +54,6 @@ A tile read had two timeouts in sequence: 1 s for the check of its existence, an
 A read that had waited in the router got both timeouts in full too.
 
 The router now gives every request one deadline, and one test covers every read endpoint. In four partitions on the same machines, the slowest tile read took 1.57 s.
+The extra timer costs less than the noise: alternating runs of `stress bulk-read` served 1.07, 1.19 and 0.81 million entries per CPU-second, against 0.97, 0.94 and 0.89.
 
 Time in a read queue extends the deadline. Otherwise an overloaded queue would grant each slot just before the deadline, and no fetch would finish. A queued read can therefore still take over 2 s.
