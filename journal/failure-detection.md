@@ -2,7 +2,7 @@
 
 ## Problem
 
-In [the soak of 6a2d41e](final-check.md), the median write gap was 0.70 s, but two double faults came close to the promised 1.5 s.
+In [the soak of 6a2d41e](promise-check-6a2d41e.md), the median write gap was 0.70 s, but two double faults came close to the promised 1.5 s.
 The logs have whole seconds, so the parts below are inferred from the takeovers' durations and the other shards' receipts.
 
 | Fault | Gap | Until the takeover could proceed | Takeover | Next commit |

@@ -10,7 +10,7 @@
 - The scheduled power cut therefore hit four nodes, which waited for the fifth. Some of their refusals took over 2 s.
 
 **Correction.** The longest write gap, given below as 1.40 s, was [probably 1.96 s](member-return.md#the-longest-gap), which fails criterion 3 too. A retry that was answered from a
-failed sequencer's last batch counted as the end of a gap. Other gaps below may be understated for the same reason. The [final check](final-check.md) measures them without that flaw.
+failed sequencer's last batch counted as the end of a gap. Other gaps below may be understated for the same reason. The [check of 6a2d41e](promise-check-6a2d41e.md) measures them without that flaw.
 
 ## Method
 
