@@ -46,7 +46,24 @@ An emptied node serves for 100 s before it is ready, so the short hold also ends
 The versions ran one after the other on the same machines, not alternately. The two remaining late requests needed over 1.5 s to get a connection.
 
 The cost is more refusals: about 50,000 per cut, against 32,000. A node that reads its data directory for over 0.5 s now refuses its first requests even if the rest of the cluster is healthy.
-Recovery is no faster: writes resumed after 6.6 to 9.2 s, against 6.9 to 9.6 s, with the power off for 4 s. Both versions can have a second gap, of about 1 s and once 2.5 s, while the nodes take 9,000 to 11,000 retries a second.
+In these runs, recovery seemed unchanged: writes resumed after 6.6 to 9.2 s, against 6.9 to 9.6 s, with the power off for 4 s. Both versions can have a second gap, of about 1 s and once 2.5 s, while the nodes take 9,000 to 11,000 retries a second.
+
+### Alternating runs
+
+That was wrong. [The next soak](final-check.md) had a gap of 13.4 s after its power cut, and 6,025 late requests in the load generator. So eight more cuts alternated the versions, without packet loss.
+The nodes timed each request until its answer, from its header or from the kernel's receipt of its last bytes, whichever was earlier.
+
+| | Hold of 1.5 s (a5e859e) | Hold of 0.5 s (7625dee) |
+|---|---|---|
+| Slowest answer, timed at the node, s | 3.40, 2.05, 2.42, 1.95 | under 1.6 in all four |
+| The generator's direct requests of 2 s or more | 1,245, 1,233, 2,137, 589 | 50, 303, 0, 36 |
+| Longest write gap, s | 8.8, 7.8, 8.6, 7.6 | **10.0, 9.4, 9.1, 8.6** |
+| Submissions without a receipt within 2 s, in seconds of load | 8.1, 5.9, 12.2, 6.0 | 8.2, 8.8, 7.7, 7.5 |
+
+**A cold start under load is about 1 s slower.** The probable cause is the CPU time of the additional retries; it was not profiled, and 7625dee also changes failure detection.
+The short hold is kept: the gap's limit is 30 s, the lost issuance is the same in total, and the long hold breaks the limit of 2 s.
+
+The generator's remaining late requests lost their time outside the nodes' handlers. Its machine was 86 to 91% busy. These cuts did not reproduce the soak's 6,025.
 
 ## Reads
 
