@@ -251,8 +251,9 @@ func runLostPromiseSchedule(t *testing.T, deliversBindings bool) {
 	record := testutil.Must(protocol.ParseLockRecord(w.lock.value))
 	slow.staleLock = &lock{value: protocol.NewLockRecord(getSigner(), protocol.Epoch{Counter: 10}, record.Head).Encoded}
 	held := w.holdMessages(func(m message) bool {
+		revealsRecovery := len(m.request.GetFence().GetBindings()) > 0 || m.request.GetPublish() != nil
 		return m.from == slow && (m.to != b || m.request.GetPoll() != nil) ||
-			!deliversBindings && m.from != slow && m.to == c && len(m.request.GetFence().GetBindings()) > 0
+			!deliversBindings && m.from != slow && m.to == c && revealsRecovery
 	})
 	w.network.onResponse = func(m message, _ *protocolpb.Response) {
 		if m.from == slow && m.request.GetFence() != nil {
@@ -265,6 +266,8 @@ func runLostPromiseSchedule(t *testing.T, deliversBindings bool) {
 		w.expectReceipts(4)
 	} else {
 		w.obtainReceipts(4, 500*time.Millisecond)
+		// A later checkpoint would halt the takeover even without the second fence.
+		w.expect(c.getReplica().Checkpoint().Size <= c.getReplica().Head().Size, "C to hold no checkpoint beyond its tail")
 	}
 	w.setPartition(true, c, a, b)
 	w.setPartition(true, slow, a)
