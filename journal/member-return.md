@@ -83,6 +83,10 @@ A model's review of the change found two bugs that 12,000 random seeds had passe
   let a restarted takeover inherit its keys. Only a term that has published now passes them on.
 - **A renewal that halted on an operator's checkpoint did not store it,** because its claim is an ordinary commit. A standby then signed. The halt now stores it.
 
+**The change also disabled a test, which a5e859e was released with.** `TestPromiseLostDuringFenceDoesNotCount` passed with the second fence removed: the third member now received a later checkpoint,
+so the rollback check halted the takeover instead. `check-mutations.sh` hid that, because it accepts any failure, and `TestHaltedShardSignsNothing` also fails under that mutation.
+The schedule now withholds the checkpoint and asserts that the member lacks it, and it fails under the mutation again. The script still does not require the named test to fail.
+
 ## Refusals in an outage
 
 A submit node's probes of the sequencer are shared by all requests. Once they have failed for 1.5 s, a request waits for one more probe, at most 250 ms, and is refused before its signatures are verified.
@@ -90,3 +94,6 @@ Refusing without that probe would also refuse the first request after the recove
 
 With four of five nodes started and 200 submissions/s for 15 s, one node had 1,493 goroutines before and 603 after. It sent 2,683 refusals before and 5,813 after:
 **clients retry twice as often,** which is why the verification is skipped. Each version ran once.
+
+Since 765f532 only the sequencer's client keeps the outage's state, so each submission takes its mutex. In six pairs of saturation runs on 4 cores, a receipt cost 307 to 372 µs, against 282 to 397 before.
+Whichever version ran second was slower, in three pairs each way.
