@@ -33,42 +33,37 @@ linters:
           files:
             - "**/internal/**"
             - "!$test"
-            - "!**/internal/{dev,harness,history,load,testca,testutil,staticlog/synthetic}/**"
-            - "!**/internal/*/*test/**"
+            - "!**/internal/{operator/dev,testkit,client/staticlog/synthetic}/**"
+            - "!**/internal/*/*/*test/**"
           deny:
-            - pkg: navarretrust.example/tilelog/internal/dev
-            - pkg: navarretrust.example/tilelog/internal/harness
-            - pkg: navarretrust.example/tilelog/internal/history
-            - pkg: navarretrust.example/tilelog/internal/load
-            - pkg: navarretrust.example/tilelog/internal/testca
-            - pkg: navarretrust.example/tilelog/internal/testutil
-            - pkg: navarretrust.example/tilelog/internal/staticlog/synthetic
+            - pkg: navarretrust.example/tilelog/internal/operator/dev
+            - pkg: navarretrust.example/tilelog/internal/testkit
+            - pkg: navarretrust.example/tilelog/internal/client/staticlog/synthetic
             - pkg: testing
         checker-shares-no-log-code:
           list-mode: lax
-          files: ["**/internal/{history,load,testca}/**", "!$test"]
+          files: ["**/internal/testkit/{history,load,testca}/**", "!$test"]
           deny:
             - pkg: navarretrust.example/tilelog/
           allow:
-            - navarretrust.example/tilelog/internal/durable
-            - navarretrust.example/tilelog/internal/history
-            - navarretrust.example/tilelog/internal/parallel
-            - navarretrust.example/tilelog/internal/testca
-            - navarretrust.example/tilelog/internal/testutil
-            - navarretrust.example/tilelog/internal/wait
+            - navarretrust.example/tilelog/internal/base/durable
+            - navarretrust.example/tilelog/internal/testkit/history
+            - navarretrust.example/tilelog/internal/base/parallel
+            - navarretrust.example/tilelog/internal/testkit/testca
+            - navarretrust.example/tilelog/internal/testkit/testutil
+            - navarretrust.example/tilelog/internal/base/wait
         client-imports-no-server:
-          files: ["**/internal/{client,config,ct,metadata,segment,staticlog,tree}/*.go", "!$test"]
+          files: ["**/internal/{client,client/staticlog,config,format/ct,format/metadata,format/tree,storage/segment}/*.go", "!$test"]
           deny:
             - pkg: google.golang.org/grpc
-            - pkg: navarretrust.example/tilelog/internal/dedup
             - pkg: navarretrust.example/tilelog/internal/operator
-            - pkg: navarretrust.example/tilelog/internal/peer
-            - pkg: navarretrust.example/tilelog/internal/sequencer
+            - pkg: navarretrust.example/tilelog/internal/cluster/peer
+            - pkg: navarretrust.example/tilelog/internal/commit/sequencer
             - pkg: navarretrust.example/tilelog/internal/storage
-            - pkg: navarretrust.example/tilelog/internal/tiles
-            - pkg: navarretrust.example/tilelog/internal/writeset
+            - pkg: navarretrust.example/tilelog/internal/frontend/tiles
+            - pkg: navarretrust.example/tilelog/internal/commit/writeset
         protocol-is-deterministic:
-          files: ["**/internal/{protocol,sequencer/machine}/*.go", "!$test"]
+          files: ["**/internal/commit/{protocol,sequencer/machine}/*.go", "!$test"]
           deny: [pkg: context, pkg: crypto/rand, pkg: math/rand, pkg: net, pkg: os, pkg: sync]
     gocyclo:
       min-complexity: 25

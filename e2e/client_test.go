@@ -13,7 +13,7 @@ import (
 	"github.com/google/certificate-transparency-go/jsonclient"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 const chainDirectory = "../../shared/testdata/chains"

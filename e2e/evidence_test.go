@@ -12,10 +12,10 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/disk"
-	"navarretrust.example/tilelog/internal/harness/scenario"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
 )
 
 // waitForCurrentTree waits until url serves a checkpoint of the cluster's current tree.

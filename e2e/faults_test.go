@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/disk"
-	"navarretrust.example/tilelog/internal/harness/inject"
-	"navarretrust.example/tilelog/internal/harness/scenario"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/harness/inject"
+	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
 )
 
 func (cluster fixture) runRounds(rounds []scenario.Round, rate float64, maxWriteGap time.Duration) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 // Invalid leaves derive from logged ones, and must not be answered as their duplicates.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 // binaries is read-only once the tests run.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 func TestMovedNodeReplacesItsFrozenOriginal(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
 )
 
 func installServers(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/disk"
-	"navarretrust.example/tilelog/internal/harness/inject"
-	"navarretrust.example/tilelog/internal/harness/network"
-	"navarretrust.example/tilelog/internal/harness/scenario"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/harness/inject"
+	"navarretrust.example/tilelog/internal/testkit/harness/network"
+	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
 )
 
 // requireCoveredReceipt logs chain through writer, and checks that reader's next checkpoint contains it.

@@ -11,9 +11,9 @@ cp -r go.mod go.sum internal "$copy"
 cd "$copy"
 
 status=0
-for patch in internal/simulation/mutations/*.patch; do
+for patch in internal/testkit/simulation/mutations/*.patch; do
   git apply "$patch"
-  go test -trimpath -vet=off -c -o simulation.test ./internal/simulation
+  go test -trimpath -vet=off -c -o simulation.test ./internal/testkit/simulation
   git apply --reverse "$patch"
   schedule=$(./simulation.test -test.skip 'RandomFaults|Replays' -test.failfast 2>&1 | grep -m1 -oP '^--- FAIL: \K\w+' || true)
   seed=$(./simulation.test -test.run RandomFaults -seeds "$seed_count" 2>&1 | grep -m1 -oP 'seed \d+: .*|^panic: .*' || true)

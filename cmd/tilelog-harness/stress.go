@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/stress"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/stress"
 )
 
 // clientGCPercent keeps the load generator's garbage collection out of the measured latencies.

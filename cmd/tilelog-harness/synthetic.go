@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/client/staticlog/synthetic"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/parallel"
-	"navarretrust.example/tilelog/internal/staticlog/synthetic"
-	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 func newSyntheticLogCommand() *cobra.Command {

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/client"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/names"
-	"navarretrust.example/tilelog/internal/roots"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/names"
+	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 
 func addCatalogFlags(command *cobra.Command) *client.CatalogSource {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/dev"
+	"navarretrust.example/tilelog/internal/operator/dev"
 )
 
 func newDevCommand() *cobra.Command {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/fsck"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/operator/fsck"
 )
 
 func newFsckCommand() *cobra.Command {

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/importer"
-	"navarretrust.example/tilelog/internal/importer/fence"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/operator/importer"
+	"navarretrust.example/tilelog/internal/operator/importer/fence"
 )
 
 func newImportCommand() *cobra.Command {

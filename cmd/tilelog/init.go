@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/setup"
+	"navarretrust.example/tilelog/internal/config/setup"
 )
 
 func newInitCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"navarretrust.example/tilelog/internal/load"
-	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 func newLoadCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/history"
-	"navarretrust.example/tilelog/internal/load"
+	"navarretrust.example/tilelog/internal/testkit/history"
+	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
 // loadTargetFlags describes either a cluster file or one log.

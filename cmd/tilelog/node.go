@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/durable"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 func newShardCommand() *cobra.Command {

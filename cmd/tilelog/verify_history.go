@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/history"
-	"navarretrust.example/tilelog/internal/load"
+	"navarretrust.example/tilelog/internal/testkit/history"
+	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
 func newVerifyHistoryCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/version"
+	"navarretrust.example/tilelog/internal/base/version"
 )
 
 func newVersionCommand() *cobra.Command {

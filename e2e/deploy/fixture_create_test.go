@@ -15,15 +15,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/dev"
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/sequencer"
-	"navarretrust.example/tilelog/internal/testca"
-	"navarretrust.example/tilelog/internal/writeset"
+	"navarretrust.example/tilelog/internal/operator/dev"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 var newFixtureName = flag.String("create-fixture", "", "make TestCreateFixture write testdata/`NAME`.tar.xz")

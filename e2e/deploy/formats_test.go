@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/marker"
-	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 const firstFixture = "testdata/format-1.tar.xz"

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/history"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
 var previousRevision = flag.String("previous-revision", "HEAD", "git `revision` from which TestRollingUpgradeAndRevert starts")

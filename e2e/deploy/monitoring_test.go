@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 // optionalMetrics need outside_evidence, public_tls and `tilelog monitor`.

@@ -11,12 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/admin"
-	"navarretrust.example/tilelog/internal/bundle"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/ports"
-	"navarretrust.example/tilelog/internal/harness/process"
+	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/ports"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
 )
 
 const singleNodeName = "n1"

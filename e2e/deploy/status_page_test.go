@@ -14,10 +14,10 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/admin"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
 var screenshotFile = flag.String("screenshot", "", "`file` to which TestStatusPageShowsFailover writes a PNG image")

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/harness/ports"
-	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 )
 
 const pebbleModule = "github.com/letsencrypt/pebble/v2"

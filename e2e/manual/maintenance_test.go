@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/operator/admin"
 )
 
 func TestKeysAreRestoredAndRotated(t *testing.T) {

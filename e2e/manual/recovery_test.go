@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/disk"
-	"navarretrust.example/tilelog/internal/harness/ports"
-	"navarretrust.example/tilelog/internal/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/harness/ports"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
 )
 
 func TestHostsAreRestoredAndReplaced(t *testing.T) {

@@ -19,16 +19,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/harness"
-	"navarretrust.example/tilelog/internal/harness/ports"
-	"navarretrust.example/tilelog/internal/harness/process"
-	"navarretrust.example/tilelog/internal/history"
-	"navarretrust.example/tilelog/internal/load"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/testca"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/ports"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/history"
+	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 const (

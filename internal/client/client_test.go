@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/metadata"
-	"navarretrust.example/tilelog/internal/tiles/tilestest"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/metadata"
+	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 )
 
 // testLog serves a tree, and answers submissions with the queued responses.

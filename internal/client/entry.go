@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // Entry is an entry that Checkpoint provably includes.

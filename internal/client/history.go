@@ -12,9 +12,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // ErrInconsistent reports proof that a log has misbehaved.

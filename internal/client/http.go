@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"navarretrust.example/tilelog/internal/staticlog"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/client/staticlog"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/metadata"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/metadata"
 )
 
 const maxListedLogs = 256

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/metadata"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/metadata"
 )
 
 // rootsInterval is long because a get-roots response can exceed 1 MB.

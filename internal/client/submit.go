@@ -11,9 +11,9 @@ import (
 	"net/http"
 	"time"
 
-	"navarretrust.example/tilelog/internal/chain/certificate"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/staticlog"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // Submission is a chain with the entry that a log must make of it.

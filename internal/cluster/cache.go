@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // cache is the content of Options.CacheFile.

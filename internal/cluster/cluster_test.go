@@ -19,11 +19,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
 
-	"navarretrust.example/tilelog/internal/lock/locktest"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/peer/peertest"
-	"navarretrust.example/tilelog/internal/testutil"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock/locktest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 const testDownAfter = time.Second

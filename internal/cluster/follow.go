@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 var errWatchIncomplete = errors.New("the watch missed a change of the membership table")

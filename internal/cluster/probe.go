@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // cloneProbeTimeout is how long a node's old address may accept a connection

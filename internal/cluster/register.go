@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // keepRegistered rewrites this node's record whenever it differs from the

@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"maps"
 
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // removalHistory has an element for each node that was ever removed. It is cached,

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 func readCPUSeconds(b *testing.B) float64 {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // announcement is a boot that a node reported directly. It overrides the

@@ -13,7 +13,7 @@ import (
 
 	"github.com/goccy/go-yaml"
 
-	"navarretrust.example/tilelog/internal/durable"
+	"navarretrust.example/tilelog/internal/base/durable"
 )
 
 // Load reads the file at path, applies defaults, resolves relative paths

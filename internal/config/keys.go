@@ -6,7 +6,7 @@ import (
 	"encoding/pem"
 	"fmt"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // Keys holds the shards' identities, in the order of Node.Shards.

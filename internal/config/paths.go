@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // Path is a field that names a file.

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/tree"
-	"navarretrust.example/tilelog/internal/witness"
+	"navarretrust.example/tilelog/internal/evidence/witness"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
 )
 
 // conflictDetector is a source that reports a fork or rollback which Publish reveals.

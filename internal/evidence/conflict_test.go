@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/tiles/tilestest"
-	"navarretrust.example/tilelog/internal/tree"
-	"navarretrust.example/tilelog/internal/witness"
+	"navarretrust.example/tilelog/internal/evidence/witness"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 )
 
 type fixedResultSource struct {

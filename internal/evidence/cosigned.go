@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/evidence/evidencepb"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // CosignedPath is the path of the cosigned checkpoint below a monitoring prefix.

@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/mirror"
-	"navarretrust.example/tilelog/internal/sequencer/machine"
-	"navarretrust.example/tilelog/internal/tiles"
-	"navarretrust.example/tilelog/internal/witness"
+	"navarretrust.example/tilelog/internal/evidence/mirror"
+	"navarretrust.example/tilelog/internal/evidence/witness"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 // source is one shard's state at a witness or in the mirror.

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/dirlock"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/dirlock"
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 const (

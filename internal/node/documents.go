@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"path"
 
-	"navarretrust.example/tilelog/internal/ct"
 	"navarretrust.example/tilelog/internal/evidence"
-	"navarretrust.example/tilelog/internal/metadata"
-	"navarretrust.example/tilelog/internal/public"
-	"navarretrust.example/tilelog/internal/refusal"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/metadata"
+	"navarretrust.example/tilelog/internal/frontend/public"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // listDocumentRoutes returns the handlers of the metadata files and cosigned checkpoints.

@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/evidence"
-	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 func (n *node) openEvidence(c *components) (err error) {

@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/lock"
-	"navarretrust.example/tilelog/internal/lock/member"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
+	"navarretrust.example/tilelog/internal/commit/lock/member"
 )
 
 func (n *node) openLock(c *components) error {

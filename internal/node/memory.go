@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/version"
+	"navarretrust.example/tilelog/internal/base/version"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 func (n *node) registerMetrics() {

@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"navarretrust.example/tilelog/internal/admin"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
+	"navarretrust.example/tilelog/internal/operator/admin"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/durable"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/operator/operatorserver"
 )

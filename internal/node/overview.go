@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sync"
 
-	"navarretrust.example/tilelog/internal/admin"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/sequencer/machine"
+	"navarretrust.example/tilelog/internal/base/version"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/admin"
 	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/version"
 )
 
 func (n *node) openActivityService(c *components) error {

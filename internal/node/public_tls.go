@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/publictls"
+	"navarretrust.example/tilelog/internal/frontend/publictls"
 )
 
 const acmeFile = "acme-v1.pem"

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	metricspb "github.com/prometheus/client_model/go"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 func convertFlag(flag bool) float64 {

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"navarretrust.example/tilelog/internal/admin"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/admin"
 )
 
 const (

@@ -9,15 +9,15 @@ import (
 	"fmt"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/commit/lock"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/dedup"
-	"navarretrust.example/tilelog/internal/lock"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/sequencer"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
-	"navarretrust.example/tilelog/internal/writeset"
+	"navarretrust.example/tilelog/internal/storage/dedup"
 )
 
 // Connection holds a client for each part of a cluster. It has no log keys, and

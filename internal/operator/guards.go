@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 var errNotMember = errors.New("it is not a member of the cluster; `tilelog status` lists the members")

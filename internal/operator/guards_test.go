@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 // buildNodes returns nodes named a, b, c and so on, one for each word of conditions.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 // changeTimeout bounds one node's attempt to change the membership table.

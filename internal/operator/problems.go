@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 // problemList collects the messages of the conditions that hold.

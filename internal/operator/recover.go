@@ -9,15 +9,15 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/parallel"
-	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/protocol/protocolpb"
-	"navarretrust.example/tilelog/internal/sequencer"
-	"navarretrust.example/tilelog/internal/tiles"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/tree"
-	"navarretrust.example/tilelog/internal/writeset"
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 // VerifyCheckpoint returns the shard that signed a checkpoint, and its content.

@@ -7,13 +7,13 @@ import (
 	"io"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
-	"navarretrust.example/tilelog/internal/parallel"
-	"navarretrust.example/tilelog/internal/protocol"
-	"navarretrust.example/tilelog/internal/sequencer"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/writeset"
 )
 
 // ShardList is every shard in the operator's configuration.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 const (

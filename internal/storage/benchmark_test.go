@@ -12,12 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
-	"navarretrust.example/tilelog/internal/testutil"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func getCPUTime(b *testing.B) time.Duration {

@@ -20,15 +20,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/lock/locktest"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/peer/peertest"
-	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock/locktest"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
-	"navarretrust.example/tilelog/internal/testutil"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 const (

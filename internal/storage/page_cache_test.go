@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"navarretrust.example/tilelog/internal/testutil"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
-	"navarretrust.example/tilelog/internal/testutil"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestSealingContinuesWithOneNodeDownWhichCatchesUp(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
 
 // maxLoggedRequestBytes keeps bulk data out of the log.

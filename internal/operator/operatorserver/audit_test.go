@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"navarretrust.example/tilelog/internal/lock"
-	"navarretrust.example/tilelog/internal/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/lock"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
 
 func TestOnlyKnownReadsAreNotLogged(t *testing.T) {

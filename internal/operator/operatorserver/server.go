@@ -9,15 +9,15 @@ import (
 
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/version"
 	"navarretrust.example/tilelog/internal/cluster"
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/roots"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
-	"navarretrust.example/tilelog/internal/peer"
-	"navarretrust.example/tilelog/internal/pki"
-	"navarretrust.example/tilelog/internal/roots"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/version"
 )
 
 // ServerOptions configures a node's side of the operator's calls.

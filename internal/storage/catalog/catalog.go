@@ -15,9 +15,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 const requestTimeout = 2 * time.Second

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/segment/segmenttest"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/segment/segmenttest"
 )
 
 func TestOnlyCompleteAndVerifiedCopiesAreInstalled(t *testing.T) {

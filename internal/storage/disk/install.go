@@ -11,10 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/durable"
-	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 // syncIntervalBytes bounds the dirty pages of a file that is being written, so

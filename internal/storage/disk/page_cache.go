@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (

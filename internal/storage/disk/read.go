@@ -7,8 +7,8 @@ import (
 	"os"
 	"syscall"
 
-	"navarretrust.example/tilelog/internal/segment"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 // Inspect calls use with the held copy of segment id, whose length it has

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"navarretrust.example/tilelog/internal/admission"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (

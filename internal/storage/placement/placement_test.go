@@ -7,9 +7,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
-	"navarretrust.example/tilelog/internal/topology"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 func TestChooseSpansFailureDomainsAndKeepsValidPlacements(t *testing.T) {

@@ -18,14 +18,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/holder"
 	"navarretrust.example/tilelog/internal/storage/remote"
-	"navarretrust.example/tilelog/internal/topology"
-	"navarretrust.example/tilelog/internal/wait"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (

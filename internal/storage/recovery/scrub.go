@@ -9,11 +9,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/ct"
-	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/holder"
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/wait"
 )
 
 const (

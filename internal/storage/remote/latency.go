@@ -8,9 +8,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"navarretrust.example/tilelog/internal/hedge"
+	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (

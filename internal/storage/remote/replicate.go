@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/segment"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (

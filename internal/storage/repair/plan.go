@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"navarretrust.example/tilelog/internal/ct"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/topology"
 )
 
 // newTable returns nodes named a, b and so on, each on its own host.

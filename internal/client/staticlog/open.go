@@ -1,0 +1,100 @@
+package staticlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+const (
+	// UserAgent includes a URL because some logs throttle clients without one.
+	UserAgent = "tilelog (+https://navarretrust.example/tilelog)"
+
+	// maxObjectBytes bounds a checkpoint or an issuer.
+	maxObjectBytes = 1 << 20
+	requestTimeout = time.Minute
+	retryTimeout   = 30 * time.Second
+)
+
+// Open returns the source for an http or https monitoring prefix, or a directory.
+func Open(location string) (Source, error) {
+	if !strings.Contains(location, "://") {
+		if _, err := os.Stat(filepath.Join(location, ct.CheckpointPath)); err != nil {
+			return nil, fmt.Errorf("%q is neither a URL nor a log directory: %w", location, err)
+		}
+		return func(_ context.Context, path string) ([]byte, error) { return readFile(location, path) }, nil
+	}
+	prefix, err := url.Parse(location)
+	if err != nil || prefix.Scheme != "http" && prefix.Scheme != "https" || prefix.Host == "" {
+		return nil, fmt.Errorf("%q is not an http or https URL", location)
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
+	client := &http.Client{Transport: transport, Timeout: requestTimeout}
+	return func(ctx context.Context, path string) ([]byte, error) {
+		fetch := func() ([]byte, error) { return fetchObject(ctx, client, prefix, path) }
+		return backoff.Retry(ctx, fetch, backoff.WithMaxElapsedTime(retryTimeout))
+	}, nil
+}
+
+func readFile(directory, path string) ([]byte, error) {
+	file, err := os.Open(filepath.Join(directory, path))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return readLimited(file, path)
+}
+
+func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, prefix.JoinPath(path).String(), nil)
+	if err != nil {
+		return nil, backoff.Permanent(err)
+	}
+	request.Header.Set("User-Agent", UserAgent)
+	request.Header.Set("Accept-Encoding", "gzip")
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	switch response.StatusCode {
+	case http.StatusOK:
+		content, err := readLimited(response.Body, path)
+		if err == nil && response.Header.Get("Content-Encoding") == "gzip" {
+			return segment.DecompressTile(content)
+		}
+		return content, err
+	case http.StatusNotFound, http.StatusForbidden: // S3 answers 403 unless the caller may list the bucket.
+		return nil, backoff.Permanent(fmt.Errorf("GET %s: %w (status %d)", request.URL.Redacted(), ErrNotFound, response.StatusCode))
+	default:
+		return nil, fmt.Errorf("GET %s: status %d", request.URL.Redacted(), response.StatusCode)
+	}
+}
+
+func readLimited(input io.ReadCloser, path string) ([]byte, error) {
+	limit := int64(segment.MaxTileBytes)
+	if path == ct.CheckpointPath || strings.HasPrefix(path, ct.IssuerPathPrefix) {
+		limit = maxObjectBytes
+	}
+	content, err := io.ReadAll(io.LimitReader(input, limit+1))
+	if int64(len(content)) > limit {
+		return nil, backoff.Permanent(&ObjectError{path, fmt.Errorf("exceeds %d bytes", limit)})
+	}
+	return content, err
+}

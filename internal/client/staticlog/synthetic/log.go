@@ -1,0 +1,211 @@
+// Package synthetic is a signed static-ct-api log whose entries are a function of
+// their index. It keeps only the segment roots, so it can have any size.
+package synthetic
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/testca"
+)
+
+const (
+	// firstTimestamp is 2026-01-01T00:00:00Z.
+	firstTimestamp        = ct.Timestamp(1767225600000)
+	entriesPerMillisecond = 3
+)
+
+// Options determines every byte of a log.
+type Options struct {
+	Signer *ct.Signer
+	Size   ct.TreeSize
+	// An entry whose index is a multiple of CertificateInterval is a certificate
+	// or precertificate from CA that expires at NotAfter. The others have 8 bytes.
+	CertificateInterval uint64
+	CA                  *testca.CA
+	NotAfter            time.Time
+	// Duplicates maps an index to an earlier one whose content it repeats.
+	Duplicates map[ct.LeafIndex]ct.LeafIndex
+}
+
+// GetTimestamp returns the timestamp of an entry.
+func GetTimestamp(index ct.LeafIndex) ct.Timestamp {
+	return firstTimestamp + ct.Timestamp(index/entriesPerMillisecond)
+}
+
+// IssueEntry returns the entry at a multiple of CertificateInterval, and the chain
+// that resubmits it.
+func (o *Options) IssueEntry(index ct.LeafIndex) (ct.Entry, [][]byte, error) {
+	seed := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(index)))
+	issuer := o.CA.Issuers[testca.IssuerIndex(testca.P256, int(seed[0])%testca.IssuersPerKeyType)]
+	isPrecertificate := seed[1]%10 < 7
+	issued, err := issuer.IssueLeaf(testca.LeafOptions{
+		Seed: seed, NotBefore: o.NotAfter.AddDate(0, 0, -90), NotAfter: o.NotAfter, Precertificate: isPrecertificate,
+	})
+	entry := ct.Entry{Certificate: issued.DER}
+	if isPrecertificate {
+		entry = ct.Entry{IsPrecertificate: true, Certificate: issued.LoggedTBS, IssuerKeyHash: issuer.KeyHash, Precertificate: issued.DER}
+	}
+	for _, der := range issuer.Chain {
+		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
+	}
+	return entry, append([][]byte{issued.DER}, issuer.Chain...), err
+}
+
+// generateLeaves passes the entries below tile to visit, which must not retain them.
+func (o *Options) generateLeaves(tile ct.Tile, visit func(ct.Leaf)) error {
+	small, err := (&ct.Entry{Certificate: make([]byte, 8)}).Encode()
+	if err != nil {
+		return err
+	}
+	smallContent := small.Entry().Certificate
+	for index := tile.Start(); ct.TreeSize(index) < tile.End(); index++ {
+		leaf, original := small, index
+		if earlier, isDuplicate := o.Duplicates[index]; isDuplicate {
+			original = earlier
+		}
+		binary.BigEndian.PutUint64(smallContent, uint64(original))
+		if uint64(original)%o.CertificateInterval == 0 {
+			entry, _, err := o.IssueEntry(original)
+			if err == nil {
+				leaf, err = entry.Encode()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		leaf.Assign(index, GetTimestamp(index))
+		visit(leaf)
+	}
+	return nil
+}
+
+// Log is immutable and safe for concurrent use.
+type Log struct {
+	Options
+	Checkpoint   ct.Checkpoint
+	segmentRoots []ct.Hash
+	// objects holds the checkpoint and the issuers, by path.
+	objects map[string][]byte
+}
+
+// New hashes every entry once, on all cores, and signs the tree.
+func New(ctx context.Context, options Options) (*Log, error) {
+	l := &Log{Options: options, segmentRoots: make([]ct.Hash, options.Size/ct.SegmentSize), objects: map[string][]byte{}}
+	err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
+		var frontier tree.Frontier
+		err := l.generateLeaves(ct.Tile{Level: 1, Index: index, Width: ct.TileWidth}, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) })
+		l.segmentRoots[index] = frontier.Root()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var frontier tree.Frontier
+	frontier.Append(ct.SegmentLevel*ct.TileHeight, l.segmentRoots...)
+	for frontier.Size() < l.Size {
+		tile := ct.GetTile(l.Size, 0, uint64(frontier.Size()/ct.TileWidth))
+		if err := l.generateLeaves(tile, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) }); err != nil {
+			return nil, err
+		}
+	}
+	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: GetTimestamp(ct.LeafIndex(l.Size))})
+	l.objects[ct.CheckpointPath] = l.Checkpoint.Note
+	for _, issuer := range l.CA.Issuers {
+		for _, der := range issuer.Chain {
+			l.objects[ct.NewIssuer(der).Fingerprint.Path()] = der
+		}
+	}
+	return l, err
+}
+
+// ReadObject is a staticlog.Source.
+func (l *Log) ReadObject(_ context.Context, path string) ([]byte, error) {
+	if content, isFound := l.objects[path]; isFound {
+		return slices.Clone(content), nil
+	}
+	tile, err := ct.ParseTilePath(path)
+	if err != nil || tile.End() > l.Size {
+		return nil, staticlog.ErrNotFound
+	}
+	var content []byte
+	if tile.Kind == ct.DataTile {
+		err = l.generateLeaves(tile, func(leaf ct.Leaf) { content = append(content, leaf.Bytes()...) })
+		return content, err
+	}
+	var descendants []ct.Hash
+	if tile.Level >= ct.SegmentLevel {
+		descendants = l.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
+	} else if err := l.generateLeaves(tile, func(leaf ct.Leaf) { descendants = append(descendants, leaf.Hash()) }); err != nil {
+		return nil, err
+	}
+	for group := range slices.Chunk(descendants, len(descendants)/tile.Width) {
+		root := tree.ComputeRoot(group)
+		content = append(content, root[:]...)
+	}
+	return content, nil
+}
+
+// ServeHTTP serves the log at the root path.
+func (l *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	content, err := l.ReadObject(request.Context(), strings.TrimPrefix(request.URL.Path, "/"))
+	switch {
+	case errors.Is(err, staticlog.ErrNotFound):
+		http.NotFound(writer, request)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	default:
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = writer.Write(content) // The client detects a short body.
+	}
+}
+
+// WriteDirectory stores the log as files, with compressed data tiles.
+func (l *Log) WriteDirectory(ctx context.Context, directory string) error {
+	writeObject := func(path string, isCompressed bool) error {
+		content, err := l.ReadObject(ctx, path)
+		if err != nil {
+			return err
+		}
+		if isCompressed {
+			content = segment.CompressTile(content)
+		}
+		path = filepath.Join(directory, path)
+		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
+	}
+	for level := range ct.MaxTileLevel {
+		err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, ct.CountTiles(l.Size, level), func(_ context.Context, index uint64) error {
+			tile := ct.GetTile(l.Size, level, index)
+			if err := writeObject(tile.Path(), false); err != nil || level > 0 {
+				return err
+			}
+			tile.Kind = ct.DataTile
+			return writeObject(tile.Path(), true)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for path := range l.objects {
+		if err := writeObject(path, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}

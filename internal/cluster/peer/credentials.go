@@ -1,0 +1,130 @@
+// Package peer carries node-to-node gRPC over mutual TLS. A peer is
+// authenticated by the name and roles in its certificate, not by its address.
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc/credentials"
+
+	"navarretrust.example/tilelog/internal/cluster/pki"
+)
+
+// Credentials is a TLS identity. Its files are read again for each handshake,
+// so a replaced certificate or CA takes effect without a restart.
+type Credentials struct {
+	pki.Files
+
+	mutex     sync.Mutex
+	current   *keyMaterial // the last valid content of the files
+	lastError string       // the last reload error that was logged
+}
+
+type keyMaterial struct {
+	contents    [3]string // CA, certificate and key files
+	authorities *x509.CertPool
+	keyPair     tls.Certificate
+}
+
+// LoadCredentials reads and checks files.
+func LoadCredentials(files pki.Files) (*Credentials, error) {
+	material, err := readKeyMaterial(files, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &Credentials{Files: files, current: material}, nil
+}
+
+// readKeyMaterial returns previous if the files are unchanged.
+func readKeyMaterial(files pki.Files, previous *keyMaterial) (*keyMaterial, error) {
+	var contents [3]string
+	for i, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		contents[i] = strings.TrimPrefix(string(content), "\ufeff")
+	}
+	if previous != nil && previous.contents == contents {
+		return previous, nil
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM([]byte(contents[0])) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", files.CAFile)
+	}
+	keyPair, err := tls.X509KeyPair([]byte(contents[1]), []byte(contents[2]))
+	if err != nil {
+		return nil, fmt.Errorf("load %s and %s: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	if name := pki.HolderName(keyPair.Leaf); previous != nil && name != pki.HolderName(previous.keyPair.Leaf) {
+		return nil, fmt.Errorf("%s is for %q, expected %q", files.CertificateFile, name, pki.HolderName(previous.keyPair.Leaf))
+	}
+	return &keyMaterial{contents: contents, authorities: authorities, keyPair: keyPair}, nil
+}
+
+// reload keeps the last valid material while the files are invalid, as they are
+// between the replacement of a key and that of its certificate.
+func (c *Credentials) reload() *keyMaterial {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	material, err := readKeyMaterial(c.Files, c.current)
+	if err == nil {
+		c.current, c.lastError = material, ""
+	} else if err.Error() != c.lastError {
+		c.lastError = err.Error()
+		slog.Warn("keeping the previous cluster certificate", "error", err)
+	}
+	return c.current
+}
+
+// Certificate returns the current certificate.
+func (c *Credentials) Certificate() *x509.Certificate { return c.reload().keyPair.Leaf }
+
+// ClientTLSConfig returns the configuration for a server that must present serverName,
+// which is a pki.NodeDNSName or a pki.RoleDNSName. It keeps the CAs of the time of the call.
+func (c *Credentials) ClientTLSConfig(serverName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.reload().keyPair, nil },
+		RootCAs:                     c.reload().authorities,
+		ServerName:                  serverName,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ServerTLSConfig returns a listener configuration that requires a client
+// certificate from the cluster CA.
+func (c *Credentials) ServerTLSConfig() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		material := c.reload()
+		return &tls.Config{
+			MinVersion:                  tls.VersionTLS13,
+			Certificates:                []tls.Certificate{material.keyPair},
+			ClientCAs:                   material.authorities,
+			ClientAuth:                  tls.RequireAndVerifyClientCert,
+			SessionTicketsDisabled:      true,
+			DynamicRecordSizingDisabled: true,
+		}, nil
+	}}
+}
+
+// clientTransport builds a new TLS configuration for each handshake, because
+// tls.Config has no callback for a client's root certificates.
+type clientTransport struct {
+	credentials.TransportCredentials
+	source *Credentials
+}
+
+func (t clientTransport) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return credentials.NewTLS(t.source.ClientTLSConfig(authority)).ClientHandshake(ctx, authority, connection)
+}
+
+func (t clientTransport) Clone() credentials.TransportCredentials { return t }

@@ -1,0 +1,93 @@
+package peer
+
+import (
+	"context"
+	"crypto/x509"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+)
+
+// MaxMessageBytes is the largest encoded message, in either direction.
+const MaxMessageBytes = 16 << 20
+
+const (
+	// Fixed windows turn off gRPC's bandwidth estimator, which adds a ping and
+	// its acknowledgment to nearly every exchange of small messages.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 16 << 20
+	// Write buffers are pooled, so an idle connection holds none.
+	writeBufferBytes = 64 << 10
+
+	keepaliveInterval = 10 * time.Second // gRPC's minimum for clients
+	// keepaliveTimeout is also the sockets' TCP_USER_TIMEOUT. It closes a
+	// partitioned connection before retransmission backoff delays its recovery.
+	keepaliveTimeout = 2 * time.Second
+)
+
+// Server serves the peer port. Register every service before calling Serve.
+type Server struct {
+	*grpc.Server
+}
+
+// NewServer returns a server that accepts any certificate from the cluster CA.
+// Handlers authorize their callers with RequireRole.
+func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
+	return &Server{grpc.NewServer(append(options,
+		grpc.Creds(credentials.NewTLS(identity.ServerTLSConfig())),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.MaxSendMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
+		// Workers keep their grown stacks. Calls beyond them get new goroutines.
+		grpc.NumStreamWorkers(uint32(32+4*runtime.GOMAXPROCS(0))),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)...)}
+}
+
+// CallerCertificate returns the verified certificate of a handler's caller, or nil.
+func CallerCertificate(ctx context.Context) *x509.Certificate {
+	caller, ok := grpcpeer.FromContext(ctx)
+	if !ok {
+		return nil
+	}
+	info, ok := caller.AuthInfo.(credentials.TLSInfo)
+	if !ok || len(info.State.VerifiedChains) == 0 {
+		return nil
+	}
+	return info.State.VerifiedChains[0][0]
+}
+
+// CallerName returns the authenticated name of a handler's caller, or "" if ctx
+// is not the context of a peer call.
+func CallerName(ctx context.Context) topology.NodeName {
+	if certificate := CallerCertificate(ctx); certificate != nil {
+		return pki.HolderName(certificate)
+	}
+	return ""
+}
+
+// RequireRole returns a PermissionDenied error unless ctx is the context of a
+// peer call whose caller has at least one of roles.
+func RequireRole(ctx context.Context, roles ...topology.Role) error {
+	if certificate := CallerCertificate(ctx); certificate != nil {
+		for _, role := range roles {
+			if pki.HasRole(certificate, role) {
+				return nil
+			}
+		}
+	}
+	return status.Errorf(codes.PermissionDenied, "caller %q has none of the roles %v", CallerName(ctx), roles)
+}

@@ -1,0 +1,239 @@
+// Package member runs the embedded etcd member of a node with the lock role.
+//
+// A member never resumes from its own disk, which may have been rolled back. It
+// joins the running cluster empty, as a learner. If no cluster has a leader, the
+// nodes found a new one from the latest lock records on their disks.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
+	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
+)
+
+const (
+	stepInterval = 25 * time.Millisecond
+	// stepTimeout bounds one join or founding.
+	stepTimeout = 10 * time.Second
+	// leaderlessTimeout exceeds two elections. A member then offers a cold start.
+	leaderlessTimeout = 1500 * time.Millisecond
+	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
+	absenceTimeout = 3 * time.Second
+	// foundingTimeout is how long each node has to found the cluster before the next one tries.
+	foundingTimeout = 5 * time.Second
+	// openingTimeout is how long a founder waits for a majority to join. Its Raft port may be unreachable.
+	openingTimeout = stepTimeout + foundingTimeout
+	// outageTimeout is how long a member may be unreachable before it is removed.
+	outageTimeout = 10 * time.Second
+)
+
+// Options configures a Member.
+type Options struct {
+	Name topology.NodeName
+	// Directory receives one subdirectory each time that etcd starts.
+	Directory                        string
+	ListenAddress, AdvertisedAddress string
+	TLS                              pki.Files
+	Pool                             *peer.Pool
+	Server                           grpc.ServiceRegistrar
+	Nodes                            func() []topology.Node
+	// Fail is called when etcd cannot continue, and must lead to a restart of the process.
+	Fail   func(error)
+	Logger *slog.Logger
+}
+
+// Member is safe for concurrent use.
+type Member struct {
+	options Options
+	bootID  uint64
+	peers   peerTable
+	// lifecycleMutex is held while etcd starts or stops.
+	lifecycleMutex sync.Mutex
+	// coldStartTime is when this node began to wait for another founder, or zero.
+	coldStartTime time.Time
+	// recordsByFile caches the old WAL files. Reading them takes up to a second of CPU,
+	// so on a busy node only a repeated Collect may answer in time.
+	recordsByFile map[string]recordSet
+	// hasYielded is set from the time that no majority joined this node's cluster until it serves again.
+	hasYielded bool
+	// joinDelay doubles with each admission after which etcd did not start, and gives nextJoinTime.
+	joinDelay    time.Duration
+	nextJoinTime time.Time
+	// membershipMutex serializes membership changes, of which Raft allows one at a time.
+	membershipMutex sync.Mutex
+	admissionTime   time.Time
+	// probeMutex admits one replaceFailedLeader at a time, and electionMutex one runCampaigns.
+	probeMutex, electionMutex sync.Mutex
+	// current is nil unless the node is a voter.
+	current atomic.Pointer[instance]
+	problem atomic.Pointer[error]
+}
+
+// New registers the member's services. Run starts etcd.
+func New(options Options) *Member {
+	m := &Member{options: options, bootID: rand.Uint64(), recordsByFile: map[string]recordSet{}, peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
+	m.problem.Store(new(errors.New("contacting the other lock nodes")))
+	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})
+	etcdserverpb.RegisterKVServer(options.Server, &kvServer{member: m})
+	etcdserverpb.RegisterWatchServer(options.Server, &kvServer{member: m})
+	return m
+}
+
+// Run keeps the node a voter until ctx ends.
+func (m *Member) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		problem := m.runStep(ctx)
+		m.problem.Store(&problem)
+		time.Sleep(stepInterval)
+		if problem == nil {
+			time.Sleep(3 * stepInterval)
+		}
+	}
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+	m.stopInstance()
+	return nil
+}
+
+// runStep takes the next action, and returns what keeps the node from serving.
+func (m *Member) runStep(ctx context.Context) error {
+	names := lock.ListNodes(m.options.Nodes())
+	views := m.peers.refresh(ctx, slices.DeleteFunc(slices.Clone(names), func(name topology.NodeName) bool { return name == m.options.Name }), m.IsServing())
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+
+	current, majority := m.current.Load(), len(names)/2+1
+	if current != nil {
+		current.refreshState(majority)
+	}
+	leader := findLeader(views)
+	switch {
+	case current != nil && slices.ContainsFunc(views, current.isSupersededBy):
+		m.stopInstance()
+		return errors.New("leaving a superseded membership")
+	case leader != nil && current == nil && time.Now().Before(m.nextJoinTime):
+		return *m.problem.Load()
+	case leader != nil && current == nil:
+		return m.logFailure(m.joinCluster(ctx, leader.name))
+	case leader == nil && m.isIdle():
+		if err := m.checkColdStart(views, majority); err != nil {
+			return err
+		}
+		return m.logFailure(m.foundCluster(ctx, views, majority))
+	case !current.hasLeader():
+		return errors.New("electing a leader")
+	case !current.isOpen.Load() && current.isLeader() && time.Since(current.voterTime) > openingTimeout:
+		m.stopInstance()
+		m.hasYielded = true
+		return m.logFailure(fmt.Errorf("no majority joined within %s; check that the lock nodes reach %s", openingTimeout, m.options.AdvertisedAddress))
+	case !current.isOpen.Load():
+		return fmt.Errorf("admitting members until %d vote", majority)
+	case current.isLeader():
+		m.maintainCluster(ctx, current, views, majority)
+	}
+	m.hasYielded, m.joinDelay = false, 0
+	return nil
+}
+
+// logFailure logs err unless it is transient or repeats the previous step's.
+func (m *Member) logFailure(err error) error {
+	if err != nil && status.Code(err) != codes.Unavailable && err.Error() != fmt.Sprint(*m.problem.Load()) {
+		m.options.Logger.Warn("lock member did not start", "error", err)
+	}
+	return err
+}
+
+// findLeader returns the leader of the cluster that outranks the others, or nil.
+func findLeader(views []peerView) (leader *peerView) {
+	for i, view := range views {
+		if view.status.GetIsLeader() && (leader == nil || outranks(view.status, leader.status)) {
+			leader = &views[i]
+		}
+	}
+	return leader
+}
+
+// outranks decides which of two clusters survives. Age comes before the arbitrary
+// ID, so that a cluster founded with a clone yields to the original's.
+func outranks(x, y *lockpb.Status) bool {
+	if x.ClusterId == y.ClusterId {
+		return x.RaftTerm > y.RaftTerm // A leader with a stalled disk never learns that it was replaced.
+	}
+	if x.IsOpen != y.IsOpen {
+		return x.IsOpen
+	}
+	if difference := time.Duration(x.ClusterAgeNanoseconds - y.ClusterAgeNanoseconds); difference.Abs() > absenceTimeout {
+		return difference > 0
+	}
+	return x.ClusterId > y.ClusterId
+}
+
+func (m *Member) isIdle() bool {
+	current := m.current.Load()
+	return current == nil || !current.hasLeader() && time.Since(*current.lastLeaderTime.Load()) > leaderlessTimeout
+}
+
+// stopInstance needs lifecycleMutex.
+func (m *Member) stopInstance() {
+	if current := m.current.Swap(nil); current != nil {
+		current.stop()
+	}
+}
+
+// IsServing reports whether the member votes in an open cluster, and has or
+// recently had a leader.
+func (m *Member) IsServing() bool { return m.getServingInstance() != nil }
+
+func (m *Member) getServingInstance() *instance {
+	if current := m.current.Load(); current != nil && current.isOpen.Load() && !m.isIdle() {
+		return current
+	}
+	return nil
+}
+
+// IsLeader reports whether the member is etcd's leader.
+func (m *Member) IsLeader() bool {
+	current := m.current.Load()
+	return current != nil && current.isLeader()
+}
+
+// Waiting says why the member is not serving.
+func (m *Member) Waiting() []string {
+	if problem := *m.problem.Load(); problem != nil {
+		return []string{"the lock: " + problem.Error()}
+	}
+	return nil
+}
+
+// Resign transfers etcd's leadership, if this member has it.
+func (m *Member) Resign(ctx context.Context) error {
+	current := m.current.Load()
+	if current == nil || !current.isLeader() {
+		return nil
+	}
+	for _, voter := range current.listVoters() {
+		if m.peers.isWorking(topology.NodeName(voter.Name), current.Server.AppliedIndex()) {
+			return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package member
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
+)
+
+type memberServer struct {
+	lockpb.UnimplementedMemberServer
+	member *Member
+}
+
+func (s *memberServer) GetStatus(ctx context.Context, _ *lockpb.StatusRequest) (*lockpb.Status, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	status := &lockpb.Status{}
+	if current := s.member.current.Load(); current != nil && current.hasLeader() {
+		status = current.describeCluster()
+	}
+	status.BootId, status.IsIdle = s.member.bootID, s.member.isIdle()
+	return status, nil
+}
+
+func (s *memberServer) Join(ctx context.Context, request *lockpb.JoinRequest) (*lockpb.JoinResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	// A clone cannot evict its original, which answers at the registered address.
+	name := peer.CallerName(ctx)
+	if s.member.peers.pollPeer(ctx, name).GetBootId() != request.BootId {
+		return nil, status.Errorf(codes.Unavailable, "the caller does not answer at the registered address of %s", name)
+	}
+	return s.member.admitLearner(ctx, name, request.PeerUrl)
+}
+
+func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*lockpb.Records, error) {
+	m := s.member
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	m.lifecycleMutex.Lock()
+	defer m.lifecycleMutex.Unlock()
+	if ctx.Err() != nil || !m.isIdle() {
+		return nil, fmt.Errorf("%s has found a leader", m.options.Name)
+	}
+	m.stopInstance()
+	records := recordSet{}
+	m.readRecords(records, "")
+	return &lockpb.Records{Values: records}, nil
+}
+
+func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) (*lockpb.ProbeResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	current := s.member.getServingInstance()
+	if current == nil {
+		return nil, errNotServing // The caller may still list a restarted node as a voter.
+	}
+	if !current.hasLeader() {
+		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// A node that has restarted or resigned answers, but is no longer the leader.
+	status, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
+	return &lockpb.ProbeResponse{HasFailed: !status.GetIsLeader()}, nil
+}
+
+func (s *memberServer) StartElection(ctx context.Context, request *lockpb.ElectionRequest) (*lockpb.ElectionResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	current := s.member.getServingInstance()
+	if current == nil {
+		return nil, errNotServing
+	}
+	if s.member.electionMutex.TryLock() {
+		defer s.member.electionMutex.Unlock()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
+		defer cancel()
+		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters())
+	}
+	return &lockpb.ElectionResponse{}, nil
+}

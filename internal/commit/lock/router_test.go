@@ -1,0 +1,69 @@
+package lock
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// fakeMember answers every call with code, after latency.
+type fakeMember struct {
+	grpc.ClientConnInterface
+	latency   time.Duration
+	code      codes.Code
+	callCount int
+}
+
+func (m *fakeMember) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
+	m.callCount++
+	if !wait.Sleep(ctx, m.latency) {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return status.Error(m.code, "")
+}
+
+func TestRouterChangesMemberOnlyAfterTransientFailure(t *testing.T) {
+	for name, test := range map[string]struct {
+		members            []fakeMember
+		expectedCode       codes.Code
+		expectedCallCounts []int
+	}{
+		"unavailable member": {[]fakeMember{{code: codes.Unavailable}, {}, {}}, codes.OK, []int{1, 2, 0}},
+		"silent member":      {[]fakeMember{{latency: time.Hour}, {}}, codes.OK, []int{1, 2}},
+		"slow call":          {[]fakeMember{{latency: 3 * FastRetries.firstTimeout}}, codes.OK, []int{6}},
+		"permanent failure":  {[]fakeMember{{code: codes.PermissionDenied}, {}}, codes.PermissionDenied, []int{2, 0}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return &test.members[index%len(test.members)] }}
+			for range 2 {
+				require.Equal(t, test.expectedCode, status.Code(r.Invoke(t.Context(), "", nil, nil)), name)
+			}
+			for index, member := range test.members {
+				require.Equal(t, test.expectedCallCounts[index], member.callCount, "%s: member %d", name, index)
+			}
+		})
+	}
+}
+
+func TestHedgedTransactionSkipsTwoSilentMembers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := []fakeMember{{latency: time.Hour}, {latency: time.Hour}, {}}
+		r := &router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return &members[index] }}
+		client := (&Client{router: r}).WithHedging()
+		for _, expectedDuration := range []time.Duration{2 * hedgeDelay, 0} {
+			startTime := time.Now()
+			_, err := client.Get(t.Context(), ct.LogID{})
+			require.NoError(t, err)
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		}
+	})
+}

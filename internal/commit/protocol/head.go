@@ -1,0 +1,135 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const headDomain = "head"
+
+// Lifecycle says whether a shard accepts new entries.
+type Lifecycle uint32
+
+// The lifecycle states. The values are stored, and a shard's state only increases.
+const (
+	Active Lifecycle = iota
+	Frozen
+	// Retired is Frozen with permission to delete the shard's storage. Its lock record stays.
+	Retired
+)
+
+// Importing marks the genesis head of a shard whose key belongs to another log's
+// tree. No other head has it. The value is stored.
+const Importing Lifecycle = 3
+
+// Head describes the whole log after one batch. A sequencer authenticates it with
+// a MAC, which is no signature: it proves nothing outside the cluster.
+type Head struct {
+	ct.TreeHead
+	// Epoch wrote the head. It is zero in the genesis head, which only the lock holds.
+	Epoch Epoch
+	// Checksum covers all entry bytes, including those outside the leaf hashes.
+	Checksum Checksum
+	// CommittedSize was already committed when the head was written.
+	CommittedSize ct.TreeSize
+	Membership    Membership
+	Lifecycle     Lifecycle
+	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
+	// the last head of Epoch that it had fsynced, or zero. It may be empty.
+	AcceptedTimestamps []ct.Timestamp
+	// Encoded is the authenticated form of the other fields, or nil for no head.
+	Encoded []byte
+}
+
+// ParseHead decodes a head without authenticating it. No bytes give no head.
+func ParseHead(encoded []byte) (Head, error) {
+	if len(encoded) == 0 {
+		return Head{}, nil
+	}
+	var message protocolpb.Head
+	if err := parseEnvelope(encoded, &message); err != nil {
+		return Head{}, fmt.Errorf("head: %w", err)
+	}
+	if len(message.Root) != ct.HashSize || len(message.WriteSet) == 0 {
+		return Head{}, fmt.Errorf("head has a root of %d bytes and %d members", len(message.Root), len(message.WriteSet))
+	}
+	return Head{
+		TreeHead:      ct.TreeHead{Size: ct.TreeSize(message.Size), Root: ct.Hash(message.Root), Timestamp: ct.Timestamp(message.Timestamp)},
+		Epoch:         ParseEpoch(message.Epoch),
+		Checksum:      Checksum(message.Checksum),
+		CommittedSize: ct.TreeSize(message.CommittedSize),
+		Membership: Membership{
+			Current: convertStrings[topology.NodeName](message.WriteSet),
+			Next:    convertStrings[topology.NodeName](message.NextWriteSet),
+		},
+		Lifecycle:          Lifecycle(message.Lifecycle),
+		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
+		Encoded:            encoded,
+	}, nil
+}
+
+// Authenticate returns the head with Encoded computed from the other fields.
+func (h Head) Authenticate(signer *ct.Signer) Head {
+	h.Encoded = encodeEnvelope(signer, headDomain, &protocolpb.Head{
+		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
+		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
+		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
+		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps),
+	})
+	return h
+}
+
+// IsAuthentic reports whether a holder of the log key wrote the head.
+func (h Head) IsAuthentic(signer *ct.Signer) bool {
+	return verifyEnvelope(signer, headDomain, h.Encoded)
+}
+
+// Exists distinguishes a head from the zero value.
+func (h Head) Exists() bool { return h.Encoded != nil }
+
+// IsCreated reports whether the head exists and is more than an import's reservation.
+func (h Head) IsCreated() bool { return h.Exists() && h.Lifecycle != Importing }
+
+// IsAfter orders heads by epoch and then by timestamp, which increases with every
+// batch. Any head is after no head.
+func (h Head) IsAfter(other Head) bool {
+	if h.Epoch.Counter != other.Epoch.Counter {
+		return h.Epoch.Counter > other.Epoch.Counter
+	}
+	return h.Timestamp > other.Timestamp || h.Exists() && !other.Exists()
+}
+
+// Covers reports whether h can be a successor of earlier, or equal to it. Every
+// head covers the zero TreeHead.
+func (h Head) Covers(earlier ct.TreeHead) bool {
+	return h.Timestamp >= earlier.Timestamp && (earlier.Size == 0 || h.Size > earlier.Size || h.Size == earlier.Size && h.Root == earlier.Root)
+}
+
+// provesRollback reports whether h records that the reporting member had accepted a
+// later head than it now holds. A member never replaces its head by an earlier one.
+func (h Head) provesRollback(report Report) bool {
+	index := slices.Index(h.Membership.Current, report.Member)
+	if index < 0 || index >= len(h.AcceptedTimestamps) || h.AcceptedTimestamps[index] == 0 {
+		return false
+	}
+	return Head{Epoch: h.Epoch, TreeHead: ct.TreeHead{Timestamp: h.AcceptedTimestamps[index]}}.IsAfter(report.Head)
+}
+
+func convertIntegers[To, From ~uint64](values []From) []To {
+	converted := slices.Grow([]To(nil), len(values))
+	for _, value := range values {
+		converted = append(converted, To(value))
+	}
+	return converted
+}
+
+func convertStrings[To, From ~string](values []From) (converted []To) {
+	for _, value := range values {
+		converted = append(converted, To(value))
+	}
+	return converted
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const complaintLifetime = 300 * time.Millisecond
+
+// complaint says that standby cannot reach the owner of epoch.
+type complaint struct {
+	standby topology.NodeName
+	epoch   protocol.Epoch
+}
+
+// answerPoll records heartbeats and complaints, and reports on each requested
+// shard. A shard that is not configured here gets an empty report.
+func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
+	for _, shard := range poll.Shards {
+		current, complaintCount := state{}, 0
+		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
+			if shard.Heartbeat != nil {
+				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
+			}
+			complaintCount = replica.recordComplaint(complaint{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
+			current = replica.getState()
+		} else {
+			current.tail = &tail{}
+		}
+		report := current.encodeProgress(s.options.MonotonicClock())
+		report.ComplaintCount = uint32(complaintCount)
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {
+	r.updateState(func(s *state) {
+		if s.promised.Admits(epoch) {
+			s.lastHeartbeat = r.options.MonotonicClock()
+		}
+	})
+}
+
+// recordComplaint adds added, unless its epoch is zero, and returns the number of
+// current complaints about the promised epoch.
+func (r *Replica) recordComplaint(added complaint) int {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	now := r.options.MonotonicClock()
+	if added.epoch.Counter != 0 {
+		r.complaints[added] = now
+	}
+	maps.DeleteFunc(r.complaints, func(c complaint, recordTime time.Time) bool {
+		return c.epoch != r.state.promised || now.Sub(recordTime) > complaintLifetime
+	})
+	return len(r.complaints)
+}

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+)
+
+var (
+	// ErrSealed reports entries that were trimmed, and are now in a segment.
+	ErrSealed = errors.New("entries are sealed")
+	// ErrUnpublished reports entries beyond the member's published prefix.
+	ErrUnpublished = errors.New("entries are not published on this member")
+)
+
+// Bounds returns the readable entries [base, published). base is a segment boundary.
+func (r *Replica) Bounds() (base, published ct.TreeSize) {
+	current := r.getState()
+	return current.tail.base.Size(), max(current.tail.base.Size(), current.published)
+}
+
+// Checkpoint returns the newest checkpoint published to this boot of the member.
+// Others may have newer ones.
+func (r *Replica) Checkpoint() ct.Checkpoint { return r.getState().checkpoint }
+
+// Head returns the accepted head, committed or not.
+func (r *Replica) Head() protocol.Head { return r.getState().head }
+
+// IsFollowing reports whether the member has recovered, receives heartbeats, and
+// keeps up with the checkpoints, which a member with a stalled disk does not.
+func (r *Replica) IsFollowing() bool {
+	const maxLagMilliseconds = 3000
+	current := r.getState()
+	return current.isReadable() && r.options.MonotonicClock().Sub(current.lastHeartbeat) < time.Second &&
+		current.checkpoint.Timestamp < current.head.Timestamp+maxLagMilliseconds
+}
+
+// WaitForEntry returns once the entry at index is published, or ctx ends.
+func (r *Replica) WaitForEntry(ctx context.Context, index ct.LeafIndex) {
+	r.waitUntil(ctx, func() (bool, <-chan struct{}) { return r.state.published > ct.TreeSize(index), r.publication })
+}
+
+// WaitForTail returns once the accepted tail has reached size, or ctx ends.
+func (r *Replica) WaitForTail(ctx context.Context, size ct.TreeSize) {
+	r.waitUntil(ctx, func() (bool, <-chan struct{}) { return r.state.head.Size >= size, r.acceptance })
+}
+
+// waitUntil calls check under stateMutex, again after each change, until it reports isDone.
+func (r *Replica) waitUntil(ctx context.Context, check func() (isDone bool, changed <-chan struct{})) {
+	for ctx.Err() == nil {
+		r.stateMutex.Lock()
+		isDone, changed := check()
+		r.stateMutex.Unlock()
+		if isDone {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// getPublishedTail returns the tail if the entries [start, end) are readable.
+func (r *Replica) getPublishedTail(start, end ct.TreeSize) (*tail, error) {
+	switch current := r.getState(); {
+	case start < current.tail.base.Size():
+		return nil, ErrSealed
+	case end > current.published:
+		return nil, ErrUnpublished
+	default:
+		return current.tail, nil
+	}
+}
+
+// ReadEntries returns the serialized published entries [start, end).
+func (r *Replica) ReadEntries(start ct.LeafIndex, end ct.TreeSize) ([]byte, error) {
+	r.filesMutex.RLock()
+	defer r.filesMutex.RUnlock()
+	t, err := r.getPublishedTail(ct.TreeSize(start), end)
+	if err != nil {
+		return nil, err
+	}
+	return r.readEntries(t, ct.TreeSize(start), end)
+}
+
+// readEntries reads [start, end) from the WAL and verifies the checksum. A
+// failure restarts the node, which then replaces the damaged part from its peers.
+func (r *Replica) readEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
+	entries, err := r.readExtents(t.listExtents(start, end)...)
+	if err == nil && t.getChecksum(start).Extend(entries) != t.getChecksum(end) {
+		err = fmt.Errorf("%w: checksum mismatch in entries [%d, %d)", wal.ErrCorrupt, start, end)
+	}
+	if err != nil {
+		return nil, r.reportDiskFault(err)
+	}
+	return entries, nil
+}
+
+// ReadTile returns an uncompressed published tile. Tiles from ct.SegmentLevel up
+// are never sealed.
+func (r *Replica) ReadTile(tile ct.Tile) ([]byte, error) {
+	if tile.Kind == ct.DataTile {
+		return r.ReadEntries(tile.Start(), tile.End())
+	}
+	if tile.Level >= ct.SegmentLevel {
+		return r.readUpperTile(tile)
+	}
+	t, err := r.getPublishedTail(ct.TreeSize(tile.Start()), tile.End())
+	if err != nil {
+		return nil, err
+	}
+	tileOffset := t.countEntries(ct.TreeSize(tile.Start())) >> ct.TileHeight
+	if tile.Level == 0 {
+		return ct.EncodeHashes(t.leafHashes.slicePage(tileOffset, tile.Width)), nil
+	}
+	return ct.EncodeHashes(t.tileRoots[tileOffset:][:tile.Width]), nil
+}
+
+func (r *Replica) readUpperTile(tile ct.Tile) ([]byte, error) {
+	current := r.getState()
+	if tile.End() > current.published {
+		return nil, ErrUnpublished
+	}
+	var hashes []ct.Hash
+	roots := current.tail.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
+	for group := range slices.Chunk(roots, 1<<(ct.TileHeight*(tile.Level-ct.SegmentLevel))) {
+		hashes = append(hashes, tree.ComputeRoot(group))
+	}
+	return ct.EncodeHashes(hashes), nil
+}
+
+// ReadKeys returns the keys of at most limit published entries from start.
+func (r *Replica) ReadKeys(start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
+	first, records := r.readUnsealedKeys(ct.TreeSize(start), limit, false)
+	if first != ct.TreeSize(start) {
+		return nil, ErrSealed
+	}
+	return records, nil
+}
+
+// readUnsealedKeys returns the keys of the readable part of [start, start+limit),
+// and the index of the first.
+func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int, includesUnpublished bool) (ct.TreeSize, []ct.KeyRecord) {
+	current := r.getState()
+	end := current.published
+	if includesUnpublished {
+		end = current.tail.end.Size()
+	}
+	end = min(end, start+ct.TreeSize(min(limit, ct.SegmentSize)))
+	if start = max(start, current.tail.base.Size()); start >= end {
+		return start, nil
+	}
+	records := make([]ct.KeyRecord, 0, end-start)
+	for entry := range current.tail.iterateEntries(start, end) {
+		records = append(records, entry.KeyRecord)
+	}
+	return start, records
+}
+
+// readTail returns the next chunk that a sequencer copies to a lagging member.
+func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
+	r.filesMutex.RLock()
+	defer r.filesMutex.RUnlock()
+	t, start, limit := r.getState().tail, ct.TreeSize(request.Start), ct.TreeSize(request.End)
+	if start > limit || limit > t.end.Size() {
+		return nil, fmt.Errorf("%w: cannot read [%d, %d) from %d entries", errMismatch, start, limit, t.end.Size())
+	}
+	chunk, length := &protocolpb.Chunk{Start: request.Start}, 0
+	if start < t.base.Size() {
+		// The receiver skips sealed entries, so it needs their issuers first.
+		issuers := r.issuers.list()
+		for _, der := range issuers[min(request.IssuerOffset, uint64(len(issuers))):] {
+			if length >= r.options.MaxChunkBytes {
+				return chunk, nil
+			}
+			chunk.Issuers, length = append(chunk.Issuers, der), length+len(der)
+		}
+		chunk.Base, chunk.Start = t.encodeBase(), uint64(t.base.Size())
+		return chunk, nil
+	}
+	end := start
+	for entry := range t.iterateEntries(start, limit) {
+		if end, length = end+1, length+int(entry.length); length >= r.options.MaxChunkBytes {
+			break
+		}
+	}
+	var err error
+	if chunk.Entries, err = r.readEntries(t, start, end); err != nil {
+		return nil, err
+	}
+	chunk.Issuers, err = r.listIssuersOf(chunk.Entries)
+	return chunk, err
+}
+
+func (r *Replica) listIssuersOf(entries []byte) (issuers [][]byte, err error) {
+	leaves, err := ct.ParseLeaves(entries)
+	isListed := map[ct.Fingerprint]bool{}
+	for _, leaf := range leaves {
+		for fingerprint := range leaf.Fingerprints() {
+			if !isListed[fingerprint] {
+				isListed[fingerprint], issuers = true, append(issuers, r.issuers.get(fingerprint))
+			}
+		}
+	}
+	return issuers, err
+}

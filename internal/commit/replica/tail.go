@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+)
+
+// entry is what a member keeps in memory for each unsealed entry.
+type entry struct {
+	ct.KeyRecord
+	position wal.Position
+	length   uint32
+	// checksum covers the log up to and including this entry.
+	checksum protocol.Checksum
+}
+
+// tail indexes the entries from a segment boundary to the end of a log. It is a
+// value: methods return a new tail and never change elements that an existing
+// one can see, so readers need no lock. Only one extension of a tail may be live.
+type tail struct {
+	tileHeight int
+
+	base         tree.Frontier
+	baseChecksum protocol.Checksum
+	end          tree.Frontier
+	// entries, leafHashes and tileRoots start at base; segmentRoots starts at 0. A page is a tile.
+	entries                 pagedList[entry]
+	leafHashes              pagedList[ct.Hash]
+	tileRoots, segmentRoots []ct.Hash
+}
+
+func newTail(tileHeight int, base *protocolpb.Base) (*tail, error) {
+	roots, err := ct.ParseHashes(base.GetSegmentRoots())
+	if err != nil {
+		return nil, err
+	}
+	created := &tail{tileHeight: tileHeight, baseChecksum: protocol.Checksum(base.GetChecksum()), segmentRoots: roots}
+	created.entries.pageLength, created.leafHashes.pageLength = 1<<tileHeight, 1<<tileHeight
+	created.base.Append(2*tileHeight, roots...)
+	created.end = created.base
+	return created, nil
+}
+
+func (t *tail) encodeBase() *protocolpb.Base {
+	roots := t.segmentRoots[:t.base.Size()>>(2*t.tileHeight)]
+	return &protocolpb.Base{SegmentRoots: ct.EncodeHashes(roots), Checksum: uint32(t.baseChecksum)}
+}
+
+func (t *tail) contains(size ct.TreeSize) bool { return t.base.Size() <= size && size <= t.end.Size() }
+
+// countEntries returns the number of the tail's entries below size.
+func (t *tail) countEntries(size ct.TreeSize) int { return int(size - t.base.Size()) }
+
+// iterateEntries yields the entries [start, end), which the tail must contain.
+func (t *tail) iterateEntries(start, end ct.TreeSize) iter.Seq[*entry] {
+	return t.entries.iterate(t.countEntries(start), t.countEntries(end))
+}
+
+// computeFrontier returns the frontier at size, which the tail must contain.
+func (t *tail) computeFrontier(size ct.TreeSize) *tree.Frontier {
+	if size == t.end.Size() {
+		return &t.end
+	}
+	frontier, count := t.base, t.countEntries(size)
+	tileCount := count >> t.tileHeight
+	frontier.Append(t.tileHeight, t.tileRoots[:tileCount]...)
+	frontier.Append(0, t.leafHashes.slicePage(tileCount, count-tileCount<<t.tileHeight)...)
+	return &frontier
+}
+
+// getChecksum returns the checksum at size, which the tail must contain.
+func (t *tail) getChecksum(size ct.TreeSize) protocol.Checksum {
+	if size == t.base.Size() {
+		return t.baseChecksum
+	}
+	return t.entries.get(t.countEntries(size) - 1).checksum
+}
+
+func (t *tail) matches(head protocol.Head) bool {
+	return t.end.Size() == head.Size && t.end.Root() == head.Root && t.getChecksum(head.Size) == head.Checksum
+}
+
+// truncate returns the prefix up to size, which the tail must contain.
+func (t *tail) truncate(size ct.TreeSize) *tail {
+	if size == t.end.Size() {
+		return t
+	}
+	prefix, count := *t, t.countEntries(size)
+	prefix.end = *t.computeFrontier(size)
+	prefix.entries, prefix.leafHashes = t.entries.truncate(count), t.leafHashes.truncate(count)
+	prefix.tileRoots = slices.Clip(t.tileRoots[:count>>t.tileHeight])
+	prefix.segmentRoots = slices.Clip(t.segmentRoots[:size>>(2*t.tileHeight)])
+	return &prefix
+}
+
+// trim returns the suffix from size, a segment boundary that the tail must contain.
+func (t *tail) trim(size ct.TreeSize) *tail {
+	suffix, tileCount := *t, t.countEntries(size)>>t.tileHeight
+	suffix.base, suffix.baseChecksum = *t.computeFrontier(size), t.getChecksum(size)
+	suffix.entries, suffix.leafHashes = t.entries.dropPages(tileCount), t.leafHashes.dropPages(tileCount)
+	suffix.tileRoots = slices.Clone(t.tileRoots[tileCount:])
+	return &suffix
+}
+
+// extend appends serialized entries, computing every hash from their bytes. The
+// caller must then setPositions, before it shares the result.
+func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tail, error) {
+	next, tileWidth := *t, 1<<t.tileHeight
+	checksum := t.getChecksum(t.end.Size())
+	for len(encoded) > 0 {
+		leaf, rest, err := ct.CutLeaf(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", next.end.Size(), err)
+		}
+		if leaf.Index() != ct.LeafIndex(next.end.Size()) {
+			return nil, fmt.Errorf("entry %d has leaf_index %d", next.end.Size(), leaf.Index())
+		}
+		for fingerprint := range leaf.Fingerprints() {
+			if !hasIssuer(fingerprint) {
+				return nil, fmt.Errorf("entry %d has unknown issuer %x", leaf.Index(), fingerprint)
+			}
+		}
+		encoded, checksum = rest, checksum.Extend(leaf.Bytes())
+		record, hash := ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()}, leaf.Hash()
+		next.entries.append(entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum})
+		next.leafHashes.append(hash)
+		next.end.Append(0, hash)
+		if next.leafHashes.length%tileWidth == 0 {
+			next.tileRoots = append(next.tileRoots, tree.ComputeRoot(next.leafHashes.slicePage(len(next.tileRoots), tileWidth)))
+			if len(next.tileRoots)%tileWidth == 0 {
+				next.segmentRoots = append(next.segmentRoots, tree.ComputeRoot(next.tileRoots[len(next.tileRoots)-tileWidth:]))
+			}
+		}
+	}
+	return &next, nil
+}
+
+// setPositions records that the entries from start on are stored consecutively
+// at position.
+func (t *tail) setPositions(start ct.TreeSize, position wal.Position) {
+	for entry := range t.iterateEntries(start, t.end.Size()) {
+		entry.position = position
+		position.Offset += int64(entry.length)
+	}
+}
+
+// listExtents returns the WAL ranges that hold the entries [start, end).
+func (t *tail) listExtents(start, end ct.TreeSize) (extents []*protocolpb.Snapshot_Extent) {
+	var next wal.Position
+	for entry := range t.iterateEntries(start, end) {
+		if entry.position != next {
+			next = entry.position
+			extents = append(extents, &protocolpb.Snapshot_Extent{File: uint64(next.File), Offset: next.Offset})
+		}
+		extents[len(extents)-1].Length += entry.length
+		next.Offset += int64(entry.length)
+	}
+	return extents
+}

@@ -1,0 +1,303 @@
+package sequencer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc"
+	grpcpeer "google.golang.org/grpc/peer"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+type (
+	// Result answers one Submission.
+	Result = machine.Result
+	// Outcome says what the caller may do with a Result.
+	Outcome = machine.Outcome
+)
+
+// The outcomes; see package machine.
+const (
+	Retry          = machine.Retry
+	Committed      = machine.Committed
+	Unverified     = machine.Unverified
+	StaleWatermark = machine.StaleWatermark
+	Overloaded     = machine.Overloaded
+	Frozen         = machine.Frozen
+)
+
+const (
+	// After answerTimeout without an answer, a node checks for a new sequencer once per successorQueryInterval.
+	answerTimeout          = 100 * time.Millisecond
+	successorQueryInterval = 40 * time.Millisecond
+	probeTimeout           = 2 * time.Second
+	probeRetryDelay        = 20 * time.Millisecond
+	// A shard whose probes have failed for longer than maxFailoverDuration is in an outage.
+	// A call then waits only for one probe, and at most for outageProbeTimeout.
+	maxFailoverDuration = 1500 * time.Millisecond
+	outageProbeTimeout  = 250 * time.Millisecond
+)
+
+var (
+	errTakeover = errors.New("a takeover is in progress")
+	errOutage   = fmt.Errorf("no sequencer has answered for over %v", maxFailoverDuration)
+)
+
+// probeFailures has the times of a shard's first and last failed probe since it last answered a submission.
+type probeFailures struct{ firstTime, lastTime time.Time }
+
+// isCurrent is false once the shard may have recovered unobserved.
+func (f probeFailures) isCurrent(now time.Time) bool {
+	return now.Sub(f.lastTime) < probeTimeout+outageProbeTimeout
+}
+
+// Submission is a validated entry that the index lacks below Watermark.
+type Submission struct {
+	Leaf      ct.Leaf
+	Watermark ct.TreeSize
+	Issuers   []ct.Issuer
+}
+
+// ClientOptions configures a Client.
+type ClientOptions struct {
+	Pool  *peer.Pool
+	Nodes func() []topology.Node
+	// Shards lists the configured shards in order, which spreads new ones over the nodes.
+	Shards []ct.ShardName
+	// WriteSets locates sequencers. Create and Recover do not need it.
+	WriteSets *writeset.Client
+	// Local is nil on a node without the sequencer role.
+	Local *Service
+}
+
+// Client reaches each shard's sequencer. It is safe for concurrent use.
+type Client struct {
+	options                  ClientOptions
+	probes, successorQueries singleflight.Group
+
+	mutex      sync.Mutex
+	sequencers map[ct.ShardName]topology.NodeName
+	// answerTimes has the time of each shard's last answered submission.
+	answerTimes map[ct.ShardName]time.Time
+	failures    map[ct.ShardName]probeFailures
+}
+
+// NewClient returns a client that knows no sequencer yet.
+func NewClient(options ClientOptions) *Client {
+	return &Client{
+		options: options, sequencers: map[ct.ShardName]topology.NodeName{},
+		answerTimes: map[ct.ShardName]time.Time{}, failures: map[ct.ShardName]probeFailures{},
+	}
+}
+
+// Submit makes one attempt to log submissions, and returns one result for each.
+// It does not retain them. Every error is retryable.
+func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []Submission) ([]Result, error) {
+	target, err := c.awaitSequencer(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return c.submitTo(ctx, target, shard, submissions)
+}
+
+// IsInOutage reports whether shard has lacked a sequencer for longer than a failover
+// takes, so that waiting for one is pointless. A later Submit may succeed.
+func (c *Client) IsInOutage(shard ct.ShardName) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := c.failures[shard]
+	return c.sequencers[shard] == "" && failures.isCurrent(time.Now()) && failures.lastTime.Sub(failures.firstTime) > maxFailoverDuration
+}
+
+// awaitSequencer returns the known sequencer, or waits until one answers an empty
+// request. All callers share those probes, so an outage causes no retransmissions.
+func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
+	var probeErr error
+	for !errors.Is(probeErr, writeset.ErrNotCreated) {
+		c.mutex.Lock()
+		target := c.sequencers[shard]
+		c.mutex.Unlock()
+		if target != "" {
+			return target, nil
+		}
+		var timeout <-chan time.Time
+		if c.IsInOutage(shard) {
+			if probeErr != nil {
+				return "", fmt.Errorf("%w: %w", errOutage, probeErr)
+			}
+			timeout = time.After(outageProbeTimeout)
+		}
+		select {
+		case <-timeout:
+			return "", errOutage
+		case probe := <-c.probes.DoChan(string(shard), func() (any, error) { return nil, c.probeSequencer(shard) }):
+			probeErr = probe.Err
+		case <-ctx.Done():
+			return "", cmp.Or(probeErr, ctx.Err())
+		}
+	}
+	return "", probeErr
+}
+
+func (c *Client) probeSequencer(shard ct.ShardName) error {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	startTime := time.Now()
+	target, err := c.locateSequencer(ctx, shard)
+	if err == nil {
+		_, err = c.submitTo(ctx, target, shard, nil)
+	}
+	if err != nil {
+		c.recordProbeFailure(shard, startTime)
+		time.Sleep(probeRetryDelay)
+		return err
+	}
+	c.replaceSequencer(shard, "", target)
+	return nil
+}
+
+func (c *Client) recordProbeFailure(shard ct.ShardName, startTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failures := probeFailures{firstTime: time.Now(), lastTime: time.Now()}
+	if previous := c.failures[shard]; previous.isCurrent(startTime) {
+		failures.firstTime = previous.firstTime
+	}
+	c.failures[shard] = failures
+}
+
+func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard ct.ShardName, submissions []Submission) ([]Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(answerTimeout, func() {
+		c.waitForSuccessor(ctx, shard, target)
+		cancel()
+	}).Stop()
+
+	request := encodeSubmissions(shard, submissions)
+	response, err := c.sendSubmissions(ctx, target, request)
+	if response.GetNeedsIssuers() {
+		request.Issuers = listIssuers(submissions)
+		response, err = c.sendSubmissions(ctx, target, request)
+	}
+	if err != nil || response.Sequencer != nil {
+		c.replaceSequencer(shard, target, topology.NodeName(response.GetSequencer()))
+		return nil, fmt.Errorf("sequencer %s: %w", target, cmp.Or(err, errTakeover))
+	}
+	if count := len(submissions); len(response.Outcomes) != count || len(response.Indexes) != count || len(response.Timestamps) != count {
+		return nil, fmt.Errorf("sequencer %s returned %d results for %d submissions", target, len(response.Outcomes), count)
+	}
+	c.mutex.Lock()
+	c.answerTimes[shard] = time.Now()
+	if len(submissions) > 0 { // A takeover that halts answers probes briefly.
+		delete(c.failures, shard)
+	}
+	c.mutex.Unlock()
+	results := make([]Result, len(submissions))
+	for i := range results {
+		results[i] = Result{Outcome: Outcome(response.Outcomes[i]), Index: ct.LeafIndex(response.Indexes[i]), Timestamp: ct.Timestamp(response.Timestamps[i])}
+	}
+	return results, nil
+}
+
+func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
+	if local := c.options.Local; local != nil && local.options.Name == target {
+		return local.submit(ctx, request)
+	}
+	var responder grpcpeer.Peer
+	response, err := sequencerpb.NewSequencerClient(c.options.Pool.Conn(target, peer.Submit)).Submit(ctx, request, grpc.Peer(&responder))
+	if err != nil {
+		return nil, err
+	}
+	// Storage nodes name the sequencer, but must not be able to cause a signature.
+	if err := peer.RequireRole(grpcpeer.NewContext(ctx, &responder), topology.RoleSequencer); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
+	description, err := c.options.WriteSets.Describe(ctx, shard)
+	if description.Sequencer == "" {
+		return "", errors.Join(fmt.Errorf("shard %s has no known sequencer", shard), err)
+	}
+	return description.Sequencer, nil
+}
+
+func (c *Client) replaceSequencer(shard ct.ShardName, expected, next topology.NodeName) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sequencers[shard] == expected {
+		c.sequencers[shard] = next
+	}
+}
+
+// waitForSuccessor returns once another node has taken over from target, which
+// may be frozen or cut off and never answer, or once ctx ends.
+func (c *Client) waitForSuccessor(ctx context.Context, shard ct.ShardName, target topology.NodeName) {
+	for ctx.Err() == nil {
+		// A sequencer that is only slow must not be slowed further by queries.
+		if remaining := time.Until(c.getAnswerTime(shard, target).Add(answerTimeout)); remaining > 0 {
+			time.Sleep(remaining)
+			continue
+		}
+		// Hundreds of calls are pending during an outage. Queries of their own would starve the takeover.
+		_, err, _ := c.successorQueries.Do(string(shard)+"/"+string(target), func() (any, error) { return nil, c.querySuccessor(shard, target) })
+		if err == nil {
+			return
+		}
+	}
+}
+
+// querySuccessor replaces target by its successor, or fails after successorQueryInterval.
+func (c *Client) querySuccessor(shard ct.ShardName, target topology.NodeName) error {
+	current, err := c.locateSequencer(context.Background(), shard)
+	if err != nil || current == target {
+		time.Sleep(successorQueryInterval)
+		return cmp.Or(err, errTakeover)
+	}
+	c.replaceSequencer(shard, target, current)
+	return nil
+}
+
+// getAnswerTime returns the zero time unless target is still the known sequencer.
+func (c *Client) getAnswerTime(shard ct.ShardName, target topology.NodeName) time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sequencers[shard] != target {
+		return time.Time{}
+	}
+	return c.answerTimes[shard]
+}
+
+func encodeSubmissions(shard ct.ShardName, submissions []Submission) *sequencerpb.SubmitRequest {
+	leaves, watermarks := make([][]byte, len(submissions)), make([]uint64, len(submissions))
+	for i, submission := range submissions {
+		leaves[i], watermarks[i] = submission.Leaf.Bytes(), uint64(submission.Watermark)
+	}
+	return &sequencerpb.SubmitRequest{Shard: string(shard), Leaves: bytes.Join(leaves, nil), Watermarks: watermarks}
+}
+
+func listIssuers(submissions []Submission) (certificates [][]byte) {
+	isListed := map[ct.Fingerprint]bool{}
+	for _, submission := range submissions {
+		for _, issuer := range submission.Issuers {
+			if !isListed[issuer.Fingerprint] {
+				isListed[issuer.Fingerprint], certificates = true, append(certificates, issuer.DER)
+			}
+		}
+	}
+	return certificates
+}

@@ -1,0 +1,41 @@
+package machine
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// Environment is a Machine's only access to clocks, randomness and the network.
+// No method blocks. Each callback runs exactly once, after the method has
+// returned, and never concurrently with another callback or a Machine method. An
+// error, a timeout included, leaves open whether the operation took effect.
+type Environment interface {
+	// Now reads a monotonic clock.
+	Now() time.Time
+	// WallClock may be wrong by any amount.
+	WallClock() time.Time
+	Random() uint64
+	After(delay time.Duration, callback func())
+	// Nodes returns the membership table, sorted by name. It may be out of date.
+	Nodes() []topology.Node
+	// IsLockLeader reports whether this node leads the embedded lock.
+	IsLockLeader() bool
+
+	CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
+	// GetRecord yields the lock record, or nil if there is none.
+	GetRecord(id ct.LogID, timeout time.Duration, callback func([]byte, error))
+	// SwapRecord replaces expected by next, and yields the record afterwards.
+	SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error))
+	// RequestTakeover makes successor call Machine.TakeOver, and yields its result.
+	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error))
+	// QueryNodeStatus yields the result of Machine.ReportNodeStatus on node.
+	QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(NodeStatus, error))
+	// FetchEvidence yields the newest tree head known outside the cluster, or zero
+	// if there is none. Its root is zero if only the size is known. If a source does
+	// not answer, an error accompanies it: ErrPartialEvidence if another one does.
+	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error))
+}

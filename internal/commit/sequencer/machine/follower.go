@@ -1,0 +1,371 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// maxPipelineDepth bounds the appends in flight to one follower, and the batches that are not yet durable.
+const maxPipelineDepth = 3
+
+// follower is one boot of a member, to which a term replicates. Within a term,
+// timestamps identify and order the heads.
+type follower struct {
+	name   topology.NodeName
+	bootID protocol.BootID
+	// hasRestarted means that a call was answered with another boot ID.
+	hasRestarted bool
+	// isBound means that it has promised the epoch and holds the term's bindings.
+	isBound bool
+	// frontier is that of the tail that it reported to a fence.
+	frontier []byte
+
+	// verifiedSize is the prefix of the term's log that it is known to hold, and
+	// nextSize the end of what it has staged beyond that.
+	verifiedSize, nextSize ct.TreeSize
+	// source supplies the entries that it lacks; copiedIssuerCount is an offset
+	// into the issuers of that source.
+	source            *follower
+	copiedIssuerCount uint64
+	hasHadSource      bool
+	copiedChunkCount  int
+	// pendingRead is the unanswered call to source, or nil. Only one per chunk is abandoned,
+	// because on a slow link each read may delay its source's polls.
+	pendingRead      *protocolpb.ReadTail
+	hasAbandonedRead bool
+	// isCopying means that the last replication call is a copy.
+	isCopying bool
+
+	acceptedTimestamp, checkpointTimestamp ct.Timestamp
+	// pendingTime is when the first call since its last durable write was sent, or zero.
+	pendingTime time.Time
+	// mismatchCount counts the appends that it has refused since it last accepted a head.
+	mismatchCount int
+	// These count the calls in flight. Both are bounded, so a slow follower receives
+	// larger appends and never builds a queue.
+	replicationCount, publicationCount int
+	// sentTimestamp is that of the last head sent, or zero if no append may be pipelined after it.
+	sentTimestamp ct.Timestamp
+}
+
+// newFollowers returns the current boot of each reachable member.
+func (m *Machine) newFollowers(members protocol.WriteSet) (followers []*follower) {
+	for _, member := range members {
+		if m.isReachable(member) {
+			followers = append(followers, &follower{name: member, bootID: m.peers[member].bootID})
+		}
+	}
+	return followers
+}
+
+// findFollower returns the named follower, or nil.
+func (t *term) findFollower(name topology.NodeName) *follower {
+	for _, f := range t.followers {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+func (t *term) filterFollowers(predicate func(topology.NodeName) bool) []*follower {
+	return slices.DeleteFunc(slices.Clone(t.followers), func(f *follower) bool { return !predicate(f.name) })
+}
+
+func (t *term) hasAccepted(head protocol.Head) func(topology.NodeName) bool {
+	return func(name topology.NodeName) bool {
+		f := t.findFollower(name)
+		return f != nil && f.acceptedTimestamp >= head.Timestamp
+	}
+}
+
+func (t *term) holdsCheckpoint(head protocol.Head) func(topology.NodeName) bool {
+	return func(name topology.NodeName) bool {
+		f := t.findFollower(name)
+		return f != nil && f.checkpointTimestamp >= head.Timestamp
+	}
+}
+
+func (t *term) isDurable(head protocol.Head) bool {
+	return head.Membership.HasMajority(t.hasAccepted(head))
+}
+
+// isAcceptedByAll ignores unreachable followers, which later copy from the others.
+func (t *term) isAcceptedByAll(head protocol.Head) bool {
+	return !slices.ContainsFunc(t.followers, func(f *follower) bool {
+		return f.acceptedTimestamp < head.Timestamp && t.machine.isReachable(f.name)
+	})
+}
+
+func (t *term) keepsRefusing(name topology.NodeName) bool {
+	const maxMismatchCount = 3
+	f := t.findFollower(name)
+	return f == nil || f.mismatchCount >= maxMismatchCount || !t.machine.isReachable(name)
+}
+
+// isStalled reports whether the named node answers polls but has long stopped writing.
+func (t *term) isStalled(name topology.NodeName) bool {
+	f := t.findFollower(name)
+	return f != nil && !f.pendingTime.IsZero() && t.lastBatchTime.Sub(f.pendingTime) >= outageTimeout
+}
+
+func (t *term) countCopiedChunks() (count int) {
+	for _, f := range t.followers {
+		count += f.copiedChunkCount
+	}
+	return count
+}
+
+// finishCall decrements callCount, after retryDelay if err is not nil, and reports
+// whether the call succeeded.
+func (t *term) finishCall(callCount *int, err error) bool {
+	if err == nil {
+		*callCount--
+		return true
+	}
+	t.logger.Debug("call to a member failed", "error", err)
+	t.env.After(retryDelay, func() {
+		*callCount--
+		t.shard.advance()
+	})
+	return false
+}
+
+// sendFence fences f. A head without a valid MAC counts as a damaged disk.
+func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
+	bindings := t.bindings
+	fence := &protocolpb.Fence{Epoch: t.epoch.Encode(), Bindings: bindings.Encode()}
+	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_Fence{Fence: fence}}, func(response *protocolpb.Response, err error) {
+		var report protocol.Report
+		if err == nil {
+			report, err = protocol.ParseReport(f.name, response, 0)
+		}
+		if report.Head.Exists() && !report.Head.IsAuthentic(t.signer) {
+			t.logger.Error("a member reports a tail that no sequencer wrote", "member", f.name, "tree_size", report.Head.Size)
+			report = protocol.Report{Member: f.name, BootID: f.bootID, Suspect: true}
+		}
+		t.observe(report.Promised, report.Head)
+		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, t.bindings) {
+			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
+			if f.mismatchCount == 0 && t.adopted.Exists() && report.Head.TreeHead == t.adopted.TreeHead && report.Head.Checksum == t.adopted.Checksum {
+				f.verifiedSize, f.nextSize = t.adopted.Size, t.adopted.Size // It answered after the quorum, and needs no copy.
+			}
+		}
+		callback(report, err)
+	})
+}
+
+// replicate sends f the next thing that it lacks: the fence, entries that are no
+// longer in memory, or the retained batches.
+func (t *term) replicate(f *follower) {
+	if !t.machine.isReachable(f.name) {
+		f.pendingTime = time.Time{}
+		return
+	}
+	if f.acceptedTimestamp == t.head.Timestamp {
+		return
+	}
+	if f.pendingTime.IsZero() {
+		f.pendingTime = t.env.Now()
+	}
+	if f.pendingRead != nil && !f.hasAbandonedRead && t.hasBetterSource(f, ct.TreeSize(f.pendingRead.End)) {
+		f.replicationCount, f.pendingRead, f.hasAbandonedRead = 0, nil, true
+	}
+	if f.replicationCount > 0 {
+		t.extendPipeline(f)
+		return
+	}
+	f.replicationCount, f.sentTimestamp, f.isCopying = 1, 0, false
+	if !f.isBound {
+		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.replicationCount, err) })
+		return
+	}
+	index := len(t.batches)
+	for index > 0 && t.batches[index-1].start >= f.nextSize && t.batches[index-1].head.Timestamp > f.acceptedTimestamp {
+		index--
+	}
+	batches := t.batches[index:]
+	if len(batches) == 0 {
+		batches = []*batch{{start: t.head.Size, head: t.head}}
+	}
+	switch {
+	case f.nextSize == batches[0].start:
+		t.sendBatches(f, batches)
+	case t.isCopyDeferred(f):
+		f.replicationCount, f.pendingTime = 0, time.Time{}
+	default:
+		t.copyChunk(f, batches[0].start)
+	}
+}
+
+// isCopyDeferred keeps a returned member's catch-up from delaying commits. Unless a majority
+// needs f, its copy follows the first publication, that of any other shard, and any pause.
+func (t *term) isCopyDeferred(f *follower) bool {
+	holderTimeout, firstCommitTimeout, isPaused := standbyStagger, crashTimeout, false
+	if t.isFarBehind(f) {
+		// A long copy cannot replace a holder soon, and would slow a busy one further.
+		holderTimeout, firstCommitTimeout = silenceTimeout, heartbeatTimeout
+		isPaused = t.env.Now().Before(t.machine.peers[f.name].nextCopyTime)
+	}
+	holdsTail := func(name topology.NodeName) bool {
+		other := t.findFollower(name)
+		return other != nil && other != f && other.isBound && other.verifiedSize >= t.head.CommittedSize && other.verifiedSize >= t.adopted.Size &&
+			!t.machine.isSilent(name, holderTimeout)
+	}
+	isCopying := func(s *shard) bool {
+		return s.term != nil && slices.ContainsFunc(s.term.followers, func(other *follower) bool {
+			return other.name == f.name && other.isCopying && other.replicationCount > 0
+		})
+	}
+	isFirstCommit := !t.published.Exists() && t.env.Now().Sub(t.lastBatchTime) < firstCommitTimeout
+	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || isPaused || slices.ContainsFunc(t.machine.shards, isCopying))
+}
+
+// isFarBehind reports whether f has missed more than the last few batches.
+func (t *term) isFarBehind(f *follower) bool {
+	const maxLagMilliseconds = 2000
+	report, isKnown := t.getReport(f.name)
+	return isKnown && report.Head.Timestamp+maxLagMilliseconds < max(t.adopted.Timestamp, t.published.Timestamp)
+}
+
+// pauseCopies halves the rate of the copies to member while commits are slow. It does so only
+// for outageTimeout after a return, so that the member also catches up under lasting overload.
+func (m *Machine) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
+	if now := m.Environment.Now(); m.hasSlowCommits() && now.Sub(m.returnTime) < outageTimeout {
+		m.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
+	}
+}
+
+// extendPipeline transfers further batches while f still writes the earlier ones.
+func (t *term) extendPipeline(f *follower) {
+	if f.sentTimestamp == 0 || f.replicationCount == maxPipelineDepth {
+		return
+	}
+	index, length := len(t.batches), 0
+	for ; index > 0 && t.batches[index-1].head.Timestamp > f.sentTimestamp; index-- {
+		length += len(t.batches[index-1].entries)
+	}
+	// At index 0, batches that f lacks may have been freed.
+	if index > 0 && length >= t.machine.Limits.PipelineBytes {
+		f.replicationCount++
+		t.sendBatches(f, t.batches[index:])
+	}
+}
+
+// sendBatches sends a prefix of batches as one append.
+func (t *term) sendBatches(f *follower, batches []*batch) {
+	first := batches[0]
+	chunk := &protocolpb.Chunk{Start: uint64(first.start), Entries: slices.Clip(first.entries), Issuers: slices.Clip(first.issuers)}
+	head, length := first.head, first.length
+	for _, b := range batches[1:] {
+		if length += b.length; length > t.machine.Limits.BatchBytes {
+			break
+		}
+		chunk.Entries, chunk.Issuers, head = append(chunk.Entries, b.entries...), append(chunk.Issuers, b.issuers...), b.head
+	}
+	f.sentTimestamp = head.Timestamp
+	t.sendAppend(f, chunk, head, func() {
+		if head.Timestamp > f.acceptedTimestamp { // Responses arrive in any order.
+			f.verifiedSize, f.nextSize, f.acceptedTimestamp, f.mismatchCount = head.Size, head.Size, head.Timestamp, 0
+		}
+	})
+}
+
+// listSources returns the other followers that hold the entries up to end. It omits the
+// silent ones, unless all are.
+func (t *term) listSources(f *follower, end ct.TreeSize) []*follower {
+	sources := slices.DeleteFunc(slices.Clone(t.followers), func(source *follower) bool {
+		return source == f || source.verifiedSize < end || !t.machine.isReachable(source.name)
+	})
+	isSilent := func(source *follower) bool { return t.machine.isSilent(source.name, standbyStagger) }
+	if answering := slices.DeleteFunc(slices.Clone(sources), isSilent); len(answering) > 0 {
+		return answering
+	}
+	return sources
+}
+
+func (t *term) hasBetterSource(f *follower, end ct.TreeSize) bool {
+	sources := t.listSources(f, end)
+	return len(sources) > 0 && !slices.Contains(sources, f.source)
+}
+
+// copyChunk relays one chunk of [f.nextSize, end) from another follower. The
+// source is not trusted: f verifies the staged entries against the next head.
+func (t *term) copyChunk(f *follower, end ct.TreeSize) {
+	if sources := t.listSources(f, end); !slices.Contains(sources, f.source) {
+		if len(sources) == 0 {
+			t.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
+			return
+		}
+		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
+		// The local member saves a round trip. Later choices are random, in case it is faulty.
+		if local := t.findFollower(t.machine.Name); !f.hasHadSource && slices.Contains(sources, local) {
+			f.source = local
+		}
+		f.hasHadSource = true
+	}
+	// The oldest retained batch may be freed during the copy, so aim beyond it.
+	if len(t.batches) > 0 && end == t.batches[0].start {
+		end = f.source.verifiedSize
+	}
+	f.isCopying = true
+	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
+	f.pendingRead = read
+	startTime := t.env.Now()
+	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
+		if f.pendingRead != read {
+			return // Another source has replaced it.
+		}
+		f.pendingRead, f.hasAbandonedRead = nil, false
+		chunk := response.GetChunk()
+		leaves, parseErr := ct.ParseLeaves(chunk.GetEntries())
+		if err := errors.Join(err, parseErr); err != nil {
+			f.source = nil
+			t.finishCall(&f.replicationCount, err)
+			return
+		}
+		// In a takeover, the last chunk carries the first head, which saves an fsync and a round trip.
+		start := ct.TreeSize(chunk.GetStart())
+		if !t.published.Exists() && len(leaves) > 0 && start+ct.TreeSize(len(leaves)) == t.batches[0].head.Size && f.acceptedTimestamp == 0 {
+			t.sendBatches(f, []*batch{{start: start, entries: chunk.Entries, issuers: chunk.Issuers, head: t.batches[0].head}})
+			return
+		}
+		t.sendAppend(f, chunk, protocol.Head{}, func() {
+			if chunk.GetBase() == nil && len(leaves) == 0 {
+				f.copiedIssuerCount += uint64(len(chunk.GetIssuers()))
+			}
+			f.nextSize = start + ct.TreeSize(len(leaves))
+			f.copiedChunkCount++
+			t.machine.pauseCopies(f.name, startTime)
+		})
+	})
+}
+
+func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.Head, onSuccess func()) {
+	isPipelined := f.replicationCount > 1
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded, IsPipelined: isPipelined}}
+	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
+		if t.finishCall(&f.replicationCount, err) {
+			f.pendingTime = time.Time{}
+			onSuccess()
+			return
+		}
+		// The pipeline drains, and restarts from the accepted head. A pipelined append
+		// may be refused only because it arrived before its predecessor.
+		f.sentTimestamp = 0
+		if !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
+			// A new fence tells from where to copy again.
+			f.isBound, f.source = false, nil
+			f.mismatchCount++
+			if t.head.Membership.IntersectsEveryMajority(t.keepsRefusing) {
+				t.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
+			}
+		}
+	})
+}

@@ -1,0 +1,229 @@
+package machine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// An import is a creation whose first head is another log's tree:
+//
+//  1. ReserveImport puts a genesis head with protocol.Importing in the lock. It
+//     makes Create fail, and no takeover commits on top of it.
+//  2. Import stages the unsealed entries on the write set, without a head.
+//  3. Once they give the final root, the first head is committed like any other.
+//
+// A failure before step 3 leaves nothing that a takeover could adopt.
+
+const (
+	// Genesis heads are never signed, so their timestamps only order them. The
+	// write set of a reservation is replaced; that of a cutover may hold a head.
+	reservationTimestamp, cutoverTimestamp ct.Timestamp = 0, 1
+	// maxSourceClockLead is how far an import may move the log into the future.
+	maxSourceClockLead = time.Second
+)
+
+var (
+	// ErrInvalidImport refuses an import that a retry cannot complete.
+	ErrInvalidImport = errors.New("invalid import")
+
+	errReserved = fmt.Errorf("%w as an import, which only `tilelog import cutover` completes", ErrAlreadyExists)
+	// errDryRunPassed ends the term of a successful CheckImport.
+	errDryRunPassed = errors.New("the dry run passed")
+)
+
+// ImportedTree is the final tree of a log that signs nothing any more.
+type ImportedTree struct {
+	// Head has the latest timestamp of any entry or checkpoint.
+	Head ct.TreeHead
+	// SignedNote is a checkpoint of Head or of a prefix that covers the base.
+	SignedNote []byte
+	IsFrozen   bool
+	// ReadChunk calls back with the next chunk, or with nil after the last. The
+	// first has the base, whose segments must be durable, and together they carry
+	// every issuer of the tree.
+	ReadChunk func(callback func(*protocolpb.Chunk, error))
+
+	isDryRun bool
+}
+
+// ReserveImport keeps a shard from being created in any way but Import.
+func (m *Machine) ReserveImport(name ct.ShardName, done func(error)) {
+	m.Import(name, nil, func(err error) {
+		if errors.Is(err, errReserved) {
+			err = nil
+		}
+		done(err)
+	})
+}
+
+// CheckImport verifies that the lock, the storage nodes, the clocks and the outside
+// evidence would admit an Import of the checkpoint signedNote. It writes neither to
+// the lock nor to storage.
+func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, done func(error)) {
+	m.Import(name, &ImportedTree{SignedNote: signedNote, isDryRun: true}, func(err error) {
+		if errors.Is(err, errDryRunPassed) {
+			err = nil
+		}
+		done(err)
+	})
+}
+
+// finishDryRun makes those checks of a cutover that follow claimEpoch and need no entries.
+func (t *term) finishDryRun() error {
+	signed, err := t.signer.VerifyCheckpoint(t.imported.SignedNote)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidImport, err)
+	}
+	if err := t.checkSourceClock(signed.Timestamp, t.record.Head.Membership.Current); err != nil {
+		return err
+	}
+	evidence, err := t.fetchEvidence()
+	if err != nil {
+		return fmt.Errorf("every witness and the mirror must answer: %w", err)
+	}
+	evidence.Root = cmp.Or(evidence.Root, signed.Root)
+	if !(protocol.Head{TreeHead: signed.TreeHead}).Covers(evidence) {
+		return fmt.Errorf("outside evidence has a checkpoint of size %d that is ahead of the source's, of size %d", evidence.Size, signed.Size)
+	}
+	return errDryRunPassed
+}
+
+func (t *term) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
+	if lead := timestamp.Time().Sub(t.machine.readBoundedClock(writeSet).Time()); lead > maxSourceClockLead {
+		return fmt.Errorf("the source's last timestamp is %v ahead of the cluster's clocks", lead)
+	}
+	return nil
+}
+
+// Import creates a shard that continues imported. After any error other than
+// ErrInvalidImport, a standby may still complete the creation.
+func (m *Machine) Import(name ct.ShardName, imported *ImportedTree, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if s.latestHead.IsCreated() {
+			return ErrAlreadyExists
+		}
+		s.startTerm(CauseCreation, done)
+		s.term.lifecycle, s.term.imported = protocol.Importing, imported
+		return nil
+	})
+}
+
+// resumeImport continues a creation that found a lock record, if both are imports.
+func (t *term) resumeImport() error {
+	switch {
+	case t.record.Head.IsCreated():
+		return ErrAlreadyExists
+	case t.imported == nil:
+		return errReserved
+	case t.record.Head.Timestamp == reservationTimestamp:
+		return t.substituteRecord()
+	default:
+		return nil
+	}
+}
+
+func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
+	genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: t.lifecycle}
+	if t.imported != nil {
+		genesis.Timestamp = cutoverTimestamp
+	}
+	return genesis.Authenticate(t.signer)
+}
+
+// adoptImportedTree stages t.imported on every follower, and returns the head
+// that the takeover adopts instead of genesis.
+func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
+	if t.imported == nil {
+		t.latestHead = genesis // Any later head was lost with a disk before its commit.
+		return genesis, errReserved
+	}
+	adopted := protocol.Head{TreeHead: t.imported.Head, Membership: genesis.Membership}
+	if t.imported.IsFrozen {
+		adopted.Lifecycle = protocol.Frozen
+	}
+	signed, err := t.signer.VerifyCheckpoint(t.imported.SignedNote)
+	if err != nil {
+		return genesis, fmt.Errorf("%w: %w", ErrInvalidImport, err)
+	}
+	if err := t.checkSourceClock(adopted.Timestamp, genesis.Membership.Current); err != nil {
+		return genesis, err
+	}
+	containsSigned := false
+	for {
+		chunk, err := awaitResult(t, t.imported.ReadChunk)
+		if err != nil {
+			return genesis, fmt.Errorf("receive the imported entries: %w", err)
+		}
+		if chunk == nil {
+			break
+		}
+		err = t.extendFrontier(chunk, func() {
+			containsSigned = containsSigned || t.frontier.Size() == signed.Size && t.frontier.Root() == signed.Root
+		})
+		if err != nil {
+			return genesis, fmt.Errorf("%w: %w", ErrInvalidImport, err)
+		}
+		adopted.Checksum = adopted.Checksum.Extend(chunk.Entries)
+		if err := t.stageChunk(chunk); err != nil {
+			return genesis, err
+		}
+	}
+	if !containsSigned || !adopted.Covers(signed.TreeHead) || t.frontier.Size() != adopted.Size || t.frontier.Root() != adopted.Root {
+		return genesis, fmt.Errorf("%w: %d entries do not give both the signed root at size %d and the final root at size %d",
+			ErrInvalidImport, t.frontier.Size(), signed.Size, adopted.Size)
+	}
+	for _, f := range t.followers {
+		f.nextSize = adopted.Size
+	}
+	return adopted.Authenticate(t.signer), nil
+}
+
+// extendFrontier appends chunk to t.frontier, and calls visitSize at each size.
+func (t *term) extendFrontier(chunk *protocolpb.Chunk, visitSize func()) error {
+	roots, rootsErr := ct.ParseHashes(chunk.Base.GetSegmentRoots())
+	leaves, leavesErr := ct.ParseLeaves(chunk.Entries)
+	if err := errors.Join(rootsErr, leavesErr); err != nil {
+		return err
+	}
+	if len(roots) > 0 && t.frontier.Size() == 0 && chunk.Start < ct.MaxTreeSize {
+		// Members refuse a start that implies another segment size than theirs.
+		height := 0
+		for uint64(len(roots))<<height < chunk.Start {
+			height++
+		}
+		t.frontier.Append(height, roots...)
+	}
+	if ct.TreeSize(chunk.Start) != t.frontier.Size() {
+		return fmt.Errorf("chunk starts at %d, expected %d", chunk.Start, t.frontier.Size())
+	}
+	visitSize()
+	for _, leaf := range leaves {
+		t.frontier.Append(0, leaf.Hash())
+		visitSize()
+	}
+	return nil
+}
+
+// stageChunk needs every follower, as the fence of a new write set does.
+func (t *term) stageChunk(chunk *protocolpb.Chunk) error {
+	pendingCount := len(t.followers)
+	for _, f := range t.followers {
+		operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk}}
+		t.callFollower(f, &protocolpb.Request{Operation: operation}, func(_ *protocolpb.Response, err error) {
+			pendingCount--
+			if err != nil {
+				t.fail(fmt.Errorf("stage the imported entries from %d: %w", chunk.Start, err))
+			}
+		})
+	}
+	if !t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 }) {
+		return errors.New("waiting for every member to stage the imported entries")
+	}
+	return nil
+}

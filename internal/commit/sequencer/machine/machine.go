@@ -1,0 +1,167 @@
+// Package machine is the sequencer protocol as a deterministic state machine: it
+// has no clock, socket or lock of its own, so a seed replays any schedule.
+//
+// Read commit.go for the commit path and takeover.go for the takeover. standby.go
+// decides when to take over, and balance.go when to hand over; both affect liveness only.
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// Limits bounds a Machine's memory and batch rate.
+type Limits struct {
+	// BatchInterval is the least time between two batches of a shard. It must be
+	// at least a millisecond, or timestamps would outrun the clock.
+	BatchInterval time.Duration
+	// QueueBytes bounds the submissions of a shard that await a batch.
+	QueueBytes int
+	// BatchBytes is the size at which a batch or an append is cut.
+	BatchBytes int
+	// PipelineBytes is the size from which a batch is sent before the previous one is durable.
+	PipelineBytes int
+	// UnpublishedBytes bounds a shard's unpublished batches.
+	UnpublishedBytes int
+	// RetainedBytes bounds the published batches that all shards together keep for lagging members.
+	RetainedBytes int
+	// WindowKeys is the number of recent keys that a shard retains at least.
+	WindowKeys int
+	// LoadedWindowKeys is the number of keys that a takeover reads at most.
+	LoadedWindowKeys int
+}
+
+// DefaultLimits are those of production.
+var DefaultLimits = Limits{
+	BatchInterval:    8 * time.Millisecond,
+	QueueBytes:       32 << 20,
+	BatchBytes:       4 << 20,
+	PipelineBytes:    256 << 10,
+	UnpublishedBytes: 24 << 20,
+	RetainedBytes:    96 << 20,
+	WindowKeys:       1 << 16,
+	LoadedWindowKeys: 1 << 14,
+}
+
+// Options configures a Machine.
+type Options struct {
+	Name topology.NodeName
+	// Signers lists the shards, in the same order on every node.
+	Signers []*ct.Signer
+	// FreezeTimes has the shards that freeze by themselves, before an entry gets that timestamp.
+	FreezeTimes map[ct.ShardName]ct.Timestamp
+	// WriteSetSize is 2f+1.
+	WriteSetSize int
+	Limits       Limits
+	Environment  Environment
+	Logger       *slog.Logger
+	// CountTakeover is called after each completed takeover. It may be nil.
+	CountTakeover func(ct.ShardName, Cause)
+}
+
+// Machine is one node's sequencer or standby for every shard. It is not safe for
+// concurrent use.
+type Machine struct {
+	Options
+	balancer
+	shards []*shard
+	peers  map[topology.NodeName]*peer
+	// isResigning is set at shutdown, and prevents further takeovers.
+	isResigning bool
+}
+
+// New starts a machine as a standby for every shard.
+func New(options Options) *Machine {
+	m := &Machine{Options: options, balancer: newBalancer(options.Environment.Now()), peers: map[topology.NodeName]*peer{}}
+	for index, signer := range options.Signers {
+		m.shards = append(m.shards, &shard{
+			machine: m, env: options.Environment, signer: signer, index: index,
+			logger: options.Logger.With("shard", signer.Name), issuers: map[ct.Fingerprint][]byte{},
+		})
+	}
+	m.Environment.After(0, m.tick)
+	return m
+}
+
+// Close ends all terms. No callback may run afterwards.
+func (m *Machine) Close() {
+	for _, s := range m.shards {
+		s.endTerm(errors.New("node is stopping"))
+		s.refuseQueue()
+	}
+}
+
+func (m *Machine) tick() {
+	m.Environment.After(pollInterval, m.tick)
+	for _, p := range m.peers {
+		if p.isPolling {
+			p.pendingDuration += pollInterval
+		}
+	}
+	for _, s := range m.shards {
+		s.refreshPlan()
+		s.refreshHint()
+	}
+	m.pollPeers()
+	m.rebalance()
+	m.advance()
+}
+
+func (m *Machine) advance() {
+	for _, s := range m.shards {
+		s.advance()
+	}
+}
+
+func (m *Machine) findShard(name ct.ShardName) (*shard, error) {
+	for _, s := range m.shards {
+		if s.signer.Name == name {
+			return s, nil
+		}
+	}
+	return nil, fmt.Errorf("shard %q is not configured on node %s", name, m.Name)
+}
+
+// ShardStatus is this node's view of one shard.
+type ShardStatus struct {
+	Name ct.ShardName
+	// IsServing means that this node is the sequencer and accepts submissions.
+	IsServing bool
+	// IsStandby means that this node is one of those that may take over.
+	IsStandby bool
+	// Epoch and Head are the latest known here, committed or not.
+	Epoch protocol.Epoch
+	Head  protocol.Head
+	// Problem says why the shard has no sequencer, if this node has tried.
+	Problem string
+	// Takeovers lists this node's recent takeovers, oldest first.
+	Takeovers []Takeover
+}
+
+// Takeover records one completed takeover.
+type Takeover struct {
+	Time     time.Time
+	Epoch    protocol.Epoch
+	Cause    Cause
+	Duration time.Duration
+	// Predecessor wrote the adopted tail, CommitGap before the first batch of Epoch.
+	Predecessor topology.NodeName
+	CommitGap   time.Duration
+}
+
+// Status describes every shard.
+func (m *Machine) Status() (statuses []ShardStatus) {
+	for _, s := range m.shards {
+		statuses = append(statuses, ShardStatus{
+			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
+			Problem: s.problem, Takeovers: s.takeovers,
+		})
+	}
+	return statuses
+}

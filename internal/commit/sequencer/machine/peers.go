@@ -1,0 +1,187 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	pollTimeout  = time.Second
+	// maxClockDeviation bounds a timestamp's distance from the write set's median clock.
+	maxClockDeviation = time.Second
+)
+
+// peer is what the last poll of a storage node revealed. One poll carries the
+// heartbeats and reports of all shards.
+type peer struct {
+	isPolling bool
+	// pendingDuration is the age of the unanswered poll. It grows only with ticks, so a
+	// pause of this process does not count.
+	pendingDuration time.Duration
+	// roundTrip is the duration of the last successful poll.
+	roundTrip time.Duration
+	// answerTime and completionTime are those of the last successful poll and of
+	// the last poll. failureTime is that of the first failure since the last success.
+	answerTime, completionTime, failureTime time.Time
+	// downTime is when the membership table last listed the failing node as down.
+	downTime time.Time
+	// nextCopyTime delays the next chunk of a catch-up that no commit waits for.
+	nextCopyTime time.Time
+	bootID       protocol.BootID
+	clock        time.Time
+	reports      map[ct.ShardName]protocol.Report
+}
+
+func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
+
+func (m *Machine) isReachable(name topology.NodeName) bool {
+	p := m.peers[name]
+	return p != nil && p.failureTime.IsZero() && m.Environment.Now().Sub(p.answerTime) < pollTimeout+2*pollInterval
+}
+
+// getFailureDuration returns for how long every poll of the node has failed.
+func (m *Machine) getFailureDuration(name topology.NodeName) (duration time.Duration, isFailing bool) {
+	if p := m.peers[name]; p != nil && !p.failureTime.IsZero() {
+		return p.completionTime.Sub(p.failureTime), true
+	}
+	return 0, false
+}
+
+// isSilent reports whether the node's polls fail, or one has been pending for timeout.
+func (m *Machine) isSilent(name topology.NodeName, timeout time.Duration) bool {
+	p := m.peers[name]
+	return p != nil && (!p.failureTime.IsZero() || p.pendingDuration >= timeout)
+}
+
+// getReport returns the last polled report of a reachable member.
+func (s *shard) getReport(member topology.NodeName) (report protocol.Report, isKnown bool) {
+	if s.machine.isReachable(member) {
+		report, isKnown = s.machine.peers[member].reports[s.signer.Name]
+	}
+	return report, isKnown
+}
+
+// pollPeers polls the write sets of the shards that this node leads or stands by for.
+func (m *Machine) pollPeers() {
+	shardsByMember := map[topology.NodeName][]*shard{}
+	for _, s := range m.shards {
+		for _, member := range s.listPolledMembers() {
+			shardsByMember[member] = append(shardsByMember[member], s)
+		}
+	}
+	for _, member := range slices.Sorted(maps.Keys(shardsByMember)) {
+		m.pollPeer(member, shardsByMember[member])
+	}
+}
+
+func (s *shard) listPolledMembers() protocol.WriteSet {
+	switch {
+	case s.term != nil:
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects).Union(s.term.probedMembers)
+	case s.isStandby():
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet)
+	default:
+		return nil
+	}
+}
+
+func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
+	p := m.peers[name]
+	if p == nil {
+		p = &peer{reports: map[ct.ShardName]protocol.Report{}}
+		m.peers[name] = p
+	}
+	if p.isPolling {
+		return
+	}
+	p.isPolling = true
+	poll := &protocolpb.Poll{Caller: string(m.Name)}
+	for _, s := range shards {
+		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeComplaint()})
+	}
+	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
+	sendTime := m.Environment.Now()
+	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {
+		defer m.advance()
+		now := m.Environment.Now()
+		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
+		if err != nil {
+			if p.failureTime.IsZero() {
+				p.failureTime = now
+			}
+			return
+		}
+		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
+		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
+		clear(p.reports)
+		for i, s := range shards {
+			if report, err := protocol.ParseReport(name, response, i); err == nil {
+				p.reports[s.signer.Name] = report
+				s.observe(report.Promised, report.Head)
+			}
+		}
+	})
+}
+
+// probePeers suspends the takeover until isSufficient, or until each of members
+// has reported on the shard or failed to.
+func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
+	if isSufficient() {
+		return
+	}
+	t.probedMembers = members
+	defer func() { t.probedMembers = nil }()
+	startTime := t.env.Now()
+	t.machine.pollPeers()
+	t.waitUntil(2*pollTimeout, func() bool {
+		return isSufficient() || members.Count(func(member topology.NodeName) bool {
+			_, isKnown := t.getReport(member)
+			p := t.machine.peers[member]
+			return p.completionTime.After(startTime) && (isKnown || !p.failureTime.IsZero())
+		}) == len(members)
+	})
+}
+
+// probeStorageNodes probes every storage node, and returns those that do not answer.
+// The groups are small enough not to delay the commits of other shards.
+func (t *term) probeStorageNodes() (silent []topology.Node) {
+	const groupSize = 128
+	for group := range slices.Chunk(topology.SelectByRole(t.env.Nodes(), topology.RoleStorage), groupSize) {
+		t.probePeers(topology.ListNames(group), func() bool { return t.err != nil })
+		silent = append(silent, slices.DeleteFunc(group, func(node topology.Node) bool { return t.machine.isReachable(node.Name) })...)
+	}
+	return silent
+}
+
+// listClockOffsets returns how far each reachable member's clock is ahead of the local one, in ascending order.
+func (m *Machine) listClockOffsets(members protocol.WriteSet, local time.Time) (offsets []time.Duration) {
+	now := m.Environment.Now()
+	for _, member := range members {
+		if m.isReachable(member) {
+			offsets = append(offsets, m.peers[member].estimateClock(now).Sub(local))
+		}
+	}
+	slices.Sort(offsets)
+	return offsets
+}
+
+// readBoundedClock returns the local time, limited to maxClockDeviation around the
+// latest time that a majority of writeSet has reached. A minority of wrong clocks,
+// the local one included, therefore cannot move the log into the future. It
+// returns zero while no majority is reachable.
+func (m *Machine) readBoundedClock(writeSet protocol.WriteSet) ct.Timestamp {
+	local := m.Environment.WallClock()
+	offsets := m.listClockOffsets(writeSet, local)
+	if len(offsets) < writeSet.Majority() {
+		return 0
+	}
+	median := offsets[len(offsets)-writeSet.Majority()]
+	return ct.NewTimestamp(local.Add(min(max(0, median-maxClockDeviation), median+maxClockDeviation)))
+}

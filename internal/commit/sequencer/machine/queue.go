@@ -1,0 +1,141 @@
+package machine
+
+import (
+	"errors"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	// queueTimeout is how long a submission may wait for a batch.
+	queueTimeout        = 1500 * time.Millisecond
+	maxIssuerCacheBytes = 16 << 20
+)
+
+var (
+	// ErrOverloaded refuses submissions while the queue is full.
+	ErrOverloaded = errors.New("sequencer queue is full")
+	// ErrUnknownIssuer asks for the same submissions with their issuers attached.
+	ErrUnknownIssuer = errors.New("sequencer lacks an issuer")
+)
+
+// RetryError says that submissions have no result here. They may still be
+// committed, in which case a retry finds them as duplicates.
+type RetryError struct {
+	// Successor is the node to try next during a handover, and otherwise empty.
+	Successor topology.NodeName
+}
+
+func (e *RetryError) Error() string { return "node is not serving as the sequencer" }
+
+// Submission is a validated entry that the index lacks below Watermark.
+type Submission struct {
+	Leaf      ct.Leaf
+	Key       ct.DedupKey
+	Watermark ct.TreeSize
+}
+
+// Outcome says what a submit node may do with a Result. The values are sent between nodes.
+type Outcome uint8
+
+const (
+	// Retry means that there is no result yet.
+	Retry Outcome = iota
+	// Committed entries are in a published checkpoint, and may be signed.
+	Committed
+	// Unverified is a duplicate according to a storage node. It may be signed
+	// only after an inclusion proof.
+	Unverified
+	// StaleWatermark means that the window does not reach back to the watermark.
+	StaleWatermark
+	// Overloaded corresponds to ErrOverloaded.
+	Overloaded
+	// Frozen shards accept no new entries.
+	Frozen
+)
+
+// Result answers one Submission. Index and Timestamp are set for Committed and Unverified.
+type Result struct {
+	Outcome   Outcome
+	Index     ct.LeafIndex
+	Timestamp ct.Timestamp
+}
+
+// request is one call of Submit. It is sequenced whole, in one batch.
+type request struct {
+	submissions []Submission
+	// issuers holds every issuer that the submissions refer to.
+	issuers  map[ct.Fingerprint][]byte
+	length   int
+	deadline time.Time
+	results  []Result
+	done     func([]Result, error)
+	// lifecycle is the least that the request's batch has, in whichever term it is cut.
+	lifecycle protocol.Lifecycle
+}
+
+// Submit queues submissions, whose leaves it does not modify. issuers may omit
+// those of earlier calls. done is called once, with one result per submission or
+// an error.
+func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
+	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
+		// An empty request is a probe. It is answered during the last steps of a takeover,
+		// so that submissions are queued when it ends, but not while the lock is stalled.
+		if len(submissions) == 0 && s.isLeading() {
+			done(nil, nil)
+			return nil
+		}
+		s.cacheIssuers(issuers)
+		r := &request{submissions: submissions, issuers: map[ct.Fingerprint][]byte{}, done: done}
+		for _, submission := range submissions {
+			r.length += len(submission.Leaf.Bytes())
+			for fingerprint := range submission.Leaf.Fingerprints() {
+				if r.issuers[fingerprint] = s.issuers[fingerprint]; r.issuers[fingerprint] == nil {
+					return ErrUnknownIssuer
+				}
+			}
+		}
+		if s.queueBytes+r.length > m.Limits.QueueBytes {
+			return ErrOverloaded
+		}
+		s.enqueue(r)
+		return nil
+	})
+}
+
+func (s *shard) cacheIssuers(issuers []ct.Issuer) {
+	if s.issuerBytes > maxIssuerCacheBytes {
+		clear(s.issuers)
+		s.issuerBytes = 0
+	}
+	for _, issuer := range issuers {
+		if s.issuers[issuer.Fingerprint] == nil {
+			s.issuers[issuer.Fingerprint] = issuer.DER
+			s.issuerBytes += len(issuer.DER)
+		}
+	}
+}
+
+func (s *shard) enqueue(r *request) {
+	r.deadline = s.env.Now().Add(queueTimeout)
+	s.queue, s.queueBytes = append(s.queue, r), s.queueBytes+r.length
+}
+
+func (s *shard) dequeue() *request {
+	r := s.queue[0]
+	s.queue[0] = nil
+	s.queue, s.queueBytes = s.queue[1:], s.queueBytes-r.length
+	return r
+}
+
+// refuseQueue answers the requests that have expired, or all if there is no term.
+func (s *shard) refuseQueue() {
+	for len(s.queue) > 0 && (s.term == nil || s.env.Now().After(s.queue[0].deadline)) {
+		s.refuseRequest(s.dequeue())
+	}
+}
+
+func (s *shard) refuseRequest(r *request) { r.done(nil, &RetryError{Successor: s.successor}) }

@@ -1,0 +1,120 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+)
+
+const (
+	// maxRenewalDelay bounds the wait for slow commits to end. Clients that were blocked on
+	// a failed node tend to retry in a burst as it returns.
+	maxRenewalDelay = 3 * time.Second
+	// joinDelay lets members that start together share one renewal.
+	joinDelay = 300 * time.Millisecond
+	// appendStallTimeout is how long a renewal waits for a batch to become durable without the new boots.
+	appendStallTimeout = 500 * time.Millisecond
+)
+
+// renewal is the next epoch of a serving term, which a member's new boot needs.
+// See journal/member-return.md.
+//
+//  1. The term learns the boot IDs, and its next commit also claims the epoch.
+//  2. It then cuts no batch, and waits until its last one is durable.
+//  3. The next term fences and continues as in any takeover. Meanwhile its predecessor
+//     commits and publishes the remaining batches, which every fenced quorum reports.
+type renewal struct {
+	epoch     protocol.Epoch
+	followers []*follower
+}
+
+// isUnbound reports whether member answers polls with a boot ID that the term cannot write to.
+func (t *term) isUnbound(member topology.NodeName) bool {
+	return t.machine.isReachable(member) && !t.machine.includesCurrentBoot(t.followers, member)
+}
+
+// includesCurrentBoot reports whether member answers polls with the boot ID that it has in followers.
+func (m *Machine) includesCurrentBoot(followers []*follower, member topology.NodeName) bool {
+	return m.isReachable(member) && slices.ContainsFunc(followers, func(f *follower) bool { return f.name == member && f.bootID == m.peers[member].bootID })
+}
+
+func (t *term) hasUnboundMember() bool {
+	return slices.ContainsFunc(t.head.Membership.Current, t.isUnbound) || slices.ContainsFunc(t.head.Membership.Next, t.isUnbound) ||
+		slices.ContainsFunc(t.plan.writeSet, t.isUnbound)
+}
+
+// canAppend reports whether a majority accepts the term's batches, and could follow its renewal.
+func (t *term) canAppend() bool {
+	isStalled := !t.isDurable(t.head) && t.env.Now().Sub(t.lastBatchTime) >= appendStallTimeout
+	return !isStalled && t.head.Membership.HasMajority(func(member topology.NodeName) bool {
+		return t.machine.includesCurrentBoot(t.followers, member) && (t.renewal == nil || t.machine.includesCurrentBoot(t.renewal.followers, member))
+	})
+}
+
+// advanceRenewal takes the next step of a renewal. A term that cannot append leaves all steps to the next one.
+func (s *shard) advanceRenewal() {
+	t := s.term
+	if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
+		s.setProblem(err.Error())
+		if t.renewal != nil {
+			t.fail(err) // Members would ignore complaints about an epoch that only the lock knows.
+		}
+		return
+	}
+	switch {
+	case !t.canAppend():
+		// The next epoch must exceed one that a pending swap may claim.
+		if t.renewal == nil || t.swapStartTime.IsZero() {
+			s.succeedTerm(t, CauseNewMemberBoot)
+		}
+	case t.renewal == nil:
+		if s.env.Now().Sub(t.unboundTime) >= t.computeRenewalDelay() {
+			t.renewal = &renewal{followers: s.machine.newFollowers(t.head.Membership.Members().Union(s.plan.writeSet)), epoch: s.newEpoch()}
+		}
+	case t.record.Epoch == t.renewal.epoch:
+		if t.isFlushing = true; t.isDurable(t.head) {
+			s.term = nil // It stays open, as the predecessor.
+			s.succeedTerm(t, CauseNewMemberBoot)
+			s.term.predecessor, s.term.epoch, s.term.followers = t, t.renewal.epoch, t.renewal.followers
+		}
+	}
+}
+
+func (t *term) computeRenewalDelay() time.Duration {
+	switch members := t.head.Membership.Current; {
+	case t.machine.hasSlowCommits():
+		return maxRenewalDelay
+	case members.Count(t.machine.isReachable) < len(members):
+		return joinDelay
+	default:
+		return 0
+	}
+}
+
+// advancePredecessor publishes the last batches of the renewed term, and then closes it.
+func (t *term) advancePredecessor() {
+	p := t.predecessor
+	p.finishDurableBatches()
+	if p.record.Head.IsAfter(t.record.Head) {
+		t.record = p.record
+	}
+	if p.err != nil {
+		t.fail(p.err)
+	} else if p.publishedCount == len(p.batches) || t.published.Exists() {
+		t.predecessor = nil
+		p.close(errSuperseded)
+	}
+}
+
+// getClaimedEpoch returns the epoch that the term's commits write to the lock.
+func (t *term) getClaimedEpoch() protocol.Epoch {
+	if t.renewal != nil {
+		return t.renewal.epoch
+	}
+	return t.epoch
+}
+
+// canHandOver is false during a renewal, because a successor yields to an epoch that only the lock knows.
+func (s *shard) canHandOver() bool { return s.isServing() && s.term.renewal == nil }

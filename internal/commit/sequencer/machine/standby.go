@@ -1,0 +1,221 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+)
+
+const (
+	// heartbeatTimeout is the heartbeat age at which a member reports the
+	// sequencer missing. It is one poll less than silenceTimeout if the sequencer's node has not
+	// answered the standby's own poll for silenceTimeout, and crashTimeout once those polls
+	// fail, as they do at once after a crash. See journal/write-gap.md and journal/failure-detection.md.
+	heartbeatTimeout = 700 * time.Millisecond
+	silenceTimeout   = 400 * time.Millisecond
+	crashTimeout     = 250 * time.Millisecond
+	// standbyStagger separates the attempts of consecutive standbys.
+	standbyStagger = 150 * time.Millisecond
+	// lockStallTimeout is how long a sequencer sends heartbeats while the lock
+	// does not answer. lockRecoveryTimeout is how long it has to resume them after a
+	// stall that the standby has seen too.
+	lockStallTimeout    = 800 * time.Millisecond
+	lockRecoveryTimeout = 400 * time.Millisecond
+)
+
+// isLeading reports whether this node has fenced a quorum and can reach the lock.
+func (s *shard) isLeading() bool {
+	return s.term != nil && s.term.bindings != nil && !s.term.isLockStalled()
+}
+
+// encodeHeartbeat returns the term's epoch, or nil unless isLeading.
+func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
+	if !s.isLeading() {
+		return nil
+	}
+	return s.term.epoch.Encode()
+}
+
+// encodeComplaint returns the latest epoch if its owner fails this node's polls, or
+// nil. A sequencer that accepts no connections can still send heartbeats.
+func (s *shard) encodeComplaint() *protocolpb.Epoch {
+	owner := s.latestEpoch.Owner
+	if duration, _ := s.machine.getFailureDuration(owner); duration < heartbeatTimeout || !slices.Contains(s.latestHead.Membership.Current, owner) {
+		return nil
+	}
+	return s.latestEpoch.Encode()
+}
+
+func (s *shard) isStandby() bool {
+	return !s.machine.isResigning && slices.Contains(s.plan.standbys, s.machine.Name)
+}
+
+// watchSequencer starts a takeover once a majority of the write set misses the
+// heartbeats and the standbys ahead of this one have had their turn.
+func (s *shard) watchSequencer() {
+	if !s.isStandby() {
+		return
+	}
+	if s.latestHead.Lifecycle == protocol.Importing {
+		s.setProblem("")
+		return
+	}
+	now := s.env.Now()
+	if !s.isSequencerMissing() {
+		s.presenceTime = now
+		if s.problem != "" && s.hasWorkingSequencer() {
+			s.setProblem("")
+		}
+		return
+	}
+	if err := s.checkQuorumAvailable(s.latestHead.Membership); err != nil {
+		s.setProblem(err.Error())
+		// After a cold start, each shard goes to its first standby.
+		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
+	} else if !now.Before(s.nextAttemptTime) && now.Sub(s.presenceTime) >= s.computeStagger() {
+		s.startTerm(CauseMissingHeartbeat, nil)
+	}
+}
+
+// computeStagger leaves standbyStagger to each standby ahead of this one that may still take over.
+func (s *shard) computeStagger() (stagger time.Duration) {
+	for _, name := range s.listPrecedingStandbys() {
+		if name != s.latestEpoch.Owner && !s.machine.isSilent(name, standbyStagger) {
+			stagger += standbyStagger
+		}
+	}
+	return stagger
+}
+
+func (s *shard) isSequencerMissing() bool {
+	isOwnerSilent := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
+	// The reports may predate the fence of an epoch that has just appeared.
+	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < crashTimeout && !isOwnerSilent {
+		return false
+	}
+	timeout := heartbeatTimeout
+	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
+		timeout = crashTimeout
+	} else if isOwnerSilent {
+		// A report is up to one poll old, and a node that only sends delivers one more heartbeat.
+		timeout = silenceTimeout - pollInterval
+	}
+	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
+		report, isKnown := s.getReport(member)
+		return isKnown && (report.HeartbeatAge > timeout || report.ComplaintCount > len(s.plan.standbys)/2)
+	})
+}
+
+// canSequencerResume reports whether a stall of the whole lock, such as an election,
+// may be the only cause of the missing heartbeats.
+func (s *shard) canSequencerResume() bool {
+	owner := s.latestEpoch.Owner
+	return owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && s.env.Now().Sub(s.slowReadTime) < lockRecoveryTimeout
+}
+
+// readLock reads the shard's record, and notes when a stall of the lock ends.
+func (s *shard) readLock(callback func([]byte, error)) {
+	if s.readStartTime.IsZero() {
+		s.readStartTime = s.env.Now()
+	}
+	s.env.GetRecord(s.signer.ID, callTimeout, func(encoded []byte, err error) {
+		if now := s.env.Now(); !s.readStartTime.IsZero() && now.Sub(s.readStartTime) > pollInterval {
+			s.slowReadTime = now
+		}
+		if err == nil {
+			s.readStartTime = time.Time{}
+		}
+		callback(encoded, err)
+	})
+}
+
+// hasWorkingSequencer reports whether a majority has accepted a head from the
+// epoch that it follows, and still receives heartbeats.
+func (s *shard) hasWorkingSequencer() bool {
+	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
+		report, _ := s.getReport(member)
+		return report.Recovered && report.Head.Epoch == report.Promised && report.HeartbeatAge < crashTimeout
+	})
+}
+
+// checkQuorumAvailable predicts from the polls whether a fence can succeed, so
+// that a takeover without a quorum does not supersede one with a quorum.
+func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
+	hasAnswered := func(member topology.NodeName) bool {
+		_, isKnown := s.getReport(member)
+		return isKnown
+	}
+	isRecovered := func(member topology.NodeName) bool {
+		report, _ := s.getReport(member)
+		return report.Recovered
+	}
+	if membership.HasTakeoverQuorum(isRecovered, hasAnswered) {
+		return nil
+	}
+	return newQuorumError(membership, hasAnswered)
+}
+
+func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {
+	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
+		"if one is lost for good, run `tilelog recover`", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members())
+}
+
+// recordFailure delays the next takeover after t has failed. A fence counts as a
+// heartbeat, so the delay after one leaves the other standbys time to try.
+func (s *shard) recordFailure(t *term) {
+	delay := crashTimeout
+	if t.epoch.Counter != 0 {
+		delay = heartbeatTimeout + standbyStagger
+	} else if errors.Is(t.err, errSuperseded) {
+		delay = retryDelay // isSequencerMissing leaves the other epoch its time.
+	}
+	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
+	if errors.Is(t.err, errSuperseded) {
+		s.logger.Info("standing by", "reason", t.err)
+	} else if t.cause != CauseCreation {
+		s.setProblem(t.err.Error())
+	}
+}
+
+// refreshHint reads the lock while no majority of the last known write set has a
+// sequencer, because the write set may have moved, and one poll before the sequencer's node
+// counts as silent. After a fork, it keeps the reason in the lock.
+func (s *shard) refreshHint() {
+	const hintInterval = 500 * time.Millisecond
+	isOwnerSuspected := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout-pollInterval)
+	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && (isOwnerSuspected || !s.hasWorkingSequencer())
+	if !isNeeded && s.term == nil {
+		s.readStartTime = time.Time{} // A read that has failed is not repeated.
+	}
+	if !isNeeded || s.env.Now().Before(s.nextHintTime) {
+		return
+	}
+	s.nextHintTime = s.env.Now().Add(hintInterval)
+	s.readLock(s.handleHint)
+}
+
+// isHintCurrent reports whether a takeover from a silent node can skip its read of the lock.
+// Its claim finds any later change.
+func (s *shard) isHintCurrent() bool {
+	return s.hint.Exists() && s.env.Now().Sub(s.hintTime) < silenceTimeout && s.hint.Epoch == s.latestEpoch &&
+		s.hint.Head.Size >= s.latestHead.CommittedSize && s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
+}
+
+func (s *shard) handleHint(encoded []byte, _ error) {
+	record, err := s.observeRecord(encoded)
+	if err != nil {
+		s.setProblem(err.Error())
+	} else {
+		s.hint, s.hintTime = record, s.env.Now()
+	}
+	// This swap also fails the next commit of a sequencer that knows of no fork.
+	if record.Exists() && record.ForkReason == "" && s.restriction.ForkReason != "" {
+		record.Restriction = s.restriction
+		s.env.SwapRecord(s.signer.ID, encoded, record.Authenticate(s.signer).Encoded, callTimeout, s.handleHint)
+	}
+}

@@ -1,0 +1,318 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+)
+
+// takeOver makes this node the sequencer. It is safe at any time, also while
+// another sequencer is alive. What it reads does not depend on the tree size.
+func (t *term) takeOver() error {
+	if t.epoch.Counter != 0 {
+		return t.enterEpoch() // A renewal has learned the boot IDs and claimed the epoch.
+	}
+	if err := t.readRecord(); err != nil {
+		return err
+	}
+	// Boot IDs are learned before the epoch exists, so no earlier boot of a
+	// follower can have acknowledged anything in it.
+	if err := t.learnBootIDs(); err != nil {
+		return err
+	}
+	if t.imported != nil && t.imported.isDryRun {
+		return t.finishDryRun()
+	}
+	// From here on the previous sequencer cannot commit.
+	if err := t.claimEpoch(); err != nil {
+		return err
+	}
+	return t.enterEpoch()
+}
+
+// enterEpoch is the part of a takeover that follows the claim.
+func (t *term) enterEpoch() error {
+	// From here on the previous sequencer cannot reach a majority, even if the lock rolls back.
+	reports, err := t.fenceTwice()
+	if err != nil {
+		return err
+	}
+	// The latest tail is adopted, committed or not: the lock may have been rolled back.
+	adopted := reports.FindLatestHead(t.record.Head)
+	if adopted.Lifecycle == protocol.Importing {
+		if adopted, err = t.adoptImportedTree(adopted); err != nil {
+			return err
+		}
+	}
+	if err := t.checkForRollback(reports, adopted); err != nil {
+		return err
+	}
+	if err := t.commitAdoptedTail(reports, adopted); err != nil || t.window != nil {
+		return err
+	}
+	return t.loadWindow()
+}
+
+// readRecord sets t.record. Only an operator's command proceeds without one.
+func (t *term) readRecord() error {
+	if t.record.Exists() {
+		return nil // It is inherited, and claimEpoch finds any change.
+	}
+	if t.cause == CauseMissingHeartbeat && t.isHintCurrent() {
+		t.record = t.hint
+		return nil
+	}
+	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
+	encoded, err := awaitResult(t, t.readLock)
+	if err != nil {
+		return fmt.Errorf("waiting for the lock: %w", err)
+	}
+	if t.cause == CauseMissingHeartbeat {
+		if t.waitUntil(lockRecoveryTimeout, func() bool { return !t.canSequencerResume() || !t.isSequencerMissing() }); t.err != nil {
+			return t.err
+		}
+	}
+	if t.record, err = t.observeRecord(encoded); err != nil {
+		return err
+	}
+	switch {
+	case !t.record.Exists():
+		return t.substituteRecord()
+	case t.cause == CauseCreation:
+		return t.resumeImport()
+	case t.cause == CauseOperatorRecovery:
+	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
+		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
+	case t.record.Epoch.Counter < knownEpoch.Counter, t.record.Head.Size < committedSize:
+		t.logLockRollback(knownEpoch, committedSize)
+	}
+	return nil
+}
+
+func (t *term) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeSize) {
+	t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch,
+		"lock_size", t.record.Head.Size, "committed_size", committedSize)
+}
+
+// substituteRecord sets t.record.Head for a lock without a record, after asking
+// every storage node whether it knows the shard.
+func (t *term) substituteRecord() error {
+	if t.cause != CauseCreation && t.cause != CauseOperatorRecovery {
+		return errors.New("storage holds the shard but the lock has no record of it, so the lock was wiped or is the wrong one; " +
+			"check the lock's configuration, then run `tilelog recover`")
+	}
+	silent := t.probeStorageNodes()
+	switch {
+	case t.err != nil:
+		return t.err
+	case t.cause == CauseCreation && t.latestHead.IsCreated():
+		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
+	case t.cause == CauseCreation:
+		writeSet := t.selectWriteSet(nil)
+		t.probePeers(writeSet, func() bool { return writeSet.Count(t.machine.isReachable) == len(writeSet) })
+		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
+			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
+		}
+		// If the lock was rolled back, only a majority of a write set need know the shard.
+		if hostCount := topology.CountHosts(silent); hostCount >= writeSet.Majority() {
+			return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
+				"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
+		}
+		t.record.Head = t.newGenesisHead(writeSet)
+	case t.latestHead.IsCreated():
+		// The latest head may be uncommitted, so only its membership is kept.
+		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
+		t.record.Head = pointer.Authenticate(t.signer)
+	default:
+		return errors.New("neither the lock nor any storage node that answers knows the shard")
+	}
+	return nil
+}
+
+// learnBootIDs sets t.followers to the reachable members of the write set and of
+// its planned successor.
+func (t *term) learnBootIDs() error {
+	membership := t.latestHead.Membership
+	if t.cause == CauseCreation {
+		membership = t.record.Head.Membership
+	}
+	members := membership.Members().Union(t.plan.writeSet).Union(t.requiredMembers)
+	t.probePeers(members, func() bool {
+		// A node that was not polling waits briefly for all: a member that answers later costs another epoch.
+		wasPolling := t.isStandby() && t.requiredMembers == nil
+		isSettled := wasPolling || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
+		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
+	})
+	t.followers = t.machine.newFollowers(members)
+	if t.err != nil || t.cause == CauseOperatorRecovery {
+		return t.err
+	}
+	return t.checkQuorumAvailable(membership)
+}
+
+// newEpoch returns an epoch above all that this node has seen.
+func (s *shard) newEpoch() protocol.Epoch {
+	return protocol.Epoch{Counter: s.latestEpoch.Counter + 1, Nonce: s.env.Random(), Owner: s.machine.Name}
+}
+
+// claimEpoch swaps the record to a new epoch.
+func (t *term) claimEpoch() error {
+	epoch := t.newEpoch()
+	for previous := t.record.Epoch; t.record.Epoch != epoch; {
+		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
+		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
+			t.env.SwapRecord(t.signer.ID, t.record.Encoded, next.Encoded, callTimeout, callback)
+		})
+		if err != nil {
+			return fmt.Errorf("waiting for the lock: %w", err)
+		}
+		if t.record, err = t.observeRecord(encoded); err != nil {
+			return err
+		}
+		if t.record.Exists() && t.record.Epoch == previous && next.Head.IsAfter(t.record.Head) {
+			t.logLockRollback(previous, next.Head.Size)
+		}
+		// Within the previous epoch, its sequencer has merely committed again.
+		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
+			return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
+		}
+	}
+	t.epoch = epoch
+	return nil
+}
+
+// fenceTwice returns the reports of a takeover quorum of the latest head's membership.
+// A member could promise and then roll back while the others are still being asked,
+// so a second round shows that the whole quorum held the promise at once.
+func (t *term) fenceTwice() (protocol.Reports, error) {
+	first := t.startFenceRound(t.followers)
+	for {
+		reports, err := t.awaitQuorum(first)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.bindFollowers(reports); err != nil {
+			return nil, err
+		}
+		second, startTime := t.startFenceRound(t.filterFollowers(reports.Contains)), t.env.Now()
+		// If a member fails between the rounds, the second is repeated with those that answered the first one late.
+		isRepeatDue := func() bool {
+			return !t.hasQuorum(second.reports) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(startTime) >= pollInterval)
+		}
+		t.waitUntil(callTimeout, func() bool {
+			return t.hasQuorum(second.reports) || isRepeatDue() || first.pendingCount+second.pendingCount == 0
+		})
+		if !isRepeatDue() {
+			return t.awaitQuorum(second)
+		}
+	}
+}
+
+// fenceRound collects the answers to one fence per follower.
+type fenceRound struct {
+	reports      protocol.Reports
+	pendingCount int
+}
+
+func (t *term) startFenceRound(followers []*follower) *fenceRound {
+	round := &fenceRound{pendingCount: len(followers)}
+	for _, f := range followers {
+		t.sendFence(f, func(report protocol.Report, err error) {
+			round.pendingCount--
+			if err == nil {
+				round.reports = append(round.reports, report)
+			}
+		})
+	}
+	return round
+}
+
+func (t *term) hasQuorum(reports protocol.Reports) bool {
+	return reports.FindLatestHead(t.record.Head).Membership.HasTakeoverQuorum(reports.IsTrusted, reports.Contains)
+}
+
+// awaitQuorum returns the round's reports so far, once they form a takeover quorum.
+func (t *term) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
+	t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 || t.hasQuorum(round.reports) })
+	// An operator's recovery is judged by checkForRollback alone.
+	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
+		// The head that selected the followers may be lost, or survive only on a
+		// node that it no longer names.
+		t.latestHead = round.reports.FindLatestHead(t.record.Head)
+		t.requiredMembers = t.latestHead.Membership.Members()
+		return nil, newQuorumError(t.latestHead.Membership, round.reports.Contains)
+	}
+	return slices.Clip(round.reports), t.err
+}
+
+// bindFollowers sets t.bindings, which every later fence carries: all that the
+// quorum knows, and this epoch's followers.
+func (t *term) bindFollowers(reports protocol.Reports) error {
+	var bindings protocol.Bindings
+	for _, report := range reports {
+		bindings = append(bindings, report.Bindings...)
+	}
+	if slices.ContainsFunc(bindings, func(binding protocol.Binding) bool { return binding.Counter >= t.epoch.Counter }) {
+		return fmt.Errorf("%w: epoch counter %d was used before", errSuperseded, t.epoch.Counter)
+	}
+	t.followers = t.filterFollowers(func(member topology.NodeName) bool { return !t.findFollower(member).hasRestarted })
+	for _, f := range t.followers {
+		f.isBound = false
+		bindings = append(bindings, protocol.Binding{Member: f.name, BootID: f.bootID, Counter: t.epoch.Counter})
+	}
+	t.bindings = bindings.Merge(nil)
+	return nil
+}
+
+// commitAdoptedTail commits and publishes a batch on top of adopted, which is empty unless
+// the window is inherited. The commit path copies the tail to the followers that lack it.
+func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head) error {
+	for _, f := range t.followers {
+		frontier, err := tree.ParseFrontier(adopted.Size, f.frontier)
+		if err == nil && frontier.Root() == adopted.Root && reports.Get(f.name).Head.Checksum == adopted.Checksum {
+			t.frontier, f.verifiedSize, f.nextSize = frontier, adopted.Size, adopted.Size
+		}
+	}
+	if t.frontier.Root() != adopted.Root {
+		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
+	}
+	t.adopted, t.head, t.lifecycle = adopted, adopted, adopted.Lifecycle
+	if !adopted.Membership.HasMajority(reports.Contains) {
+		// Only in an operator's recovery. The fenced members intersect every old
+		// majority, so they alone can become the write set.
+		fenced := slices.DeleteFunc(adopted.Membership.Members(), func(member topology.NodeName) bool { return !reports.Contains(member) })
+		t.head.Membership = protocol.Membership{Current: fenced}
+	}
+	if adopted.TreeHead == t.inheritedHead {
+		t.window = t.inheritedWindow
+	}
+	t.inheritedWindow = nil
+	t.cutBatch()
+	for !t.published.Exists() {
+		progress := t.countCopiedChunks()
+		if !t.waitUntil(2*callTimeout, func() bool { return t.published.Exists() || t.countCopiedChunks() > progress }) {
+			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
+		}
+	}
+	return nil
+}
+
+// hasLostAdoptedTail reports whether every holder of the adopted tail went silent before it
+// was copied, while a majority still answers. That majority has every committed entry.
+func (t *term) hasLostAdoptedTail() bool {
+	if !t.head.Exists() || t.published.Exists() || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
+		return false
+	}
+	isAnswering := func(member topology.NodeName) bool {
+		report, _ := t.getReport(member)
+		return report.Recovered && !t.machine.isSilent(member, crashTimeout)
+	}
+	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.followers, func(f *follower) bool {
+		return f.verifiedSize >= t.adopted.Size && !t.machine.isSilent(f.name, crashTimeout)
+	})
+}

@@ -1,0 +1,98 @@
+package machine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// window maps the keys of all entries from start on, pending ones included, to
+// their results. It holds two generations, and drops the older when the newer is
+// full, so its size does not depend on the tree's.
+type window struct {
+	generationSize    int
+	start, newerStart ct.TreeSize
+	older, newer      map[ct.DedupKey]Result
+}
+
+// newWindow indexes records, which a storage node supplied and start at start.
+func newWindow(generationSize int, start ct.TreeSize, records []ct.KeyRecord) *window {
+	w := &window{
+		generationSize: generationSize, start: start, newerStart: start + ct.TreeSize(len(records)),
+		older: make(map[ct.DedupKey]Result, len(records)), newer: map[ct.DedupKey]Result{},
+	}
+	// In descending order, so that the lowest index wins where a key occurs twice.
+	for i, record := range slices.Backward(records) {
+		w.older[record.Key] = Result{Outcome: Unverified, Index: ct.LeafIndex(start) + ct.LeafIndex(i), Timestamp: record.Timestamp}
+	}
+	return w
+}
+
+func (w *window) get(key ct.DedupKey) (Result, bool) {
+	result, isFound := w.newer[key]
+	if !isFound {
+		result, isFound = w.older[key]
+	}
+	return result, isFound
+}
+
+// add records the entry that follows all others.
+func (w *window) add(key ct.DedupKey, result Result) {
+	if len(w.newer) >= w.generationSize {
+		clear(w.older)
+		w.older, w.newer = w.newer, w.older
+		w.start, w.newerStart = w.newerStart, ct.TreeSize(result.Index)
+	}
+	w.newer[key] = result
+}
+
+// readWindow asks f for the most recent unsealed keys of the adopted tail. The first complete answer becomes t.window.
+func (t *term) readWindow(f *follower) {
+	size := t.adopted.Size
+	start := size - min(size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))
+	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(size - start), IncludesUnpublished: !t.published.Exists()}
+	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}, func(response *protocolpb.Response, err error) {
+		if err != nil || t.window != nil {
+			return
+		}
+		first := ct.TreeSize(response.Start)
+		if records, err := protocol.ParseKeyRecords(response.Content, protocol.AllKeys); err == nil && first+ct.TreeSize(len(records)) == size {
+			t.window = newWindow(t.machine.Limits.WindowKeys, first, records)
+		}
+	})
+}
+
+// prefetchWindow asks the local member as soon as it holds the adopted tail, so that submissions are
+// appended during the first commit. Only a later epoch can replace that tail, and then no further batch becomes durable.
+func (t *term) prefetchWindow() {
+	if t.window != nil || t.hasPrefetchedWindow || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
+		return
+	}
+	if local := t.findFollower(t.machine.Name); local != nil && local.isBound && local.verifiedSize >= t.adopted.Size {
+		t.hasPrefetchedWindow = true
+		t.readWindow(local)
+	}
+}
+
+// loadWindow waits for t.window after the first publication, which starts the service.
+func (t *term) loadWindow() error {
+	isLoaded := func() bool { return t.window != nil }
+	// The keys delay later responses on their connection, so the members are asked one by one, from the local one on.
+	const hedgeDelay = 50 * time.Millisecond
+	sources := t.filterFollowers(t.holdsCheckpoint(t.published))
+	localIndex := max(0, slices.Index(sources, t.findFollower(t.machine.Name)))
+	for _, f := range slices.Concat(sources[localIndex:], sources[:localIndex]) {
+		t.readWindow(f)
+		if t.waitUntil(hedgeDelay, isLoaded) || t.err != nil {
+			break
+		}
+	}
+	if !t.waitUntil(heartbeatTimeout, isLoaded) {
+		return errors.New("waiting for a member to supply the recent deduplication keys")
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package sequencer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+const shard = sequencertest.Shard
+
+func TestClientFollowsTakeoverAndKeepsResults(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	client := cluster.CreateShard()
+	original := client.SubmitEntry("first")
+	previous := client.DescribeShard()
+	require.EqualValues(t, 1, previous.Checkpoint.Size)
+
+	cluster.StopNode(previous.Sequencer)
+	// The successor knows the entry only from a storage node.
+	require.Equal(t, sequencer.Result{Outcome: sequencer.Unverified, Timestamp: original.Timestamp}, client.SubmitEntry("first"))
+	require.EqualValues(t, 1, client.SubmitEntry("second").Index)
+	current := client.DescribeShard()
+	require.Greater(t, current.Epoch, previous.Epoch)
+	require.EqualValues(t, 2, current.Checkpoint.Size)
+}
+
+func TestCommandsReachSequencerAndKeepTheirErrors(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	client := cluster.CreateShard()
+	client.SubmitEntry("first")
+	require.ErrorIs(t, client.Sequencer.Create(t.Context(), shard), sequencer.ErrAlreadyExists)
+	require.ErrorContains(t, client.Sequencer.Create(t.Context(), "other"), `"other" is not configured`)
+	require.Error(t, client.Sequencer.Retire(t.Context(), shard), "the shard is not frozen")
+
+	for _, successor := range []topology.NodeName{"n2", "n3"} {
+		testutil.WaitUntil(t, sequencertest.Timeout, "the shard moves", func() bool { return client.Sequencer.Move(t.Context(), shard, successor) == nil })
+		require.Equal(t, successor, client.DescribeShard().Sequencer)
+	}
+
+	testutil.WaitUntil(t, sequencertest.Timeout, "the shard freezes", func() bool { return client.Sequencer.Freeze(t.Context(), shard) == nil })
+	require.Equal(t, sequencer.Frozen, client.SubmitEntry("second").Outcome)
+	description := client.DescribeShard()
+	require.True(t, description.Frozen)
+	require.False(t, description.Retired)
+	require.EqualValues(t, 1, description.Checkpoint.Size)
+}
+
+func TestCallsNeedTheirRole(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	creation := &sequencerpb.Command{Shard: "other", Action: &sequencerpb.Command_Create_{Create: &sequencerpb.Command_Create{}}}
+	takeover := &sequencerpb.Command{Shard: "other", Action: &sequencerpb.Command_TakeOverFrom{TakeOverFrom: protocol.Epoch{Counter: 1}.Encode()}}
+	for _, role := range []topology.Role{pki.RoleOperator, topology.RoleSubmit, topology.RoleSequencer, topology.RoleStorage, topology.RoleRead} {
+		client := sequencerpb.NewSequencerClient(cluster.Add(topology.NodeName(role), role).Pool.Conn("n1", peer.Commit))
+		requireRole := func(expected topology.Role, err error) {
+			t.Helper()
+			require.Equal(t, role != expected, status.Code(err) == codes.PermissionDenied, "role %s, error %v", role, err)
+		}
+		_, err := client.Submit(t.Context(), &sequencerpb.SubmitRequest{Shard: "other"}, grpc.WaitForReady(true))
+		requireRole(topology.RoleSubmit, err)
+		_, err = client.RunCommand(t.Context(), creation)
+		requireRole(pki.RoleOperator, err)
+		_, err = client.RunCommand(t.Context(), takeover)
+		requireRole(topology.RoleSequencer, err)
+		_, err = client.GetNodeStatus(t.Context(), &sequencerpb.NodeStatusRequest{})
+		requireRole(topology.RoleSequencer, err)
+		_, err = testutil.Must(client.Import(t.Context())).CloseAndRecv()
+		requireRole(pki.RoleOperator, err)
+	}
+}

@@ -1,0 +1,219 @@
+// Package wal stores checksummed records in numbered files. Only the newest file
+// is replayed: its first record is a snapshot, which may refer to payloads in
+// older files by position.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/base/durable"
+)
+
+const (
+	fileSuffix    = ".wal"
+	temporaryName = "next.tmp"
+	// maxRetainedBufferBytes bounds the write buffer that is kept between appends.
+	maxRetainedBufferBytes = 2 << 20
+)
+
+// ErrCorrupt reports damaged or missing content, as opposed to an I/O error.
+var ErrCorrupt = errors.New("WAL is corrupt")
+
+// FileNumber increases by one with each file.
+type FileNumber uint64
+
+// Position locates a byte in the log.
+type Position struct {
+	File   FileNumber
+	Offset int64
+}
+
+// Log is the WAL in one directory. ReadAt may run concurrently with any method;
+// the caller serializes the others. After a write error the Log must not be
+// written again, because the page cache may then differ from the disk.
+type Log struct {
+	fs        vfs.FS
+	directory string
+	// end is the position after the last record. writer is nil until StartFile.
+	end    Position
+	writer vfs.File
+	buffer []byte
+
+	readersMutex sync.RWMutex
+	readers      map[FileNumber]vfs.File
+	removed      []vfs.File
+}
+
+// Open opens the log in directory, which it creates if necessary.
+func Open(fs vfs.FS, directory string) (*Log, error) {
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	parent := fs.PathDir(directory)
+	if err := errors.Join(durable.SyncDirectory(fs, parent), durable.SyncDirectory(fs, fs.PathDir(parent))); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{fs: fs, directory: directory, readers: map[FileNumber]vfs.File{}}
+	for _, name := range names {
+		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil {
+			if err := log.openReader(FileNumber(number)); err != nil {
+				return nil, errors.Join(err, log.Close())
+			}
+			log.end.File = max(log.end.File, FileNumber(number))
+		}
+	}
+	return log, nil
+}
+
+func (l *Log) formatPath(number FileNumber) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprintf("%012d%s", number, fileSuffix))
+}
+
+func (l *Log) openReader(number FileNumber) error {
+	file, err := l.fs.Open(l.formatPath(number))
+	if err != nil {
+		return err
+	}
+	l.readersMutex.Lock()
+	defer l.readersMutex.Unlock()
+	l.readers[number] = file
+	return nil
+}
+
+// Replay returns the records of the newest file. With ErrCorrupt it returns those
+// before the damage. The last record may be readable without being durable.
+func (l *Log) Replay() ([]Record, error) {
+	file := l.readers[l.end.File]
+	if file == nil {
+		return nil, nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, info.Size())
+	if err := l.ReadAt(content, Position{File: l.end.File}); err != nil {
+		return nil, err
+	}
+	records, err := parseFile(l.end.File, content)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", l.formatPath(l.end.File), err)
+	}
+	return records, err
+}
+
+// End returns the position after the last record written.
+func (l *Log) End() Position { return l.end }
+
+// StartFile atomically and durably adds a file that begins with snapshot, and
+// returns the position of its payload. It must precede the first Append.
+func (l *Log) StartFile(snapshot Record) (Position, error) {
+	temporaryPath := l.fs.PathJoin(l.directory, temporaryName)
+	file, err := l.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return Position{}, err
+	}
+	err = l.closeWriter()
+	l.writer, l.end = file, Position{File: l.end.File + 1}
+	if err != nil {
+		return Position{}, err
+	}
+	position, err := l.writeRecord(encodeFileHeader(), snapshot)
+	if err != nil {
+		return Position{}, err
+	}
+	if err := l.fs.Rename(temporaryPath, l.formatPath(l.end.File)); err != nil {
+		return Position{}, err
+	}
+	return position, errors.Join(durable.SyncDirectory(l.fs, l.directory), l.openReader(l.end.File))
+}
+
+// Append durably adds record, and returns the position of its payload.
+func (l *Log) Append(record Record) (Position, error) { return l.writeRecord(l.buffer[:0], record) }
+
+func (l *Log) writeRecord(prefix []byte, record Record) (Position, error) {
+	buffer := appendRecord(prefix, record)
+	if cap(buffer) <= maxRetainedBufferBytes {
+		l.buffer = buffer
+	}
+	if _, err := l.writer.Write(buffer); err != nil {
+		return Position{}, err
+	}
+	l.end.Offset += int64(len(buffer))
+	return Position{File: l.end.File, Offset: l.end.Offset - int64(len(record.Payload))}, l.writer.SyncData()
+}
+
+// ReadAt fills buffer from position. The caller verifies the content.
+func (l *Log) ReadAt(buffer []byte, position Position) error {
+	l.readersMutex.RLock()
+	file := l.readers[position.File]
+	l.readersMutex.RUnlock()
+	if file == nil {
+		return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.formatPath(position.File))
+	}
+	count, err := file.ReadAt(buffer, position.Offset)
+	if count == len(buffer) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %s is truncated", ErrCorrupt, l.formatPath(position.File))
+	}
+	return err
+}
+
+// RemoveFiles deletes every file but the newest for which isReferenced is false.
+// They keep their space until CloseRemovedFiles.
+func (l *Log) RemoveFiles(isReferenced func(FileNumber) bool) (err error) {
+	l.readersMutex.Lock()
+	defer l.readersMutex.Unlock()
+	for number, file := range l.readers {
+		if number != l.end.File && !isReferenced(number) {
+			delete(l.readers, number)
+			l.removed, err = append(l.removed, file), errors.Join(err, l.fs.Remove(l.formatPath(number)))
+		}
+	}
+	return err
+}
+
+// CloseRemovedFiles frees the space of deleted files, which takes about 20 ms for
+// each. It may run concurrently with any method.
+func (l *Log) CloseRemovedFiles() {
+	l.readersMutex.Lock()
+	files := l.removed
+	l.removed = nil
+	l.readersMutex.Unlock()
+	for _, file := range files {
+		_ = file.Close() // It is read-only and deleted.
+	}
+}
+
+// Close releases the file descriptors.
+func (l *Log) Close() error {
+	l.readersMutex.Lock()
+	defer l.readersMutex.Unlock()
+	err := l.closeWriter()
+	for _, file := range l.readers {
+		err = errors.Join(err, file.Close())
+	}
+	clear(l.readers)
+	return err
+}
+
+func (l *Log) closeWriter() (err error) {
+	if l.writer != nil {
+		err, l.writer = l.writer.Close(), nil
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+// Package writeset reaches a shard's write set from any node: checkpoint reads
+// from a majority, and reads of the published, unsealed tail from one member.
+// Reads need the lock only when the write set has moved out of sight.
+package writeset
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+var (
+	// ErrSealed reports entries that must be read from their segment.
+	ErrSealed = replica.ErrSealed
+	// ErrNotFound reports an issuer that no published entry refers to.
+	ErrNotFound = errors.New("issuer not found")
+	// ErrNotCreated reports a configured shard that neither the lock nor storage knows.
+	ErrNotCreated = errors.New("shard is not created")
+)
+
+// Lock reads lock records.
+type Lock interface {
+	Get(ctx context.Context, id ct.LogID) ([]byte, error)
+}
+
+// Options configures a Client.
+type Options struct {
+	Transport Transport
+	Logs      []*ct.Log
+	// Lock may be nil in an operator's tool, which then asks the storage nodes.
+	Lock  Lock
+	Nodes func() []topology.Node
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	options    Options
+	shards     map[ct.ShardName]*shard
+	compressor tileCompressor
+}
+
+type shard struct {
+	*Options
+	log *ct.Log
+	// local is nil on a node without the storage role.
+	local *replica.Replica
+	// sampleSeed is the same for all shards of a client.
+	sampleSeed maphash.Seed
+	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
+	dataTileDelay hedge.DelayEstimator
+
+	mutex sync.Mutex
+	// last is the most recent query that has finished.
+	last queryResult
+	// next is the query that callers wait for; it has not started yet.
+	next       *query
+	isQuerying bool
+}
+
+// NewClient returns a client for options.Logs.
+func NewClient(options Options) *Client {
+	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, compressor: newTileCompressor()}
+	sampleSeed := maphash.MakeSeed()
+	for _, log := range options.Logs {
+		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed}
+		if replicas := options.Transport.Replicas; replicas != nil {
+			s.local = replicas.Get(log.Name)
+		}
+		c.shards[log.Name] = s
+	}
+	return c
+}
+
+func (c *Client) findShard(name ct.ShardName) (*shard, error) {
+	if s := c.shards[name]; s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("shard %q is not configured", name)
+}
+
+// Description is a shard's state according to a majority of its write set.
+type Description struct {
+	// Sequencer owns the highest Epoch promised, and may still be taking over.
+	Sequencer topology.NodeName
+	Epoch     protocol.EpochCounter
+	// HeartbeatAge is the lowest among the members that hold the tail of Epoch.
+	HeartbeatAge time.Duration
+	// NextWriteSet is set while the write set changes.
+	WriteSet, NextWriteSet protocol.WriteSet
+	// A retired shard is also frozen.
+	Frozen, Retired bool
+	Checkpoint      ct.Checkpoint
+}
+
+// Describe queries a majority of the write set. With an error it still returns
+// what the members that answered know, apart from the checkpoint.
+func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, error) {
+	s, err := c.findShard(name)
+	if err != nil {
+		return Description{}, err
+	}
+	result := s.awaitQuery(ctx)
+	description := Description{
+		WriteSet: result.head.Membership.Current, NextWriteSet: result.head.Membership.Next,
+		Frozen: result.head.Lifecycle >= protocol.Frozen, Retired: result.head.Lifecycle == protocol.Retired,
+	}
+	for _, report := range result.reports {
+		if report.Promised.Counter > description.Epoch {
+			description.Sequencer, description.Epoch = report.Promised.Owner, report.Promised.Counter
+		}
+	}
+	description.HeartbeatAge = math.MaxInt64
+	for _, report := range result.reports {
+		if report.Head.Epoch.Counter == description.Epoch {
+			description.HeartbeatAge = min(description.HeartbeatAge, report.HeartbeatAge)
+		}
+	}
+	if result.err == nil {
+		description.Checkpoint = result.checkpoint
+	}
+	return description, result.err
+}
+
+// ReadCheckpoint returns a checkpoint that covers every receipt and every result
+// of ReadCheckpoint, on any node, from before the call.
+func (c *Client) ReadCheckpoint(ctx context.Context, name ct.ShardName) (ct.Checkpoint, error) {
+	description, err := c.Describe(ctx, name)
+	return description.Checkpoint, err
+}
+
+// LatestCheckpoint returns the newest checkpoint seen on this node, without I/O.
+// It is zero if there is none.
+func (c *Client) LatestCheckpoint(name ct.ShardName) ct.Checkpoint {
+	s := c.shards[name]
+	if s == nil {
+		return ct.Checkpoint{}
+	}
+	latest := s.getLastResult().checkpoint
+	if s.local != nil {
+		if published := s.local.Checkpoint(); published.Timestamp > latest.Timestamp {
+			return published
+		}
+	}
+	return latest
+}

@@ -1,0 +1,210 @@
+package writeset
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	queryTimeout = time.Second
+	// The interval between a node's queries bounds the load that all nodes put on the write set.
+	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
+	// searchWidth storage nodes are asked for a write set that is out of sight.
+	searchWidth = 9
+	// searchDelay lets the lock name the write set first, so that a node of a large
+	// cluster opens searchWidth connections per shard only when the lock does not help.
+	searchDelay = 300 * time.Millisecond
+	// The lifetimes of a sample bound the rate of new connections. The longer one is for
+	// a shard that the lock does not know, which may be polled for months.
+	sampleLifetime, absentSampleLifetime = 2 * time.Second, 10 * time.Minute
+)
+
+type queryResult struct {
+	// checkpoint is verified, but was read from a majority only if err is nil.
+	checkpoint ct.Checkpoint
+	head       protocol.Head
+	// reports are in order of arrival.
+	reports protocol.Reports
+	err     error
+}
+
+type query struct {
+	done   chan struct{}
+	result queryResult
+}
+
+func (s *shard) getLastResult() queryResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.last
+}
+
+// awaitQuery waits for a query that starts after the call. The running one may
+// have missed a receipt that the caller has seen.
+func (s *shard) awaitQuery(ctx context.Context) queryResult {
+	s.mutex.Lock()
+	if s.next == nil {
+		s.next = &query{done: make(chan struct{})}
+	}
+	awaited := s.next
+	if !s.isQuerying {
+		s.isQuerying = true
+		go s.runQueries(context.WithoutCancel(ctx))
+	}
+	s.mutex.Unlock()
+	select {
+	case <-awaited.done:
+		return awaited.result
+	case <-ctx.Done():
+		return queryResult{err: ctx.Err()}
+	}
+}
+
+func (s *shard) runQueries(ctx context.Context) {
+	for {
+		s.mutex.Lock()
+		current, previous := s.next, s.last
+		s.next, s.isQuerying = nil, current != nil
+		s.mutex.Unlock()
+		if current == nil {
+			return
+		}
+		pause := time.After(min(max(minQueryInterval, queryIntervalPerNode*time.Duration(len(s.Nodes()))), maxQueryInterval))
+		current.result = s.queryMembers(ctx, previous)
+		s.mutex.Lock()
+		s.last = current.result
+		s.mutex.Unlock()
+		close(current.done)
+		<-pause
+	}
+}
+
+// queryMembers drives one protocol.CheckpointRead. Unless the previous one found
+// a majority, it also asks the lock and some storage nodes for the write set.
+func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryResult {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	read := &runningRead{
+		CheckpointRead: protocol.CheckpointRead{Log: s.log, Head: previous.head, Verified: previous.checkpoint},
+		shard:          s, continuations: make(chan continuation),
+	}
+	if previous.err != nil || !previous.head.Exists() {
+		read.startWriteSetSearch(ctx)
+	}
+	read.startCalls(ctx, read.Start())
+	read.runContinuations(ctx)
+
+	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports}
+	switch {
+	case read.IsComplete():
+	case read.isAbsentFromLock && !read.Head.Exists():
+		result.err = ErrNotCreated
+	default:
+		result.err = fmt.Errorf("no majority of the write set %v of shard %s is reachable and recovered", read.Head.Membership.Members(), s.log.Name)
+	}
+	return result
+}
+
+// runningRead performs the I/O of a CheckpointRead. Each operation runs in its own
+// goroutine, and returns a continuation, which alone may change the read.
+type runningRead struct {
+	protocol.CheckpointRead
+	shard            *shard
+	continuations    chan continuation
+	pendingCount     int
+	isAbsentFromLock bool
+}
+
+type continuation func()
+
+func (r *runningRead) startOperation(ctx context.Context, operation func() continuation) {
+	r.pendingCount++
+	go func() {
+		select {
+		case r.continuations <- operation():
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// runContinuations returns once the read is complete, no operation is pending, or ctx ends.
+func (r *runningRead) runContinuations(ctx context.Context) {
+	for ; !r.IsComplete() && r.pendingCount > 0 && ctx.Err() == nil; r.pendingCount-- {
+		select {
+		case resume := <-r.continuations:
+			resume()
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *runningRead) startCalls(ctx context.Context, calls []protocol.Call) {
+	for _, call := range calls {
+		r.startOperation(ctx, func() continuation {
+			response, err := r.shard.Transport.Call(ctx, call.Member, call.Request)
+			return func() {
+				if err == nil {
+					r.startCalls(ctx, r.HandleResponse(call, response))
+				}
+			}
+		})
+	}
+}
+
+// startWriteSetSearch discards the known head, and queries its members, those that
+// the lock names, and a sample of the storage nodes.
+func (r *runningRead) startWriteSetSearch(ctx context.Context) {
+	s, formerMembers := r.shard, r.Head.Membership.Members()
+	r.Head = protocol.Head{}
+	r.startCalls(ctx, r.Query(formerMembers))
+	r.startOperation(ctx, func() continuation {
+		if s.Lock != nil && len(s.Nodes()) > searchWidth {
+			wait.Sleep(ctx, searchDelay)
+		}
+		return func() { r.startCalls(ctx, r.Query(s.sampleStorageNodes(r.isAbsentFromLock))) }
+	})
+	if s.Lock != nil {
+		r.startOperation(ctx, func() continuation {
+			record, err := s.readLockRecord(ctx)
+			return func() {
+				r.isAbsentFromLock = err == nil && !record.Head.IsCreated()
+				r.startCalls(ctx, r.Query(record.Head.Membership.Members()))
+			}
+		})
+	}
+}
+
+func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error) {
+	encoded, err := s.Lock.Get(ctx, s.log.ID)
+	if err != nil {
+		return protocol.LockRecord{}, err
+	}
+	return protocol.ParseLockRecord(encoded)
+}
+
+// sampleStorageNodes returns searchWidth random storage nodes, or all without a lock.
+// The shards share the sample, and so its connections, and a growing table changes it little.
+func (s *shard) sampleStorageNodes(isAbsentFromLock bool) (sample protocol.WriteSet) {
+	lifetime := sampleLifetime
+	if isAbsentFromLock {
+		lifetime = absentSampleLifetime
+	}
+	salt, ranks := time.Now().Truncate(lifetime).String(), map[topology.NodeName]uint64{}
+	for _, node := range topology.SelectByRole(s.Nodes(), topology.RoleStorage) {
+		sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))
+	}
+	if s.Lock == nil || len(sample) <= searchWidth {
+		return sample
+	}
+	lastRank := slices.Sorted(maps.Values(ranks))[searchWidth-1]
+	return slices.DeleteFunc(sample, func(name topology.NodeName) bool { return ranks[name] > lastRank })
+}

@@ -1,0 +1,146 @@
+package writeset
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	hedgeDelay  = 50 * time.Millisecond
+	readTimeout = 2 * time.Second
+)
+
+// listReadOrder returns the members to read from: the local one if it follows the
+// log, then those that answered the last query, fastest first, then the rest.
+func (s *shard) listReadOrder() (members []topology.NodeName) {
+	add := func(member topology.NodeName) {
+		if !slices.Contains(members, member) {
+			members = append(members, member)
+		}
+	}
+	if s.local != nil && s.local.IsFollowing() {
+		add(s.Transport.Replicas.Name())
+	}
+	last := s.getLastResult()
+	writeSet := last.head.Membership.Members()
+	for _, report := range last.reports {
+		if report.Readable && slices.Contains(writeSet, report.Member) {
+			add(report.Member)
+		}
+	}
+	for _, member := range writeSet {
+		add(member)
+	}
+	return members
+}
+
+// readFromAnyMember returns the first response that is not refused as unpublished
+// and satisfies isFinal. If there is none, it locates the write set and tries again.
+func (s *shard) readFromAnyMember(
+	ctx context.Context, request *protocolpb.Request, delay time.Duration, isFinal func(*protocolpb.Response) bool,
+) (*protocolpb.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	request.Shard = string(s.log.Name)
+	readFromMember := func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
+		startedAt := time.Now()
+		response, err := s.Transport.Call(ctx, member, request)
+		if request.AcceptsGzip && len(response.GetContent()) > 0 {
+			s.dataTileDelay.RecordLatency(time.Since(startedAt))
+		}
+		if err == nil && (response.Refusal == protocolpb.Refusal_REFUSAL_UNPUBLISHED || !isFinal(response)) {
+			err = fmt.Errorf("write set member %s is behind", member)
+		}
+		return response, err
+	}
+	response, err := hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
+	if err == nil {
+		return response, nil
+	}
+	if result := s.awaitQuery(ctx); errors.Is(result.err, ErrNotCreated) {
+		return nil, result.err
+	}
+	return hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
+}
+
+// ReadIssuer returns an issuer's DER encoding. ErrNotFound comes from a member
+// whose tail covers a checkpoint that was read after the call.
+func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
+	s, err := c.findShard(name)
+	if err != nil {
+		return nil, err
+	}
+	current := s.awaitQuery(ctx)
+	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
+	response, err := s.readFromAnyMember(ctx, request, hedgeDelay, func(response *protocolpb.Response) bool {
+		if len(response.Content) > 0 {
+			return sha256.Sum256(response.Content) == fingerprint
+		}
+		report, err := protocol.ParseReport("", response, 0)
+		return err == nil && current.err == nil && report.CommittedSize >= current.checkpoint.Size
+	})
+	if err == nil && len(response.Content) == 0 {
+		return nil, ErrNotFound
+	}
+	return response.GetContent(), err
+}
+
+// ReadKeys returns the keys of at most limit published entries from start. If
+// there are none, it waits for about a second before it returns no keys.
+func (c *Client) ReadKeys(ctx context.Context, name ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
+	return c.ReadFilteredKeys(ctx, name, start, limit, protocol.AllKeys)
+}
+
+// ReadFilteredKeys is like ReadKeys, but a record that filter omits has only its first byte.
+func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error) {
+	s, err := c.findShard(name)
+	if err != nil {
+		return nil, err
+	}
+	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true, OmittedPrefixes: uint32(filter)}
+	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
+	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, hedgeDelay
+	if !isKnownToExist {
+		delay += keyWaitTimeout
+	}
+	startedAt := time.Now()
+	response, err := s.readFromAnyMember(ctx, request, delay, func(response *protocolpb.Response) bool {
+		return !isKnownToExist || len(response.Content) > 0 || response.Start != read.Start
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Start != read.Start:
+		return nil, ErrSealed
+	case !response.IsFollowing && len(response.Content) == 0 || !isKnownToExist && time.Since(startedAt) > delay:
+		s.awaitQuery(ctx) // The first member may have left the write set, or be silent.
+	}
+	return protocol.ParseKeyRecords(response.Content, filter)
+}
+
+// ReadBounds returns the size below which a member has trimmed its entries, which
+// are therefore in segments, and the size of the current checkpoint.
+func (c *Client) ReadBounds(ctx context.Context, name ct.ShardName) (sealed, published ct.TreeSize, err error) {
+	checkpoint, err := c.ReadCheckpoint(ctx, name)
+	if err != nil {
+		return 0, 0, err
+	}
+	for sealed = checkpoint.Size - checkpoint.Size%ct.SegmentSize; sealed > 0; sealed -= ct.SegmentSize {
+		if _, err := c.ReadKeys(ctx, name, ct.LeafIndex(sealed-1), 1); errors.Is(err, ErrSealed) {
+			break
+		} else if err != nil {
+			return 0, 0, err
+		}
+	}
+	return sealed, checkpoint.Size, nil
+}

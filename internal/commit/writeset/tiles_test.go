@@ -1,0 +1,47 @@
+package writeset_test
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func TestMembersCompressFullDataTilesOnRequest(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	writer, reader := cluster.CreateShard(), cluster.AddClient("reader", topology.RoleRead)
+	submissions := make([]sequencer.Submission, ct.TileWidth)
+	for index := range submissions {
+		submissions[index] = sequencertest.NewSubmission(strconv.Itoa(index))
+	}
+	testutil.WaitUntil(t, sequencertest.Timeout, "the first tile is published", func() bool {
+		_, err := writer.Sequencer.Submit(t.Context(), shard, submissions)
+		return err == nil && reader.DescribeShard().Checkpoint.Size >= ct.TileWidth
+	})
+
+	for tile, expectsCompression := range map[ct.Tile]bool{
+		{Kind: ct.DataTile, Width: ct.TileWidth}:     true,
+		{Kind: ct.DataTile, Width: ct.TileWidth - 1}: false,
+		{Kind: ct.HashTile, Width: ct.TileWidth}:     false,
+	} {
+		actual, isCompressed, err := reader.WriteSets.ReadEncodedTile(t.Context(), shard, tile)
+		require.NoError(t, err)
+		require.Equal(t, expectsCompression, isCompressed, tile.Path())
+		// ReadTile sends the request of a release that cannot decompress.
+		expected := testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, tile))
+		if expectsCompression {
+			expected = segment.CompressTile(expected)
+		}
+		require.Equal(t, expected, actual, tile.Path())
+	}
+	_, _, err := reader.WriteSets.ReadEncodedTile(t.Context(), shard, ct.Tile{Kind: ct.DataTile, Index: 1, Width: ct.TileWidth})
+	require.ErrorContains(t, err, "is behind")
+}

@@ -1,0 +1,93 @@
+package bundle
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// isMissing is false after an error other than absence, which the next use of the path reports.
+func (d Directory) isMissing(path string) bool {
+	_, err := os.Stat(d.join(path))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// ListKeyFiles returns the files, relative to d, that earlier runs wrote for a shard's key.
+func (d Directory) ListKeyFiles(shard ct.ShardName) []string {
+	return d.listMatches("log-keys/" + string(shard) + ".*")
+}
+
+// HasRetirementFile reports whether any operator directory has the shard's config.RetirementFile.
+func (d Directory) HasRetirementFile(shard ct.ShardName) bool {
+	return len(d.listMatches(config.RetirementFile(shard))) > 0
+}
+
+// listMatches applies pattern in d, in each bundle and in each operator directory.
+func (d Directory) listMatches(pattern string) (paths []string) {
+	for _, parent := range []string{"", "nodes/*/", "operator/", "operators/*/"} {
+		matches, _ := fs.Glob(os.DirFS(string(d)), parent+pattern) // A shard name has no metacharacter.
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+// prepareLogKey stores the key and origin of a new shard, and refuses a change to
+// those of an existing one.
+func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, mayGenerate bool) error {
+	if d.isMissing(publicKeyPath(shard.Name)) {
+		if err := d.createLogKey(shard, mayGenerate && len(d.ListKeyFiles(shard.Name)) == 0); err != nil {
+			return err
+		}
+	}
+	shard.PublicKeyFile = d.PublicKeyFile(shard.Name)
+	// A retired shard's private key may have been destroyed.
+	if shard.PrivateKeyFile == "" && !d.isMissing(privateKeyPath(shard.Name)) {
+		shard.PrivateKeyFile = d.join(privateKeyPath(shard.Name))
+	}
+	if err := keys.AddShard(shard); err != nil {
+		return err
+	}
+	originFile := d.join("log-keys", string(shard.Name)+".origin")
+	content, err := config.ReadTextFile(originFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.WriteFile(originFile, []byte(shard.Origin+"\n"))
+	}
+	if stored := strings.TrimSpace(string(content)); err == nil && stored != shard.Origin {
+		return fmt.Errorf("the origin cannot change from %q to %q; if the shard was never created, delete %s", stored, shard.Origin, originFile)
+	}
+	return err
+}
+
+// createLogKey keeps a private key without its public half, which an interruption leaves.
+func (d Directory) createLogKey(shard config.Shard, mayGenerate bool) (err error) {
+	path := d.join(privateKeyPath(shard.Name))
+	switch {
+	case !d.isMissing(privateKeyPath(shard.Name)):
+	case shard.PrivateKeyFile != "":
+		err = copyPrivateFile(shard.PrivateKeyFile, path)
+	case mayGenerate:
+		_, err = pki.CreateKeyFile(path)
+	default:
+		err = fmt.Errorf("%s is missing; restore it from the backup, or set private_key_file", path)
+	}
+	if err != nil {
+		return err
+	}
+	key, err := config.ReadPrivateKey(path)
+	if err != nil {
+		return err
+	}
+	der, err := x509.MarshalPKIXPublicKey(key.Public())
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.PublicKeyFile(shard.Name), pki.EncodePEM("PUBLIC KEY", der))
+}

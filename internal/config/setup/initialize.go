@@ -1,0 +1,63 @@
+package setup
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/base/dirlock"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/config/bundle"
+)
+
+// Options configures Initialize.
+type Options struct {
+	ClusterFile        string
+	RotateCertificates bool
+	// RotateAuthority is empty unless a step of a CA rotation is due.
+	RotateAuthority bundle.RotationStep
+	// ConfirmedShards may have the changes that are otherwise refused as harmful.
+	ConfirmedShards []string
+	// Output receives messages for the user.
+	Output io.Writer
+}
+
+// Initialize writes or updates the CA, log keys and bundles in the directory of the cluster file.
+func Initialize(options Options) error {
+	plan, err := LoadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
+	if err != nil {
+		return err
+	}
+	plan.RotateCertificates = options.RotateCertificates
+	lock, err := dirlock.Acquire(plan.SourceDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	directory, nodesDirectory := bundle.Directory(plan.SourceDirectory), filepath.Join(plan.SourceDirectory, "nodes")
+	if options.RotateAuthority != "" {
+		if err := directory.RotateAuthority(options.RotateAuthority); err != nil {
+			return err
+		}
+	}
+	newShards := slices.DeleteFunc(slices.Clone(plan.Shards), func(shard config.Shard) bool {
+		_, err := os.Stat(directory.PublicKeyFile(shard.Name))
+		return err == nil
+	})
+	if err := directory.Generate(plan); err != nil {
+		return err
+	}
+	fmt.Fprintf(options.Output, "Wrote the bundles of %d nodes to %s, and the operator directory %s.\n", len(plan.Nodes), nodesDirectory, directory.OperatorDirectory())
+	for _, shard := range newShards {
+		fmt.Fprintf(options.Output, "Stored the key of the new shard %s (%s). Back up ca/ and log-keys/ before you create or import it.\n", shard.Name, shard.Origin)
+	}
+	entries, err := os.ReadDir(nodesDirectory)
+	for _, entry := range entries {
+		if !slices.ContainsFunc(plan.Nodes, func(node config.Node) bool { return string(node.Name) == entry.Name() }) {
+			fmt.Fprintf(options.Output, "%s belongs to no node in the cluster file, and can be deleted.\n", filepath.Join(nodesDirectory, entry.Name()))
+		}
+	}
+	return err
+}

@@ -1,0 +1,175 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+const (
+	// workerCount lets one second's tiles at 3,000 entries/s take one round trip.
+	workerCount = 32
+	// Tiles start up to tileInterval apart, all within pacingPeriod, because
+	// compressing and verifying them at once delays receipts.
+	tileInterval = 10 * time.Millisecond
+	pacingPeriod = 250 * time.Millisecond
+	// partialTileRetention, in milliseconds, lets readers of older checkpoints finish.
+	partialTileRetention ct.Timestamp = 60_000
+	// maxTrackedTiles is reached only while the checkpoint cannot be written.
+	maxTrackedTiles = 4096
+)
+
+// appendTile appends a hash tile, and on level 0 its data tile too.
+func appendTile(list []ct.Tile, tile ct.Tile) []ct.Tile {
+	list = append(list, tile)
+	if tile.Level == 0 {
+		tile.Kind = ct.DataTile
+		list = append(list, tile)
+	}
+	return list
+}
+
+// listFullTiles returns the full tiles that newSize has and oldSize lacks.
+func listFullTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
+	for level := range ct.MaxTileLevel + 1 {
+		shift := ct.TileHeight * (level + 1)
+		for index := oldSize >> shift; index < newSize>>shift; index++ {
+			list = appendTile(list, ct.Tile{Level: level, Index: uint64(index), Width: ct.TileWidth})
+		}
+	}
+	return list
+}
+
+// listPartialTiles returns the partial tiles that newSize has and oldSize lacks.
+func listPartialTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
+	for level := 0; oldSize != newSize; level++ {
+		if width := int(newSize % ct.TileWidth); width > 0 {
+			list = appendTile(list, ct.Tile{Level: level, Index: uint64(newSize / ct.TileWidth), Width: width})
+		}
+		oldSize, newSize = oldSize/ct.TileWidth, newSize/ct.TileWidth
+	}
+	return list
+}
+
+// uploadTiles uploads the tiles and every issuer that they refer to.
+func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
+	var mutex sync.Mutex
+	newIssuers := map[ct.Fingerprint]bool{}
+	pacer := rate.NewLimiter(rate.Every(min(tileInterval, pacingPeriod/time.Duration(len(list)+1))), 1)
+	err := parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
+		if err := pacer.Wait(ctx); err != nil {
+			return err
+		}
+		leaves, err := s.uploadTile(ctx, hashes, tile)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, leaf := range leaves {
+			for fingerprint := range leaf.Fingerprints() {
+				if !s.uploadedIssuers.Contains(fingerprint) {
+					newIssuers[fingerprint] = true
+				}
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return parallel.Visit(ctx, workerCount, slices.Collect(maps.Keys(newIssuers)), s.uploadIssuer)
+}
+
+// uploadTile uploads only content that hashes authenticates. It returns a data tile's leaves.
+func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.Tile) ([]ct.Leaf, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	expected, err := tlog.ReadTileData(tlog.Tile{H: ct.TileHeight, L: tile.Level, N: int64(tile.Index), W: tile.Width}, hashes)
+	if err != nil {
+		return nil, err
+	}
+	if tile.Kind == ct.HashTile {
+		_, err := s.bucket.writeObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
+		return nil, err
+	}
+	compressed, err := s.tiles.ReadTile(ctx, s.log.Name, tile)
+	if err != nil {
+		return nil, err
+	}
+	content, err := segment.DecompressTile(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	leaves, err := ct.ParseLeaves(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	actual := make([]ct.Hash, len(leaves))
+	for i, leaf := range leaves {
+		actual[i] = leaf.Hash()
+	}
+	if !bytes.Equal(ct.EncodeHashes(actual), expected) {
+		return nil, fmt.Errorf("%s does not match its leaf hashes", tile.Path())
+	}
+	_, err = s.bucket.writeObject(ctx, s.formatKey(tile.Path()), compressed, dataTileHeaders)
+	return leaves, err
+}
+
+func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
+	der, err := s.tiles.ReadIssuer(ctx, s.log.Name, fingerprint)
+	if err != nil {
+		return err
+	}
+	if _, err := s.bucket.writeObject(ctx, s.formatKey(fingerprint.Path()), der, issuerHeaders); err != nil {
+		return err
+	}
+	s.uploadedIssuers.Add(fingerprint, struct{}{})
+	return nil
+}
+
+// partialTile is a partial tile that this uploader wrote.
+type partialTile struct {
+	ct.Tile
+	// expiry is zero until the bucket's checkpoint covers the full tile.
+	expiry ct.Timestamp
+}
+
+func (s *Shard) trackPartialTiles(list []ct.Tile) {
+	for _, tile := range list[:min(len(list), maxTrackedTiles-len(s.partialTiles))] {
+		s.partialTiles = append(s.partialTiles, partialTile{Tile: tile})
+	}
+}
+
+// deletePartialTiles makes one attempt for each expired tile, at most workerCount per
+// call. A failure only wastes space, and a backup's policy may well deny deletion.
+func (s *Shard) deletePartialTiles(ctx context.Context, published ct.TreeHead) {
+	var deletions sync.WaitGroup
+	retained := s.partialTiles[:0]
+	for i, tile := range s.partialTiles {
+		if tile.expiry == 0 && tile.Full().End() <= published.Size {
+			tile.expiry = published.Timestamp + partialTileRetention
+		}
+		if tile.expiry == 0 || tile.expiry > published.Timestamp || i-len(retained) == workerCount {
+			retained = append(retained, tile)
+			continue
+		}
+		deletions.Go(func() {
+			if err := s.bucket.deleteObject(ctx, s.formatKey(tile.Path())); err != nil {
+				slog.Debug("a partial tile remains in the mirror", "error", err)
+			}
+		})
+	}
+	s.partialTiles = retained
+	deletions.Wait()
+}

@@ -1,0 +1,57 @@
+package witness
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// maxAge, in milliseconds, is how long a checkpoint is preferred to newer ones that
+// have fewer cosignatures.
+const maxAge ct.Timestamp = 10_000
+
+// Collector merges the cosignatures of one shard. The zero value is usable, and
+// safe for concurrent use.
+type Collector struct {
+	mutex  sync.Mutex
+	recent []cosignedCheckpoint
+}
+
+type cosignedCheckpoint struct {
+	ct.Checkpoint
+	linesByWitness map[string][]byte
+}
+
+func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string, line []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recent = slices.DeleteFunc(c.recent, func(other cosignedCheckpoint) bool { return other.Timestamp+maxAge < checkpoint.Timestamp })
+	for _, other := range c.recent {
+		if other.TreeHead == checkpoint.TreeHead {
+			other.linesByWitness[witnessName] = line
+			return
+		}
+	}
+	c.recent = append(c.recent, cosignedCheckpoint{checkpoint, map[string][]byte{witnessName: line}})
+}
+
+// BuildNote returns the newest of the recent checkpoints that have the most
+// cosignatures, or nil.
+func (c *Collector) BuildNote() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.recent) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(c.recent, func(a, b cosignedCheckpoint) int {
+		return cmp.Or(cmp.Compare(len(a.linesByWitness), len(b.linesByWitness)), cmp.Compare(a.Timestamp, b.Timestamp))
+	})
+	signedNote := slices.Clone(best.Note)
+	for _, name := range slices.Sorted(maps.Keys(best.linesByWitness)) {
+		signedNote = append(signedNote, best.linesByWitness[name]...)
+	}
+	return signedNote
+}

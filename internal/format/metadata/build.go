@@ -1,0 +1,115 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	schemaPrefix = "https://googlechrome.github.io/CertificateTransparency/"
+	// maxMergeDelaySeconds is the browsers' limit. The actual delay is zero.
+	maxMergeDelaySeconds = 60
+)
+
+// Builder derives the files from the configuration and the shards' content, so that
+// all nodes serve the same.
+type Builder struct {
+	Settings config.Metadata
+	Shards   []config.Shard
+	// Logs is in the order of Shards.
+	Logs []*ct.Log
+	// ReadTile returns an uncompressed tile.
+	ReadTile func(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	// ReadHead returns the published head.
+	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool, err error)
+}
+
+func formatSubmissionURL(shard config.Shard) string { return "https://" + shard.Origin + "/" }
+
+func (b Builder) getOperatorName() string {
+	host, _, _ := strings.Cut(b.Shards[0].Origin, "/")
+	return cmp.Or(b.Settings.OperatorName, host)
+}
+
+func encodeFile[File Log | OperatorList](file File) ([]byte, error) {
+	content, err := json.MarshalIndent(file, "", "  ")
+	return append(content, '\n'), err
+}
+
+// BuildOperatorList returns the content of OperatorListPath.
+func (b Builder) BuildOperatorList(context.Context) ([]byte, error) {
+	list := OperatorList{Schema: schemaPrefix + "operator_list_schema_v1.json", OperatorName: b.getOperatorName()}
+	for _, shard := range b.Shards {
+		list.Logs = append(list.Logs, formatSubmissionURL(shard)+LogPath)
+	}
+	return encodeFile(list)
+}
+
+// BuildLog returns the content of a shard's LogPath.
+func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
+	shard, identity := b.Shards[shardIndex], b.Logs[shardIndex]
+	key, err := x509.MarshalPKIXPublicKey(identity.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	log := Log{
+		Schema:               schemaPrefix + "log_schema_v2.json",
+		ID:                   identity.ID[:],
+		Key:                  key,
+		FriendlyName:         fmt.Sprintf("%s %s", b.getOperatorName(), shard.Name),
+		Specification:        StaticAPI,
+		MaxMergeDelaySeconds: maxMergeDelaySeconds,
+		IntendedUse:          cmp.Or(b.Settings.IntendedUse, config.ProductionUse),
+		IsTLSOnly:            shard.RequireServerAuth,
+		Interval:             Interval{shard.NotAfterStart.UTC(), shard.NotAfterLimit.UTC()},
+		Status:               Active,
+		Submission:           Endpoint{formatSubmissionURL(shard)},
+		Monitoring:           Endpoint{formatSubmissionURL(shard)},
+		Software:             Software{"tilelog"},
+	}
+	if b.Settings.MonitoringURL != "" {
+		log.Monitoring.URL = fmt.Sprintf("%s/%s/", strings.TrimSuffix(b.Settings.MonitoringURL, "/"), shard.Name)
+	}
+	log.Description, log.MaxMergeDelay = log.FriendlyName, log.MaxMergeDelaySeconds
+	log.SubmissionURL, log.MonitoringURL = log.Submission.URL, log.Monitoring.URL
+	head, isFrozen, err := b.ReadHead(ctx, shard.Name)
+	if err != nil {
+		return nil, err
+	}
+	if isFrozen {
+		log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
+	}
+	if log.StatusTime, err = b.readStatusTime(ctx, shard.Name, head, isFrozen); err != nil {
+		return nil, err
+	}
+	return encodeFile(log)
+}
+
+// readStatusTime returns the time of an active shard's first entry, or of a frozen
+// shard's last. An empty shard has only the date of its checkpoint.
+func (b Builder) readStatusTime(ctx context.Context, shard ct.ShardName, head ct.TreeHead, isFrozen bool) (time.Time, error) {
+	if head.Size == 0 {
+		return head.Timestamp.Time().UTC().Truncate(24 * time.Hour), nil
+	}
+	var index uint64
+	if isFrozen {
+		index = uint64(head.Size) - 1
+	}
+	content, err := b.ReadTile(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: index / ct.TileWidth, Width: int(index%ct.TileWidth) + 1})
+	if err != nil {
+		return time.Time{}, err
+	}
+	leaves, err := ct.ParseLeaves(content)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return leaves[len(leaves)-1].Timestamp().Time().UTC(), nil
+}

@@ -1,0 +1,177 @@
+package admission
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+var clientA, clientB = Client(netip.MustParseAddr("192.0.2.1")), findClientInOtherBucket()
+
+func findClientInOtherBucket() Client {
+	first := netip.MustParseAddr("192.0.2.1")
+	other := first
+	for Client(other).computeBucket() == Client(first).computeBucket() {
+		other = other.Next()
+	}
+	return Client(other)
+}
+
+func TestIdentifyClient(t *testing.T) {
+	identifier := Identifier{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
+	for _, test := range []struct {
+		remote    string
+		forwarded []string
+		expected  string
+	}{
+		{"192.0.2.1:5", []string{"192.0.2.9"}, "192.0.2.1"},
+		{"10.0.0.1:5", nil, "10.0.0.1"},
+		{"10.0.0.1:5", []string{"192.0.2.8, 192.0.2.9"}, "192.0.2.9"},
+		{"[::ffff:10.0.0.1]:5", []string{"192.0.2.8", "192.0.2.9:44, 10.0.0.2"}, "192.0.2.9"},
+		{"10.0.0.1:5", []string{"192.0.2.8, unknown"}, "10.0.0.1"},
+		{"10.0.0.1:5", []string{"2001:db8:0:1ff::7"}, "2001:db8:0:100::"},
+		{"[2001:db8:0:101::1%eth0]:5", nil, "2001:db8:0:100::"},
+	} {
+		request := &http.Request{RemoteAddr: test.remote, Header: http.Header{"X-Forwarded-For": test.forwarded}}
+		if actual := netip.Addr(identifier.IdentifyClient(request)).String(); actual != test.expected {
+			t.Errorf("%+v: client is %s", test, actual)
+		}
+	}
+}
+
+func TestQueueOrdersByPriorityThenClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, order := NewQueue(0, time.Second, time.Second), ""
+		for _, request := range []struct {
+			name     string
+			priority Priority
+			client   Client
+		}{{"low ", 1, clientB}, {"a1 ", 0, clientA}, {"a2 ", 0, clientA}, {"a3 ", 0, clientA}, {"b1 ", 0, clientB}} {
+			go func() {
+				if queue.Acquire(t.Context(), request.priority, request.client) == nil {
+					order += request.name
+					queue.Release()
+				}
+			}()
+			synctest.Wait()
+		}
+		queue.Release()
+		synctest.Wait()
+		if expected := "a1 b1 a2 a3 low "; order != expected {
+			t.Errorf("order is %q, expected %q", order, expected)
+		}
+	})
+}
+
+func TestQueueShedsOnlyTheBackloggedFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, start, result := NewQueue(0, time.Second, time.Second), time.Now(), make(chan error)
+		go func() { result <- queue.Acquire(t.Context(), 1, clientA) }()
+		time.Sleep(600 * time.Millisecond)
+		if err := queue.Acquire(t.Context(), 1, clientA); !errors.Is(err, errQueueDelay) || time.Since(start) != 600*time.Millisecond {
+			t.Errorf("error is %v after %s, expected an immediate refusal", err, time.Since(start))
+		}
+		if err := errors.Join(queue.CheckBacklog(1, clientB), queue.CheckBacklog(0, clientA)); err != nil {
+			t.Errorf("refused another flow: %v", err)
+		}
+		if err := <-result; !errors.Is(err, errQueueDelay) || time.Since(start) != time.Second {
+			t.Errorf("error is %v after %s, expected a refusal after 1 s", err, time.Since(start))
+		}
+		if queue.CountWaiters() != 0 || len(queue.levels[1].flows) != 0 {
+			t.Error("the queue retains an expired waiter")
+		}
+	})
+}
+
+func TestMemoryLimits(t *testing.T) {
+	memory := NewMemory(1000)
+	a, b := memory.NewReservation(clientA), memory.NewReservation(clientB)
+	for i, step := range []struct {
+		reservation        *Reservation
+		size, limitPercent int
+		expected           error
+	}{
+		{&a, 750, 100, nil}, {&a, 1, 100, errMemory}, {&b, 1, 70, errMemory}, {&b, 200, 100, nil},
+		{&a, 1, 100, errClientMemory}, {&b, 51, 100, errMemory}, {&b, 50, 100, nil},
+	} {
+		if err := step.reservation.Grow(step.size, step.limitPercent); !errors.Is(err, step.expected) {
+			t.Errorf("step %d: error is %v, expected %v", i, err, step.expected)
+		}
+	}
+	a.Release()
+	if used := memory.GetUsedBytes(); used != 250 {
+		t.Errorf("%d bytes are used, expected 250", used)
+	}
+}
+
+func TestReputationRecovers(t *testing.T) {
+	var reputation Reputation
+	for range 1000 {
+		reputation.RecordRequest(clientA, false)
+	}
+	if !reputation.IsSuspect(clientA) || reputation.IsSuspect(clientB) {
+		t.Error("expected only client A to be suspect")
+	}
+	for range suspectScore + 1 {
+		reputation.RecordRequest(clientA, true)
+	}
+	if reputation.IsSuspect(clientA) {
+		t.Error("client A is still suspect after valid requests")
+	}
+}
+
+func TestLongBacklogIsShedEarlyOnlyAtLowPriorities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(0, time.Second, time.Second)
+		queue.ShedEarly(1)
+		for i := range 2 * longBacklog {
+			go func() { _ = queue.Acquire(t.Context(), Priority(i%2), clientA) }()
+		}
+		go func() { _ = queue.Acquire(t.Context(), 1, clientB) }()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, queue.CheckBacklog(1, clientA))
+		time.Sleep(100 * time.Millisecond)
+		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
+		require.NoError(t, queue.CheckBacklog(0, clientA))
+		require.NoError(t, queue.CheckBacklog(1, clientB))
+	})
+}
+
+func TestCongestionIsRelativeToEachShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var congestion Congestion
+		measureExcess := func(shard ct.ShardName, latency time.Duration) time.Duration {
+			for range 200 {
+				time.Sleep(10 * time.Millisecond)
+				congestion.RecordLatency(shard, latency)
+			}
+			return congestion.GetExcessLatency().Round(time.Millisecond)
+		}
+		require.Zero(t, measureExcess("near", 5*time.Millisecond))
+		require.Zero(t, measureExcess("far", 100*time.Millisecond))
+		require.Equal(t, 75*time.Millisecond, measureExcess("near", 100*time.Millisecond))
+		time.Sleep(2 * maxSampleAge)
+		require.Zero(t, congestion.GetExcessLatency())
+	})
+}
+
+func TestYieldToNetworkLosesNoWakeup(t *testing.T) {
+	var finishedCount atomic.Int64
+	for range 4 {
+		go func() {
+			for range 500 {
+				YieldToNetwork()
+			}
+			finishedCount.Add(1)
+		}()
+	}
+	require.Eventually(t, func() bool { return finishedCount.Load() == 4 }, time.Minute, time.Millisecond)
+}

@@ -1,0 +1,68 @@
+package admission
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// journal/overload.md explains these values.
+const (
+	// A latency is normal up to normalFactor times the shard's minimum, plus normalMargin.
+	normalFactor = 2
+	normalMargin = 15 * time.Millisecond
+	// The minimum covers the current and the previous minimumWindow.
+	minimumWindow = time.Minute
+	// smoothingPeriod is the time constant of the moving mean.
+	smoothingPeriod = 200 * time.Millisecond
+	// maxSampleAge is how long the mean stays valid without new entries.
+	maxSampleAge = time.Second
+)
+
+// Congestion estimates how much longer than normal new entries take. That covers
+// contention for any resource on their path: processors, disks and links, on any
+// node. The zero value is ready for concurrent use.
+type Congestion struct {
+	mutex      sync.Mutex
+	minimums   map[ct.ShardName]windowedMinimum
+	meanExcess time.Duration
+	sampledAt  time.Time
+}
+
+type windowedMinimum struct {
+	current, previous time.Duration
+	startedAt         time.Time
+}
+
+// RecordLatency records the time from a request's header to the receipt for a new entry.
+func (c *Congestion) RecordLatency(shard ct.ShardName, latency time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	if c.minimums == nil {
+		c.minimums = map[ct.ShardName]windowedMinimum{}
+	}
+	minimum := c.minimums[shard]
+	if now.Sub(minimum.startedAt) > minimumWindow {
+		minimum = windowedMinimum{current: latency, previous: cmp.Or(minimum.current, latency), startedAt: now}
+	}
+	minimum.current = min(minimum.current, latency)
+	c.minimums[shard] = minimum
+
+	excess := max(0, latency-normalFactor*min(minimum.current, minimum.previous)-normalMargin)
+	weight := min(1, float64(now.Sub(c.sampledAt))/float64(smoothingPeriod))
+	c.meanExcess += time.Duration(weight * float64(excess-c.meanExcess))
+	c.sampledAt = now
+}
+
+// GetExcessLatency returns the recent mean of the latency above normal.
+func (c *Congestion) GetExcessLatency() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.sampledAt) > maxSampleAge {
+		return 0
+	}
+	return c.meanExcess
+}

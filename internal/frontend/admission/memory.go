@@ -1,0 +1,87 @@
+package admission
+
+import (
+	"sync"
+
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+)
+
+// clientMemoryPercent leaves a reserve for other clients when one fills the node.
+const clientMemoryPercent = 75
+
+var (
+	errMemory       = refusal.MemoryLimit.Errorf("the node is overloaded: bytes in flight exceed the limit for this request's priority")
+	errClientMemory = refusal.ClientLimit.Errorf("this client's requests hold %d%% of the node's request memory", clientMemoryPercent)
+)
+
+// Memory bounds the bytes that requests in flight retain.
+type Memory struct {
+	// OnBurstEnd, if set before the first reservation, runs in a new goroutine whenever
+	// a burst of requests has drained.
+	OnBurstEnd func()
+
+	capacity int
+
+	mutex        sync.Mutex
+	used         int
+	usedByClient [bucketCount]int
+	bursts       burstDetector
+}
+
+// NewMemory returns a budget of capacity bytes.
+func NewMemory(capacity int) *Memory { return &Memory{capacity: capacity} }
+
+// GetUsedBytes returns the sum of all reservations.
+func (m *Memory) GetUsedBytes() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.used
+}
+
+// Reservation is one request's part of a Memory.
+type Reservation struct {
+	memory *Memory
+	bucket uint64
+	size   int
+}
+
+// NewReservation returns an empty reservation, which the caller must Release.
+func (m *Memory) NewReservation(client Client) Reservation {
+	return Reservation{memory: m, bucket: client.computeBucket()}
+}
+
+// Grow reserves size more bytes, unless usage would exceed limitPercent of the
+// capacity, or the client's share. With size 0 it only checks the limits.
+func (r *Reservation) Grow(size, limitPercent int) error {
+	m := r.memory
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.used+size > m.capacity/100*limitPercent {
+		return errMemory
+	}
+	if clientUsed := m.usedByClient[r.bucket]; clientUsed+size > m.capacity/100*clientMemoryPercent {
+		if clientUsed == m.used {
+			return errMemory // Without competing clients, the limit is the node's.
+		}
+		return errClientMemory
+	}
+	r.addBytes(size)
+	return nil
+}
+
+// Release empties the reservation.
+func (r *Reservation) Release() {
+	r.memory.mutex.Lock()
+	defer r.memory.mutex.Unlock()
+	r.addBytes(-r.size)
+}
+
+func (r *Reservation) addBytes(size int) {
+	m := r.memory
+	r.size += size
+	m.used += size
+	m.usedByClient[r.bucket] += size
+	if m.OnBurstEnd != nil && m.bursts.observeUsage(m.used) {
+		go m.OnBurstEnd()
+	}
+}

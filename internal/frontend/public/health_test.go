@@ -1,0 +1,77 @@
+package public
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+)
+
+func blockSubmit(ctx context.Context) (sequencer.Result, error) {
+	<-ctx.Done()
+	return sequencer.Result{}, ctx.Err()
+}
+
+func TestFirstHealthCheckFailsIfSequencerIsUnreachable(t *testing.T) {
+	for name, submit := range map[string]func(context.Context) (sequencer.Result, error){
+		"no answer": blockSubmit,
+		"refused": func(context.Context) (sequencer.Result, error) {
+			return sequencer.Result{}, errors.New("connection refused")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.setSubmit(submit)
+			f.expectRefusal("GET", "/health", "", refusal.SequencerUnavailable)
+			f.expectRefusal("GET", "/health", "", refusal.SequencerUnavailable)
+			f.expectSuccess("GET", "/health/read", "")
+			f.overrideSubmit.Store(nil)
+			f.waitUntil("the node is healthy", func() bool {
+				f.AppendLeaves(nil, nil)
+				return f.submit.CheckHealth(t.Context()) == nil
+			})
+		})
+	}
+}
+
+func TestFirstHealthCheckPassesDuringTakeover(t *testing.T) {
+	var epoch atomic.Uint64
+	for name, modify := range map[string]func(context.Context, *writeset.Description) error{
+		"heartbeats are missing": func(_ context.Context, description *writeset.Description) error {
+			description.HeartbeatAge = 500 * time.Millisecond
+			return nil
+		},
+		"the epoch changes": func(_ context.Context, description *writeset.Description) error {
+			description.Epoch = protocol.EpochCounter(epoch.Add(1))
+			return nil
+		},
+		"the query times out": func(ctx context.Context, _ *writeset.Description) error {
+			<-ctx.Done()
+			return ctx.Err()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.setSubmit(blockSubmit)
+			f.modifyDescription.Store(&modify)
+			f.expectSuccess("GET", "/health", "")
+		})
+	}
+}
+
+func TestOnlyHealthChecksProbeTheSequencer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.expectSuccess("GET", "/health", "")
+	time.Sleep(2 * time.Second)
+	if callCount := f.submitCalls.Load(); callCount != 1 {
+		t.Errorf("one health check caused %d sequencer calls, expected 1", callCount)
+	}
+}

@@ -1,0 +1,207 @@
+package public
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"navarretrust.example/tilelog/internal/frontend/read"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/submit"
+)
+
+// writeBufferBytes lets a hash tile and its header leave in one system call.
+const writeBufferBytes = 16 << 10
+
+// oversizedField is set by limitBody. A client that sends it only has its own body refused.
+const oversizedField = "Tilelog-Oversized"
+
+func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
+	return &fasthttp.Server{
+		Handler:      s.serveHTTP1,
+		ErrorHandler: s.refuseUnreadable,
+		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
+			switch state {
+			case fasthttp.StateNew:
+				s.observeState(connection, http.StateNew)
+			case fasthttp.StateIdle:
+				s.observeState(connection, http.StateIdle)
+			case fasthttp.StateClosed, fasthttp.StateHijacked:
+				s.observeState(connection, http.StateClosed)
+			case fasthttp.StateActive:
+				// Only one byte has arrived, so the connection stays evictable. fasthttp renews
+				// the deadline too late for 100 Continue. If this fails, so does the next read.
+				_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout))
+			}
+		},
+		HeaderReceived:  limitBody,
+		Logger:          logger,
+		ReadTimeout:     readTimeout,
+		WriteTimeout:    writeTimeout,
+		IdleTimeout:     idleTimeout,
+		ReadBufferSize:  maxHeaderBytes,
+		WriteBufferSize: writeBufferBytes,
+		// fasthttp reads only the first byte of a body. The handlers read and limit the rest.
+		StreamRequestBody: true, MaxRequestBodySize: 1, DisablePreParseMultipartForm: true,
+		ReduceMemoryUsage: true, CloseOnShutdown: true, NoDefaultServerHeader: true,
+	}
+}
+
+// limitBody keeps fasthttp from waiting for, or inviting, a body that will be refused.
+func limitBody(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
+	if header.ContentLength() > submit.MaxBodyBytes {
+		header.SetContentLength(0)
+		header.SetConnectionClose()
+		header.Del(fasthttp.HeaderExpect)
+		header.Set(oversizedField, "true")
+	}
+	return fasthttp.RequestConfig{ReadTimeout: submit.BodyTimeout}
+}
+
+// serveHTTP1 presents a fasthttp request to the router, with only the fields and
+// headers that the handlers read.
+func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
+	s.observeState(exchange.Conn(), http.StateActive)
+	response, client := acquireResponse(exchange), getSocket(exchange.Conn())
+	client.startDisconnectPolling()
+	defer client.stopDisconnectPolling()
+	defer releaseRequest(&exchange.Request)
+	defer response.release()
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a public request handler panicked", "panic", cause, "stack", string(debug.Stack()))
+			_ = client.Close()
+		}
+	}()
+	header := &exchange.Request.Header
+	target, err := url.ParseRequestURI(string(header.RequestURI()))
+	if err != nil {
+		s.router.refusals.Write(response, refusal.OtherEndpoint, refusal.MalformedRequest.Errorf("invalid request target %.200q", header.RequestURI()))
+		return
+	}
+	request := http.Request{
+		Method: string(header.Method()), URL: target, RemoteAddr: client.remoteAddress,
+		Body: http.NoBody,
+	}
+	if body := exchange.RequestBodyStream(); body != nil {
+		request.Body, request.ContentLength = io.NopCloser(body), int64(header.ContentLength())
+	}
+	if header.Peek(oversizedField) != nil {
+		request.ContentLength = math.MaxInt64
+	}
+	var hops []string
+	for _, value := range header.PeekAll(fasthttp.HeaderXForwardedFor) {
+		hops = append(hops, string(value))
+	}
+	if hops != nil {
+		request.Header = http.Header{fasthttp.HeaderXForwardedFor: hops}
+	}
+	s.router.ServeHTTP(response, request.WithContext(client.clientContext))
+}
+
+// releaseRequest drops the buffers that fasthttp would keep for the connection, which
+// grow to many times maxHeaderBytes.
+func releaseRequest(request *fasthttp.Request) {
+	*request.URI() = fasthttp.URI{}
+	request.Header = fasthttp.RequestHeader{}
+}
+
+// refuseUnreadable answers a request that fasthttp could not read.
+func (s *Server) refuseUnreadable(exchange *fasthttp.RequestCtx, err error) {
+	client := getSocket(exchange.Conn())
+	_, isNetworkErr := errors.AsType[*net.OpError](err)
+	_, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	isTimeout := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout)
+	switch {
+	case isNetworkErr && !isTimeout:
+		_ = client.Close()
+		return
+	case isTimeout:
+		err = refusal.NewTimeout("header or body", client.getReadDeadline())
+	case isTooLarge:
+		err = refusal.HeaderTooLarge.Errorf("the request header exceeds %d bytes", maxHeaderBytes)
+	default:
+		err = refusal.MalformedRequest.Errorf("invalid HTTP request: %.200q", err.Error())
+	}
+	response := acquireResponse(exchange)
+	defer response.release()
+	allowAnyOrigin(response)
+	s.router.refusals.Write(response, refusal.OtherEndpoint, err)
+}
+
+// http1Response is an http.ResponseWriter. fasthttp sends the response after
+// the handler has returned.
+type http1Response struct {
+	exchange *fasthttp.RequestCtx
+	header   http.Header
+}
+
+var _ read.DeferredWriter = (*http1Response)(nil)
+
+var http1Responses = sync.Pool{New: func() any { return &http1Response{header: http.Header{}} }}
+
+func acquireResponse(exchange *fasthttp.RequestCtx) *http1Response {
+	response := http1Responses.Get().(*http1Response)
+	response.exchange = exchange
+	return response
+}
+
+// release passes the header to fasthttp.
+func (r *http1Response) release() {
+	for name, values := range r.header {
+		for _, value := range values {
+			r.exchange.Response.Header.Add(name, value)
+		}
+	}
+	clear(r.header)
+	r.exchange = nil
+	http1Responses.Put(r)
+}
+
+func (r *http1Response) Header() http.Header            { return r.header }
+func (r *http1Response) Write(body []byte) (int, error) { return r.exchange.Write(body) }
+
+// WriteString sets the whole body. Unlike Write it makes no copy, which a stalled
+// client would retain.
+func (r *http1Response) WriteString(body string) (int, error) {
+	// The struct hides WriteTo, which would copy body.
+	r.exchange.SetBodyStream(struct{ io.Reader }{strings.NewReader(body)}, len(body))
+	return len(body), nil
+}
+
+func (r *http1Response) WriteHeader(status int) {
+	r.exchange.SetStatusCode(status)
+	if status == refusal.BodyTooLarge.Status || status == refusal.HeaderTooLarge.Status {
+		r.exchange.SetConnectionClose()
+		getSocket(r.exchange.Conn()).hasUnreadInput.Store(true)
+	}
+}
+
+func (r *http1Response) GetSocket() (connection *net.TCPConn, isEncrypted bool) {
+	return getSocket(r.exchange.Conn()).TCPConn, r.exchange.IsTLS()
+}
+
+// getHeaderTime must precede SetReadDeadline.
+func (r *http1Response) getHeaderTime() time.Time {
+	return getSocket(r.exchange.Conn()).getReadDeadline().Add(-submit.BodyTimeout)
+}
+
+func (r *http1Response) SetReadDeadline(deadline time.Time) error {
+	return r.exchange.Conn().SetReadDeadline(deadline)
+}
+
+func (r *http1Response) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
+	r.exchange.Response.ImmediateHeaderFlush = isHeaderFlushed
+	r.exchange.SetBodyStream(body, length)
+}

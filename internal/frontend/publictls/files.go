@@ -1,0 +1,86 @@
+// Package publictls supplies the public listener's certificate, from files that
+// may be replaced at any time, or from an ACME CA.
+package publictls
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/config"
+)
+
+const refreshInterval = time.Second
+
+// Source is a node component that keeps a certificate current.
+type Source interface {
+	Run(context.Context) error
+	Waiting() []string
+	// NewTLSConfig returns the configuration of the public listener.
+	NewTLSConfig() *tls.Config
+	// GetExpiry returns the NotAfter of the certificate in use.
+	GetExpiry() time.Time
+}
+
+// holder serves a certificate from memory, so that no handshake waits for I/O.
+type holder struct {
+	current atomic.Pointer[tls.Certificate]
+}
+
+// NewTLSConfig implements Source.
+func (h *holder) NewTLSConfig() *tls.Config {
+	return &tls.Config{
+		NextProtos:     []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return h.current.Load(), nil },
+	}
+}
+
+// GetExpiry implements Source.
+func (h *holder) GetExpiry() time.Time { return h.current.Load().Leaf.NotAfter }
+
+type fileSource struct {
+	holder
+	certificateFile, keyFile string
+}
+
+// OpenFiles reads a PEM certificate chain and its key.
+func OpenFiles(certificateFile, keyFile string) (Source, error) {
+	source := &fileSource{certificateFile: certificateFile, keyFile: keyFile}
+	return source, source.readFiles()
+}
+
+func (s *fileSource) readFiles() error {
+	chain, chainErr := config.ReadTextFile(s.certificateFile)
+	key, keyErr := config.ReadTextFile(s.keyFile)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return fmt.Errorf("load %s and %s: %w", s.certificateFile, s.keyFile, err)
+	}
+	s.current.Store(&certificate)
+	return nil
+}
+
+// Run keeps the last valid pair while the files are invalid, as they are between
+// the replacement of one and that of the other.
+func (s *fileSource) Run(ctx context.Context) error {
+	loggedError := ""
+	for wait.Sleep(ctx, refreshInterval) {
+		if err := s.readFiles(); err == nil {
+			loggedError = ""
+		} else if err.Error() != loggedError {
+			loggedError = err.Error()
+			slog.Warn("keeping the previous public certificate", "error", err)
+		}
+	}
+	return nil
+}
+
+func (s *fileSource) Waiting() []string { return nil }

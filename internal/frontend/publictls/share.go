@@ -1,0 +1,107 @@
+package publictls
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	grpcpeer "google.golang.org/grpc/peer"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/frontend/publictls/publictlspb"
+)
+
+const (
+	peerTimeout = time.Second
+	// directoryBlockType names the optional first PEM block, which holds the issuing CA's directory URL.
+	directoryBlockType = "ACME DIRECTORY"
+)
+
+var publicRoles = []topology.Role{topology.RoleSubmit, topology.RoleRead}
+
+func (s *acmeSource) listPublicNodes() (names []topology.NodeName) {
+	for _, node := range s.options.Nodes() {
+		if node.State != topology.StateDown && slices.ContainsFunc(publicRoles, node.HasRole) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (s *acmeSource) encodeKeyPair(certificate *tls.Certificate) ([]byte, error) {
+	if certificate == nil {
+		return nil, nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	content := pem.EncodeToMemory(&pem.Block{Type: directoryBlockType, Bytes: []byte(s.options.DirectoryURL)})
+	content = append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	for _, der := range certificate.Certificate {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return content, err
+}
+
+func (s *acmeSource) isFromOtherDirectory(content []byte) bool {
+	block, _ := pem.Decode(content)
+	return block != nil && block.Type == directoryBlockType && string(block.Bytes) != s.options.DirectoryURL
+}
+
+// decodeKeyPair returns nil unless content has a key and its certificate for the domain.
+func (s *acmeSource) decodeKeyPair(content []byte) *tls.Certificate {
+	certificate, err := tls.X509KeyPair(content, content)
+	if err != nil || certificate.Leaf.VerifyHostname(s.options.Domain) != nil {
+		return nil
+	}
+	return &certificate
+}
+
+// GetKeyPair implements the Certificates service.
+func (s *acmeSource) GetKeyPair(ctx context.Context, request *publictlspb.KeyPairRequest) (*publictlspb.KeyPair, error) {
+	if err := peer.RequireRole(ctx, publicRoles...); err != nil {
+		return nil, err
+	}
+	certificate := s.issued.Load()
+	if request.Challenge {
+		certificate = s.challenge.Load()
+	}
+	content, err := s.encodeKeyPair(certificate)
+	return &publictlspb.KeyPair{Pem: content}, err
+}
+
+// fetchKeyPair returns the one that expires last among those of the other public nodes, or nil.
+func (s *acmeSource) fetchKeyPair(ctx context.Context, request *publictlspb.KeyPairRequest) (newest *tls.Certificate) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	names := slices.DeleteFunc(s.listPublicNodes(), func(name topology.NodeName) bool { return name == s.options.Name })
+	certificates := make([]*tls.Certificate, len(names))
+	var group sync.WaitGroup
+	for i, name := range names {
+		group.Go(func() {
+			var responder grpcpeer.Peer
+			response, err := publictlspb.NewCertificatesClient(s.options.Pool.Conn(name, peer.Read)).GetKeyPair(ctx, request, grpc.Peer(&responder))
+			// Roles in the membership table are not certified.
+			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil &&
+				(request.Challenge || !s.isFromOtherDirectory(response.Pem)) {
+				certificates[i] = s.decodeKeyPair(response.Pem)
+			}
+		})
+	}
+	group.Wait()
+	for _, certificate := range certificates {
+		if expiresLater(certificate, newest) {
+			newest = certificate
+		}
+	}
+	return newest
+}
+
+// expiresLater orders nil before any certificate.
+func expiresLater(x, y *tls.Certificate) bool {
+	return x != nil && (y == nil || x.Leaf.NotAfter.After(y.Leaf.NotAfter))
+}

@@ -1,0 +1,232 @@
+package read
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/segmentio/encoding/json"
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
+)
+
+// The response bodies of RFC 6962, section 4.
+type (
+	sthResponse struct {
+		TreeSize  ct.TreeSize  `json:"tree_size"`
+		Timestamp ct.Timestamp `json:"timestamp"`
+		Root      []byte       `json:"sha256_root_hash"`
+		Signature []byte       `json:"tree_head_signature"`
+	}
+	consistencyResponse struct {
+		Consistency [][]byte `json:"consistency"`
+	}
+	leafEntry struct {
+		LeafInput []byte `json:"leaf_input"`
+		ExtraData []byte `json:"extra_data"`
+	}
+	entriesResponse struct {
+		Entries []leafEntry `json:"entries"`
+	}
+	entryAndProofResponse struct {
+		LeafInput []byte   `json:"leaf_input"`
+		ExtraData []byte   `json:"extra_data"`
+		AuditPath [][]byte `json:"audit_path"`
+	}
+)
+
+func (h *Handler) getSTH(ctx context.Context, q query) (resource, error) {
+	checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
+	if err != nil {
+		return resource{}, err
+	}
+	signature, err := extractSignature(checkpoint, h.shards[q.shard].Origin)
+	if err != nil {
+		return resource{}, err
+	}
+	return encodeJSON(sthResponse{checkpoint.Size, checkpoint.Timestamp, checkpoint.Root[:], signature})
+}
+
+// extractSignature returns the digitally-signed value in the log's note signature.
+func extractSignature(checkpoint ct.Checkpoint, origin string) ([]byte, error) {
+	const keyIDAndTimestampLength = 4 + 8
+	_, line, _ := strings.Cut(string(checkpoint.Note), "\n— "+origin+" ")
+	line, _, _ = strings.Cut(line, "\n")
+	signature, err := base64.StdEncoding.DecodeString(line)
+	if err != nil || len(signature) <= keyIDAndTimestampLength {
+		return nil, fmt.Errorf("the checkpoint has no signature by %s", origin)
+	}
+	return signature[keyIDAndTimestampLength:], nil
+}
+
+func (h *Handler) getSTHConsistency(_ context.Context, q query) (resource, error) {
+	first, second, err := parseOrderedParameters(q.rawQuery, "first", "second")
+	if err != nil {
+		return resource{}, err
+	}
+	return h.bulk.runRequest(q, func(ctx context.Context) (resource, error) {
+		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(second))
+		if err != nil {
+			return resource{}, classifyRangeError(err)
+		}
+		var proof tlog.TreeProof
+		if first > 0 {
+			if proof, err = tlog.ProveTree(second, first, hashes); err != nil {
+				return resource{}, err
+			}
+		}
+		return encodeJSON(consistencyResponse{sliceHashes(proof)})
+	})
+}
+
+// getEntries returns entries up to the end of the tile that holds start, as RFC
+// 6962 allows, so that a scanner's following requests are aligned with tiles.
+func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
+	start, end, err := parseOrderedParameters(q.rawQuery, "start", "end")
+	if err != nil {
+		return resource{}, err
+	}
+	end = min(end, start|(ct.TileWidth-1))
+	if ct.TreeSize(end) >= h.tiles.GetKnownSize(q.shard) {
+		checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
+		if err != nil {
+			return resource{}, err
+		}
+		if end = min(end, int64(checkpoint.Size)-1); end < start {
+			return resource{}, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)
+		}
+	}
+	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
+		entries, err := h.readEntries(ctx, q.shard, start, end)
+		if err != nil {
+			return resource{}, err
+		}
+		return encodeJSON(entriesResponse{entries})
+	})
+}
+
+func (h *Handler) getEntryAndProof(_ context.Context, q query) (resource, error) {
+	index, size, err := parseOrderedParameters(q.rawQuery, "leaf_index", "tree_size")
+	if err != nil {
+		return resource{}, err
+	}
+	if index == size {
+		return resource{}, refusal.MalformedRequest.Errorf("leaf_index %d must be less than tree_size %d", index, size)
+	}
+	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
+		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(size))
+		if err != nil {
+			return resource{}, classifyRangeError(err)
+		}
+		proof, err := tlog.ProveRecord(size, index, hashes)
+		if err != nil {
+			return resource{}, err
+		}
+		entries, err := h.readEntries(ctx, q.shard, index, index)
+		if err != nil {
+			return resource{}, err
+		}
+		return encodeJSON(entryAndProofResponse{entries[0].LeafInput, entries[0].ExtraData, sliceHashes(proof)})
+	})
+}
+
+// readEntries requires first and last to be published and in the same tile.
+func (h *Handler) readEntries(ctx context.Context, shard ct.ShardName, first, last int64) ([]leafEntry, error) {
+	leaves, err := h.readLeaves(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: uint64(last / ct.TileWidth), Width: int(last%ct.TileWidth) + 1})
+	if err != nil {
+		return nil, err
+	}
+	leaves = leaves[first%ct.TileWidth:]
+	entries := make([]leafEntry, len(leaves))
+	for i, leaf := range leaves {
+		entry := leaf.Entry()
+		entries[i].LeafInput = leaf.EncodeMerkleTreeLeaf()
+		if entries[i].ExtraData, err = h.encodeExtraData(ctx, shard, entry); err != nil {
+			// A logged entry's issuer exists, so even tiles.ErrNotFound is transient.
+			return nil, refusal.Unavailable.Errorf("entry %d: %w", leaf.Index(), err)
+		}
+	}
+	return entries, nil
+}
+
+func (h *Handler) readLeaves(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]ct.Leaf, error) {
+	content, err := h.tiles.ReadUncompressed(ctx, shard, tile)
+	if err != nil {
+		return nil, err
+	}
+	return ct.ParseLeaves(content)
+}
+
+// encodeExtraData returns a PrecertChainEntry, or the certificate_chain of an
+// X509ChainEntry.
+func (h *Handler) encodeExtraData(ctx context.Context, shard ct.ShardName, entry ct.Entry) ([]byte, error) {
+	addCertificate := func(parent *cryptobyte.Builder, der []byte) {
+		parent.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(der) })
+	}
+	var builder cryptobyte.Builder
+	if entry.IsPrecertificate {
+		addCertificate(&builder, entry.Precertificate)
+	}
+	builder.AddUint24LengthPrefixed(func(chain *cryptobyte.Builder) {
+		for _, fingerprint := range entry.Chain {
+			der, err := h.tiles.ReadIssuer(ctx, shard, fingerprint)
+			if err != nil {
+				chain.SetError(err)
+				return
+			}
+			addCertificate(chain, der)
+		}
+	})
+	return builder.Bytes()
+}
+
+// parseOrderedParameters returns two query parameters with low <= high.
+func parseOrderedParameters(rawQuery, lowName, highName string) (low, high int64, err error) {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return 0, 0, refusal.MalformedRequest.Errorf("query string: %w", err)
+	}
+	var numbers [2]uint64
+	for i, name := range []string{lowName, highName} {
+		if numbers[i], err = strconv.ParseUint(values.Get(name), 10, 63); err != nil {
+			return 0, 0, refusal.MalformedRequest.Errorf("parameter %s is %.40q, expected a non-negative integer", name, values.Get(name))
+		}
+	}
+	if low, high = int64(numbers[0]), int64(numbers[1]); low > high {
+		return 0, 0, refusal.MalformedRequest.Errorf("%s %d is greater than %s %d", lowName, low, highName, high)
+	}
+	return low, high, nil
+}
+
+// classifyRangeError makes a parameter beyond the tree a 400, as in RFC 6962 logs.
+func classifyRangeError(err error) error {
+	if errors.Is(err, tiles.ErrNotFound) {
+		return refusal.MalformedRequest.Wrap(err)
+	}
+	return err
+}
+
+// sliceHashes never returns nil, which JSON would encode as null.
+func sliceHashes(hashes []ct.Hash) [][]byte {
+	sliced := make([][]byte, len(hashes))
+	for i := range hashes {
+		sliced[i] = hashes[i][:]
+	}
+	return sliced
+}
+
+func encodeJSON[T sthResponse | consistencyResponse | entriesResponse | entryAndProofResponse](value T) (resource, error) {
+	body, err := json.Marshal(&value)
+	if err != nil {
+		return resource{}, fmt.Errorf("encode response: %w", err)
+	}
+	return resource{body: body, header: jsonHeader}, nil
+}

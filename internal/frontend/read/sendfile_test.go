@@ -1,0 +1,71 @@
+package read
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
+
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+type deferredWriter struct {
+	http.ResponseWriter
+	exchange    *fasthttp.RequestCtx
+	isEncrypted bool
+}
+
+func (w deferredWriter) GetSocket() (*net.TCPConn, bool) {
+	return w.exchange.Conn().(*net.TCPConn), w.isEncrypted
+}
+
+func (w deferredWriter) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
+	w.exchange.Response.ImmediateHeaderFlush = isHeaderFlushed
+	w.exchange.SetBodyStream(body, length)
+}
+
+func TestExtentIsSentCompletely(t *testing.T) {
+	released := make(chan struct{}, 1)
+	const offset = 12345
+	// The largest extent exceeds the socket buffer, so sendfile takes only a part.
+	content := make([]byte, 16<<20)
+	_, _ = rand.Read(content)
+	path := filepath.Join(t.TempDir(), "segment")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	for _, isEncrypted := range []bool{false, true} {
+		file, err := os.Open(path)
+		require.NoError(t, err)
+		descriptor, err := file.SyscallConn()
+		require.NoError(t, err)
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			_ = fasthttp.Serve(listener, func(exchange *fasthttp.RequestCtx) {
+				length, _ := strconv.Atoi(string(exchange.URI().QueryString()))
+				extent := segment.Extent{Content: content[offset:][:length], File: descriptor, Offset: offset}
+				new(pendingWrites).writeBody(deferredWriter{exchange: exchange, isEncrypted: isEncrypted}, extent, func() { released <- struct{}{} })
+			})
+		}()
+		for i, length := range []int{8192, minSendfileBytes, 170_000, 15 << 20, 170_000} {
+			if i == 4 {
+				require.NoError(t, file.Close())
+			}
+			response, err := http.Get("http://" + listener.Addr().String() + "/?" + strconv.Itoa(length))
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.True(t, bytes.Equal(content[offset:][:length], body), "isEncrypted %t: response %d of %d bytes differs", isEncrypted, i, length)
+			<-released
+		}
+	}
+}

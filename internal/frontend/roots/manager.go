@@ -1,0 +1,281 @@
+package roots
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// Options configures a Manager.
+type Options struct {
+	Node  topology.NodeName
+	Files Files
+	// StatePath is a file in an existing data directory.
+	StatePath string
+	Lock      clientv3.KV
+	// Signers authenticate the shared records. Any two nodes need one in common.
+	Signers []*ct.Signer
+	// PollInterval is the period of checking Files and Lock; the default is 1 s.
+	PollInterval time.Duration
+	// DefersWrites delays publication by up to five polls, so that thousands of nodes do
+	// not all fill an empty lock at once. It is set on every node but the seeds.
+	DefersWrites bool
+
+	// CCADBURL, the address of a CSV report, adds every root that browsers come to
+	// trust. It is empty by default because it lets an outside server extend the
+	// accepted roots; set it for a public log. See journal/chain-validation.md.
+	CCADBURL string
+	// CCADBInterval defaults to 15 minutes, and HTTPClient to http.DefaultClient.
+	CCADBInterval time.Duration
+	HTTPClient    *http.Client
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// step names a recurring operation in logs and metrics.
+type step string
+
+const (
+	stepReadFiles  step = "read_files"
+	stepFetchCCADB step = "fetch_ccadb"
+	stepExchange   step = "exchange_with_lock"
+	stepMerge      step = "merge"
+	stepSaveState  step = "save_state"
+)
+
+// Manager keeps the Store of every submit node identical: the roots in the files
+// of any such node, and all that CCADB has ever listed, without the keys that any
+// such node blocks. An update that fails leaves the accepted roots unchanged.
+type Manager struct {
+	options       Options
+	authenticator authenticator
+	store         *Store
+	hasExchanged  atomic.Bool
+	failing       *prometheus.GaugeVec
+	// lastErrors maps each step to the text of its last result.
+	lastErrors sync.Map
+
+	// These fields belong to Run's goroutine.
+	polledFiles, loadedFiles [sha256.Size]byte
+	savedDigest              string
+	// deferralCount is the number of consecutive polls that left records unpublished.
+	deferralCount int
+
+	mutex sync.Mutex
+	// records is replaced, never modified. This node's record holds localItems, or is
+	// absent while it would be redundant.
+	records    records
+	digest     string
+	localItems []byte
+	// mergeErr is why records give no valid set; the store then holds an older one.
+	mergeErr error
+}
+
+// NewManager reads the files and the saved state. It fails if a file is unusable.
+func NewManager(options Options) (*Manager, error) {
+	if options.CCADBURL != "" && !strings.HasPrefix(options.CCADBURL, "https://") {
+		return nil, fmt.Errorf("CCADB URL %q must start with https://", options.CCADBURL)
+	}
+	if len(options.Signers) == 0 {
+		return nil, errors.New("sharing roots requires at least one log key")
+	}
+	options.PollInterval = cmp.Or(options.PollInterval, time.Second)
+	options.CCADBInterval = cmp.Or(options.CCADBInterval, 15*time.Minute)
+	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	m := &Manager{options: options, authenticator: options.Signers, store: &Store{}, records: records{}}
+	if err := m.loadFiles(); err != nil {
+		return nil, err
+	}
+	saved, err := m.loadState()
+	if err != nil {
+		return nil, err
+	}
+	factory := promauto.With(options.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tilelog_roots_accepted", Help: "Number of accepted root certificates."},
+		func() float64 { return float64(len(m.store.Current().certificates)) })
+	m.failing = factory.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "tilelog_roots_update_failing", Help: "1 if the last attempt at a step of updating the roots failed.",
+	}, []string{"step"})
+	m.mergeRecords(saved)
+	return m, nil
+}
+
+// Store returns the store that the manager updates.
+func (m *Manager) Store() *Store { return m.store }
+
+// Waiting is not empty while the store may lack changes made on other nodes
+// before this one started.
+func (m *Manager) Waiting() []string {
+	if m.hasExchanged.Load() {
+		return nil
+	}
+	return []string{"the accepted roots have not been read from the lock"}
+}
+
+// Run follows the files, the lock and CCADB until ctx ends.
+func (m *Manager) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if m.options.CCADBURL != "" {
+		group.Go(func() {
+			runPeriodically(ctx, m.options.CCADBInterval, func() { m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx)) })
+		})
+	}
+	runPeriodically(ctx, m.options.PollInterval, func() { m.pollSources(ctx) })
+	return nil
+}
+
+func runPeriodically(ctx context.Context, interval time.Duration, operation func()) {
+	for ticks := time.Tick(interval); ctx.Err() == nil; {
+		operation()
+		wait.Receive(ctx, ticks)
+	}
+}
+
+func (m *Manager) pollSources(ctx context.Context) {
+	m.reportResult(stepReadFiles, m.pollFiles())
+	err := m.pollLock(ctx)
+	m.hasExchanged.CompareAndSwap(false, err == nil)
+	// Until the first exchange, Waiting reports the lock's absence.
+	if m.hasExchanged.Load() {
+		m.reportResult(stepExchange, err)
+	}
+	m.reportResult(stepSaveState, m.saveState())
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.reportResult(stepMerge, m.mergeErr)
+}
+
+// pollFiles loads changed files once two consecutive polls see the same content,
+// so that a file that is being written does not remove roots.
+func (m *Manager) pollFiles() error {
+	previous := m.polledFiles
+	if m.polledFiles = m.options.Files.hashContents(); m.polledFiles != previous || m.polledFiles == m.loadedFiles {
+		return nil
+	}
+	if err := m.loadFiles(); err != nil {
+		return err
+	}
+	m.loadedFiles = m.polledFiles
+	return nil
+}
+
+func (m *Manager) loadFiles() error {
+	certificates, blockedKeys, err := m.options.Files.read()
+	if err != nil {
+		return err
+	}
+	return m.proposeChange(func(next records) {
+		next.addCertificates(certificatePrefix, certificates)
+		if items := encodeItems(certificates, blockedKeys); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
+			next.setNodeItems(m.options.Node, items)
+		}
+	})
+}
+
+func (m *Manager) addCCADBRoots(ctx context.Context) error {
+	certificates, err := fetchCCADB(ctx, m.options.HTTPClient, m.options.CCADBURL)
+	if err != nil {
+		return err
+	}
+	return m.proposeChange(func(next records) { next.addCertificates(ccadbPrefix, certificates) })
+}
+
+// RemoveNode withdraws the roots and blocked keys in the files of another node,
+// which has left the cluster. They apply again if that node runs again.
+func (m *Manager) RemoveNode(ctx context.Context, node topology.NodeName) error {
+	if node == m.options.Node {
+		return fmt.Errorf("node %s cannot withdraw its own roots", node)
+	}
+	if err := m.exchangeRecords(ctx); err != nil {
+		return err
+	}
+	if err := m.proposeChange(func(next records) { next.setNodeItems(node, nil) }); err != nil {
+		return err
+	}
+	return m.exchangeRecords(ctx)
+}
+
+// proposeChange applies a change made on this node if it gives a valid set.
+func (m *Manager) proposeChange(change func(next records)) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next := maps.Clone(m.records)
+	change(next)
+	if err := m.replaceSet(next); err != nil {
+		return err
+	}
+	m.records, m.digest = next, next.computeDigest()
+	if own, found := next[nodePrefix+string(m.options.Node)]; found {
+		m.localItems = own[revisionLength:]
+	}
+	return nil
+}
+
+// mergeRecords keeps other's records even if concurrent changes have combined
+// into an invalid set, so that any node can then correct it.
+func (m *Manager) mergeRecords(other records) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	next := maps.Clone(m.records)
+	next.merge(other)
+	if key := nodePrefix + string(m.options.Node); other[key] == nil && next.isRedundant(m.options.Node, m.localItems) {
+		delete(next, key)
+	} else {
+		next.setNodeItems(m.options.Node, m.localItems)
+	}
+	m.mergeErr = m.replaceSet(next)
+	m.records, m.digest = next, next.computeDigest()
+}
+
+func (m *Manager) replaceSet(next records) error {
+	if m.mergeErr == nil && maps.EqualFunc(next, m.records, bytes.Equal) {
+		return nil
+	}
+	set, err := next.buildSet()
+	if err != nil {
+		return err
+	}
+	m.store.Replace(set)
+	m.mergeErr = nil
+	return nil
+}
+
+func (m *Manager) getRecords() (current records, digest string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.records, m.digest
+}
+
+// reportResult logs an error unless the step's previous attempt gave the same one.
+func (m *Manager) reportResult(name step, err error) {
+	previous, _ := m.lastErrors.Swap(name, fmt.Sprint(err))
+	if err == nil || errors.Is(err, context.Canceled) {
+		m.failing.WithLabelValues(string(name)).Set(0)
+		return
+	}
+	m.failing.WithLabelValues(string(name)).Set(1)
+	if previous != err.Error() {
+		m.options.Logger.Warn("updating the accepted roots failed; the current ones stay in use", "step", name, "error", err)
+	}
+}

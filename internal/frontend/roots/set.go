@@ -1,0 +1,123 @@
+// Package roots maintains the accepted root certificates and the public key
+// blocklist.
+package roots
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+)
+
+// maxKeysPerSubject bounds the verifications needed to find an omitted root.
+const maxKeysPerSubject = 16
+
+// Root is an accepted root certificate. Its own signature, validity period and
+// constraints are not checked.
+type Root struct {
+	*certificate.Certificate
+	Key *certificate.PublicKey
+}
+
+// Set is an immutable, non-empty set of roots with a blocklist. It does not
+// depend on the order of its inputs.
+type Set struct {
+	// certificates is sorted.
+	certificates [][]byte
+	byDER        map[string]Root
+	// bySubject holds one root per distinct key.
+	bySubject   map[string][]Root
+	blockedKeys map[certificate.KeyHash]bool
+}
+
+// NewSet builds a set from DER certificates, which it retains. It omits
+// duplicates and roots whose key is in blockedKeys.
+func NewSet(certificates [][]byte, blockedKeys []certificate.KeyHash) (*Set, error) {
+	set := &Set{byDER: map[string]Root{}, bySubject: map[string][]Root{}, blockedKeys: map[certificate.KeyHash]bool{}}
+	for _, hash := range blockedKeys {
+		set.blockedKeys[hash] = true
+	}
+	for _, der := range slices.CompactFunc(slices.SortedFunc(slices.Values(certificates), bytes.Compare), bytes.Equal) {
+		root, err := parseRoot(der)
+		if err != nil {
+			return nil, err
+		}
+		if err := set.add(root); err != nil {
+			return nil, err
+		}
+	}
+	if len(set.certificates) == 0 {
+		return nil, errors.New("no root certificate is configured, or every root is blocked")
+	}
+	return set, nil
+}
+
+func parseRoot(der []byte) (Root, error) {
+	parsed, err := certificate.Parse(der)
+	if err != nil {
+		return Root{}, fmt.Errorf("malformed root certificate: %w", err)
+	}
+	key, err := parsed.ParsePublicKey()
+	if err != nil {
+		return Root{}, fmt.Errorf("root %s: %w", certificate.FormatName(parsed.Subject), err)
+	}
+	return Root{Certificate: parsed, Key: key}, nil
+}
+
+func (s *Set) add(root Root) error {
+	if s.IsBlocked(root.Certificate) {
+		return nil
+	}
+	others := s.bySubject[string(root.Subject)]
+	if !slices.ContainsFunc(others, func(other Root) bool { return bytes.Equal(other.PublicKeyInfo, root.PublicKeyInfo) }) {
+		if len(others) == maxKeysPerSubject {
+			return fmt.Errorf("more than %d root keys have the subject %s", maxKeysPerSubject, certificate.FormatName(root.Subject))
+		}
+		s.bySubject[string(root.Subject)] = append(others, root)
+	}
+	s.certificates = append(s.certificates, root.DER)
+	s.byDER[string(root.DER)] = root
+	return nil
+}
+
+// Certificates returns the DER roots, sorted. The caller must not modify them.
+func (s *Set) Certificates() [][]byte { return s.certificates }
+
+// Contains reports whether der is an accepted root.
+func (s *Set) Contains(der []byte) bool {
+	_, found := s.Find(der)
+	return found
+}
+
+// Find returns the accepted root whose encoding is der.
+func (s *Set) Find(der []byte) (root Root, found bool) {
+	root, found = s.byDER[string(der)]
+	return root, found
+}
+
+// FindBySubject returns one root for each key that has the given DER subject.
+func (s *Set) FindBySubject(subject []byte) []Root { return s.bySubject[string(subject)] }
+
+// IsBlocked reports whether the key of c is on the blocklist.
+func (s *Set) IsBlocked(c *certificate.Certificate) bool {
+	return len(s.blockedKeys) > 0 && s.blockedKeys[c.HashKey()]
+}
+
+// Store holds the current Set. It is safe for concurrent use.
+type Store struct{ current atomic.Pointer[Set] }
+
+// NewStore returns a store that holds set.
+func NewStore(set *Set) *Store {
+	store := &Store{}
+	store.Replace(set)
+	return store
+}
+
+// Current returns the same pointer until the next Replace.
+func (s *Store) Current() *Set { return s.current.Load() }
+
+// Replace applies set to every submission parsed from now on.
+func (s *Store) Replace(set *Set) { s.current.Store(set) }

@@ -1,0 +1,59 @@
+package roots
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"navarretrust.example/tilelog/internal/base/durable"
+)
+
+const stateVersion = 1
+
+// stateFile is this node's copy of the records. It restores them after a restart
+// during which the lock is down or has lost its data.
+type stateFile struct {
+	Version int               `json:"version"`
+	Sealed  map[string][]byte `json:"records"`
+}
+
+// loadState treats damaged content as absent, since the lock has another copy.
+func (m *Manager) loadState() (records, error) {
+	content, err := os.ReadFile(m.options.StatePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return records{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var state stateFile
+	err = json.Unmarshal(content, &state)
+	if state.Version > stateVersion {
+		return nil, fmt.Errorf("%s has root state format version %d, but this release supports up to %d", m.options.StatePath, state.Version, stateVersion)
+	}
+	if err != nil {
+		m.options.Logger.Warn("ignoring the damaged root state file", "path", m.options.StatePath, "error", err)
+	}
+	return m.authenticator.openAll(state.Sealed), nil
+}
+
+func (m *Manager) saveState() error {
+	current, digest := m.getRecords()
+	if digest == m.savedDigest {
+		return nil
+	}
+	state := stateFile{Version: stateVersion, Sealed: map[string][]byte{}}
+	for key, value := range current {
+		state.Sealed[key] = m.authenticator.seal(key, value)
+	}
+	content, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	if err := durable.WritePrivateFile(m.options.StatePath, content); err != nil {
+		return err
+	}
+	m.savedDigest = digest
+	return nil
+}

@@ -1,0 +1,205 @@
+// Package submit serves add-chain, add-pre-chain and get-roots of RFC 6962.
+//
+// A receipt is signed in exactly two cases: the sequencer reports the entry as
+// committed, or its inclusion has been verified against a signed checkpoint.
+package submit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/roots"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
+	"navarretrust.example/tilelog/internal/storage/dedup"
+)
+
+// BodyTimeout is the time after a request's header within which its body must arrive.
+const BodyTimeout = admission.HoldTimeout
+
+const (
+	endpointPrefix  = "ct/v1/"
+	addChainPath    = endpointPrefix + "add-chain"
+	addPreChainPath = endpointPrefix + "add-pre-chain"
+	getRootsPath    = endpointPrefix + "get-roots"
+)
+
+// Index is the part of *dedup.Index that a Handler uses. Its hits are untrusted.
+type Index interface {
+	LookupInMemory(ct.ShardName, []ct.DedupKey) []dedup.Result
+	Lookup(context.Context, ct.ShardName, []ct.DedupKey) ([]dedup.Result, error)
+	ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result)
+	ReportStaleMiss(dedup.Result)
+}
+
+// Sequencer is the part of *sequencer.Client that a Handler uses.
+type Sequencer interface {
+	Submit(context.Context, ct.ShardName, []sequencer.Submission) ([]sequencer.Result, error)
+	IsInOutage(ct.ShardName) bool
+}
+
+// Shard is one shard's key and acceptance policy.
+type Shard struct {
+	Signer *ct.Signer
+	Policy chain.Policy
+}
+
+// Options configures a Handler.
+type Options struct {
+	Shards    []Shard
+	Roots     *roots.Store
+	Index     Index
+	Sequencer Sequencer
+	// DescribeShard queries a majority of a write set.
+	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	Tiles         *tiles.Reader
+	Clients       admission.Identifier
+	// Congestion receives the latencies of new entries.
+	Congestion *admission.Congestion
+	Refusals   *refusal.Writer
+	Registerer prometheus.Registerer
+}
+
+// Handler serves the submission API of all shards.
+type Handler struct {
+	shards    map[ct.ShardName]*shardState
+	roots     *roots.Store
+	validator *chain.Validator
+	index     Index
+	sequencer Sequencer
+	tiles     *tiles.Reader
+	clients   admission.Identifier
+	refusals  *refusal.Writer
+	metrics   metrics
+
+	prober        *tiles.Prober
+	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+
+	memory     *admission.Memory
+	processors *processorQueue
+	reputation admission.Reputation
+	congestion *admission.Congestion
+
+	rootsResponse atomic.Pointer[rootsResponse]
+	isDraining    atomic.Bool
+}
+
+type shardState struct {
+	Shard
+	lookups      batcher[ct.DedupKey, dedup.Result]
+	submissions  batcher[sequencer.Submission, forwardResult]
+	progress     progress
+	reachability reachability
+}
+
+// NewHandler registers the handler's metrics.
+func NewHandler(options Options) *Handler {
+	h := &Handler{
+		shards:     map[ct.ShardName]*shardState{},
+		roots:      options.Roots,
+		validator:  chain.NewValidator(chain.Options{Roots: options.Roots}),
+		index:      options.Index,
+		sequencer:  options.Sequencer,
+		tiles:      options.Tiles,
+		clients:    options.Clients,
+		refusals:   options.Refusals,
+		memory:     admission.NewMemory(memoryBytes),
+		congestion: options.Congestion,
+		processors: newProcessorQueue(),
+	}
+	// The first collection after a burst shrinks the stack of every connection that is idle
+	// again, and delays commits by 100 ms or more. Left to the runtime, that would be a
+	// second latency spike, seconds after the burst. See journal/stall-recovery.md.
+	h.memory.OnBurstEnd = runtime.GC
+	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProgress), options.DescribeShard
+	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
+	for _, shard := range options.Shards {
+		name := shard.Signer.Name
+		h.shards[name] = &shardState{
+			Shard:       shard,
+			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
+			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
+		}
+	}
+	return h
+}
+
+// IsEndpoint reports whether path, relative to a shard's prefix, is served here.
+func IsEndpoint(path string) bool {
+	return path == addPreChainPath || path == addChainPath || path == getRootsPath
+}
+
+// ServeShard answers a request for path, which must satisfy IsEndpoint.
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) {
+	var err error
+	switch shard := h.shards[name]; {
+	case shard == nil:
+		err = refusal.NewUnknownShard(name)
+	case path == getRootsPath:
+		err = h.serveRoots(response, request)
+	default:
+		err = h.serveSubmission(response, request, shard, path == addPreChainPath, timing)
+	}
+	if err == nil {
+		return
+	}
+	if invalid, ok := errors.AsType[*chain.Error](err); ok {
+		err = refusal.Kind{Status: http.StatusBadRequest, Cause: refusal.Cause(invalid.Reason)}.Wrap(err)
+	}
+	h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
+}
+
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, shard *shardState, isPrecertificate bool, timing admission.Timing) error {
+	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
+		return err
+	}
+	bodyDeadline := timing.HeaderTime.Add(BodyTimeout)
+	// bodyDeadline also bounds the server's draining of a refused request's body.
+	if err := http.NewResponseController(response).SetReadDeadline(bodyDeadline); err != nil {
+		return err
+	}
+	client := h.clients.IdentifyClient(request)
+	reservation := h.memory.NewReservation(client)
+	defer reservation.Release()
+	certificates, err := readChain(request, bodyDeadline, &reservation)
+	if err != nil {
+		return err
+	}
+	parsed, err := h.validator.Parse(certificates, isPrecertificate, shard.Policy)
+	if err != nil {
+		return err
+	}
+	pending := submission{
+		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed,
+		priority: selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
+	}
+	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {
+		return err
+	}
+	// A disconnect does not cancel ctx, so that the reservation covers the entry for
+	// as long as a batch retains it.
+	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
+	defer cancel()
+	receipt, err := pending.obtainReceipt(ctx)
+	if err != nil {
+		return err
+	}
+	writeReceipt(response, shard.Signer.ID, receipt)
+	latency := time.Since(timing.HeaderTime)
+	if !receipt.isDuplicate {
+		h.congestion.RecordLatency(shard.Signer.Name, latency)
+	}
+	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, latency)
+	return nil
+}

@@ -1,0 +1,69 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+)
+
+// maxCommitGap exceeds an idle shard's commit period of 1 s plus a takeover.
+const maxCommitGap = 5 * time.Second
+
+// Drain makes CheckHealth fail from now on. Submissions are still served.
+func (h *Handler) Drain() { h.isDraining.Store(true) }
+
+// CheckHealth returns nil if this node reaches a majority of the write set of any
+// shard that is committing, and the sequencer of every such shard.
+func (h *Handler) CheckHealth(ctx context.Context) error {
+	if h.isDraining.Load() {
+		return errors.New("the node is shutting down")
+	}
+	var probes []*sequencerProbe
+	for _, shard := range h.shards {
+		if probe := h.startProbe(shard); probe != nil {
+			probes = append(probes, probe)
+		}
+	}
+	if err := h.prober.ProbeShards(ctx); err != nil {
+		return err
+	}
+	for _, probe := range probes {
+		if <-probe.done; probe.err != nil {
+			return probe.err
+		}
+	}
+	return nil
+}
+
+func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
+	if gap := h.shards[name].progress.measureGap(checkpoint.Timestamp, time.Now()); gap > maxCommitGap {
+		return refusal.SequencerUnavailable.Errorf("shard %s: no commit for %s", name, gap.Round(time.Second))
+	}
+	return nil
+}
+
+// progress tracks when a shard's checkpoint last changed.
+type progress struct {
+	mutex                 sync.Mutex
+	timestamp             ct.Timestamp
+	changedAt, observedAt time.Time
+}
+
+// measureGap returns the time since the last commit. It compares timestamp with the
+// local clock, which may be wrong, only if there is no recent observation.
+func (p *progress) measureGap(timestamp ct.Timestamp, now time.Time) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if timestamp > p.timestamp {
+		p.timestamp, p.changedAt = timestamp, now
+		if sinceObservation := now.Sub(p.observedAt); sinceObservation > maxCommitGap {
+			p.changedAt = now.Add(-min(sinceObservation, max(0, now.Sub(timestamp.Time()))))
+		}
+	}
+	p.observedAt = now
+	return now.Sub(p.changedAt)
+}

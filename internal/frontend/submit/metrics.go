@@ -1,0 +1,44 @@
+package submit
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
+)
+
+type metrics struct {
+	precertificateLatency, certificateLatency, duplicateLatency prometheus.Observer
+}
+
+func newMetrics(registerer prometheus.Registerer, memory *admission.Memory, processors *admission.Queue) metrics {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tilelog_submit_in_flight_bytes", Help: "Memory reserved by submissions in flight.",
+	}, func() float64 { return float64(memory.GetUsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tilelog_submit_queue_length", Help: "Submissions waiting for a processor.",
+	}, func() float64 { return float64(processors.CountWaiters()) })
+	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "tilelog_receipt_duration_seconds",
+		Help:    "Time from a submission's header to its receipt.",
+		Buckets: []float64{.001, .0025, .005, .0075, .01, .015, .02, .03, .05, .1, .25, .5, 1, 1.5, 2},
+	}, []string{"kind"})
+	return metrics{
+		precertificateLatency: latency.WithLabelValues("precertificate"),
+		certificateLatency:    latency.WithLabelValues("certificate"),
+		duplicateLatency:      latency.WithLabelValues("duplicate"),
+	}
+}
+
+func (m *metrics) observeReceipt(isPrecertificate, isDuplicate bool, duration time.Duration) {
+	latency := m.certificateLatency
+	if isDuplicate {
+		latency = m.duplicateLatency
+	} else if isPrecertificate {
+		latency = m.precertificateLatency
+	}
+	latency.Observe(duration.Seconds())
+}

@@ -1,0 +1,63 @@
+package submit
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
+)
+
+// Priorities, from last shed to first shed. See journal/overload.md.
+const (
+	// priorityCommitted is the signature of a new entry, whose other costs are spent.
+	priorityCommitted admission.Priority = iota
+	priorityPrecertificate
+	priorityCertificate
+	priorityOld
+	// priorityDuplicate also covers clients that mostly send invalid signatures.
+	priorityDuplicate
+)
+
+const (
+	// oldAge exceeds the 48 hours by which CAs may backdate NotBefore.
+	oldAge = 49 * time.Hour
+
+	maxSigningDelay = 400 * time.Millisecond
+	memoryBytes     = 256 << 20
+)
+
+var (
+	maxQueueDelays = [...]time.Duration{
+		priorityCommitted:      maxSigningDelay,
+		priorityPrecertificate: time.Second,
+		priorityCertificate:    700 * time.Millisecond,
+		priorityOld:            500 * time.Millisecond,
+		priorityDuplicate:      maxSigningDelay,
+	}
+	memoryLimitPercents = [...]int{
+		priorityPrecertificate: 100,
+		priorityCertificate:    70,
+		priorityOld:            50,
+		priorityDuplicate:      40,
+	}
+)
+
+// selectPriority takes the time since the certificate's NotBefore as age.
+func selectPriority(isPrecertificate bool, age time.Duration, isClientSuspect bool) admission.Priority {
+	switch {
+	case isClientSuspect:
+		return priorityDuplicate
+	case age > oldAge:
+		return priorityOld
+	case isPrecertificate:
+		return priorityPrecertificate
+	}
+	return priorityCertificate
+}
+
+// admitSubmission sheds a parsed request before it costs a lookup or a signature.
+func (h *Handler) admitSubmission(reservation *admission.Reservation, priority admission.Priority, client admission.Client) error {
+	if err := reservation.Grow(0, memoryLimitPercents[priority]); err != nil {
+		return err
+	}
+	return h.processors.CheckBacklog(priority, client)
+}

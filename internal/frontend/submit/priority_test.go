@@ -1,0 +1,31 @@
+package submit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
+)
+
+func TestSheddingOrderAsMemoryFills(t *testing.T) {
+	classes := map[string]admission.Priority{
+		"suspect":        selectPriority(true, time.Hour, true),
+		"old":            selectPriority(true, 100*time.Hour, false),
+		"certificate":    selectPriority(false, time.Hour, false),
+		"precertificate": selectPriority(true, 48*time.Hour, false),
+	}
+	h := &Handler{memory: admission.NewMemory(memoryBytes), processors: newProcessorQueue()}
+	reservation := h.memory.NewReservation(admission.Client{})
+	var shed []string
+	for reservation.Grow(requestBytes, 100) == nil {
+		for name, priority := range classes {
+			if h.admitSubmission(&reservation, priority, admission.Client{}) != nil && !slices.Contains(shed, name) {
+				shed = append(shed, name)
+			}
+		}
+	}
+	if expected := []string{"suspect", "old", "certificate"}; !slices.Equal(shed, expected) {
+		t.Errorf("shed %v, expected %v", shed, expected)
+	}
+}

@@ -1,0 +1,199 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
+	"navarretrust.example/tilelog/internal/storage/dedup"
+)
+
+const (
+	minRetryDelay = 4 * time.Millisecond
+	maxRetryDelay = 64 * time.Millisecond
+)
+
+var (
+	errClientGone     = refusal.Canceled.Errorf("the client closed the connection")
+	errTakeover       = refusal.SequencerUnavailable.Errorf("a takeover is in progress")
+	errStaleWatermark = refusal.IndexUnavailable.Errorf("the deduplication index is behind the sequencer's window")
+	errOverloaded     = refusal.SequencerOverloaded.Errorf("the sequencer's queue is full")
+	errFrozen         = refusal.ShardFrozen.Errorf("the shard is read-only")
+)
+
+// submission is one request between parsing and signing.
+type submission struct {
+	handler       *Handler
+	shard         *shardState
+	client        admission.Client
+	clientContext context.Context
+	reservation   *admission.Reservation
+	priority      admission.Priority
+	parsed        *chain.Submission
+
+	// miss is valid while isMiss, and forwarded once isVerified.
+	miss               dedup.Result
+	forwarded          sequencer.Submission
+	isMiss, isVerified bool
+}
+
+// receipt is an entry that a published checkpoint contains.
+type receipt struct {
+	// leaf has its index and timestamp assigned.
+	leaf        ct.Leaf
+	isDuplicate bool
+	signature   []byte
+}
+
+func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
+	logged, err := s.logWithRetries(ctx)
+	if err != nil || logged.signature != nil {
+		return logged, err
+	}
+	// This includes a new entry that became a duplicate through a retry.
+	if s.isVerified {
+		s.priority = priorityCommitted
+	}
+	// The queue's delay limit applies, and ctx does not: the entry is logged.
+	err = s.runOnProcessor(context.Background(), s.priority, func() (err error) {
+		logged.signature, err = s.shard.Signer.SignReceipt(logged.leaf)
+		return err
+	})
+	return logged, err
+}
+
+// logWithRetries holds the request across transient failures until ctx ends. During an
+// outage, held requests would only accumulate.
+func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		logged, err := s.logOnce(ctx)
+		if err == nil || !isRetryable(err) || s.handler.sequencer.IsInOutage(s.shard.Signer.Name) {
+			return logged, err
+		}
+		if !wait.Sleep(ctx, delay) {
+			return receipt{}, err
+		}
+		if s.clientContext.Err() != nil {
+			return receipt{}, errClientGone
+		}
+	}
+}
+
+func isRetryable(err error) bool {
+	refused, ok := errors.AsType[*refusal.Error](err)
+	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
+		refused.Kind == refusal.DuplicateUnverified)
+}
+
+// lookupKey batches only the lookups that need a disk or another node.
+func (s *submission) lookupKey(ctx context.Context, key ct.DedupKey) (dedup.Result, error) {
+	if results := s.handler.index.LookupInMemory(s.shard.Signer.Name, []ct.DedupKey{key}); results != nil {
+		return results[0], nil
+	}
+	return s.shard.lookups.sendItem(ctx, key, lookupCost)
+}
+
+// logOnce resumes after the steps that earlier attempts completed.
+func (s *submission) logOnce(ctx context.Context) (receipt, error) {
+	if !s.isMiss {
+		key := s.parsed.Leaf().Key()
+		found, err := s.lookupKey(ctx, key)
+		if err != nil {
+			return receipt{}, refusal.IndexUnavailable.Wrap(err)
+		}
+		if found.Found {
+			return s.verifyHit(ctx, key, found)
+		}
+		s.miss, s.isMiss = found, true
+	}
+	if name := s.shard.Signer.Name; s.handler.sequencer.IsInOutage(name) {
+		// Clients retry every second, so an empty batch precedes the costly verification.
+		if _, err := s.handler.sequencer.Submit(ctx, name, nil); err != nil {
+			return receipt{}, refusal.SequencerUnavailable.Wrap(err)
+		}
+	}
+	if !s.isVerified {
+		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
+			return receipt{}, err
+		}
+	}
+	return s.forwardEntry(ctx)
+}
+
+func (s *submission) verifySignatures() (err error) {
+	s.forwarded.Leaf, s.forwarded.Issuers, err = s.parsed.Verify()
+	s.isVerified = err == nil
+	s.handler.reputation.RecordRequest(s.client, s.isVerified)
+	return err
+}
+
+func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
+	s.forwarded.Watermark = s.miss.Watermark
+	leaf := s.forwarded.Leaf
+	size := len(leaf.Bytes())
+	for _, issuer := range s.forwarded.Issuers {
+		size += len(issuer.DER)
+	}
+	result, err := s.shard.submissions.sendItem(ctx, s.forwarded, size)
+	if err != nil {
+		return receipt{}, refusal.SequencerUnavailable.Wrap(err)
+	}
+	switch result.Outcome {
+	case sequencer.Committed:
+		return result.committed, nil
+	case sequencer.Unverified:
+		return s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
+	case sequencer.StaleWatermark:
+		s.handler.index.ReportStaleMiss(s.miss)
+		s.isMiss = false
+		return receipt{}, errStaleWatermark
+	case sequencer.Retry:
+		return receipt{}, errTakeover
+	case sequencer.Overloaded:
+		return receipt{}, errOverloaded
+	case sequencer.Frozen:
+		return receipt{}, errFrozen
+	}
+	return receipt{}, refusal.Unavailable.Errorf("unknown sequencer outcome %d", result.Outcome)
+}
+
+func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.Result) (receipt, error) {
+	if !s.isVerified {
+		s.priority = priorityDuplicate
+		if err := s.handler.admitSubmission(s.reservation, s.priority, s.client); err != nil {
+			return receipt{}, err
+		}
+	}
+	logged, err := s.verifyDuplicate(ctx, s.parsed.Leaf(), hit.Index, hit.Timestamp)
+	if errors.Is(err, tiles.ErrNotIncluded) || errors.Is(err, tiles.ErrNotFound) {
+		s.handler.index.ReportFalseHit(s.shard.Signer.Name, key, hit)
+	}
+	return logged, err
+}
+
+// verifyDuplicate checks an untrusted index and timestamp. The leaf hash covers
+// everything that the receipt signs.
+func (s *submission) verifyDuplicate(ctx context.Context, leaf ct.Leaf, index ct.LeafIndex, timestamp ct.Timestamp) (receipt, error) {
+	leaf.Assign(index, timestamp)
+	if err := s.handler.tiles.VerifyInclusion(ctx, s.shard.Signer.Name, index, leaf.Hash()); err != nil {
+		return receipt{}, refusal.DuplicateUnverified.Wrap(err)
+	}
+	return receipt{leaf: leaf, isDuplicate: true}, nil
+}
+
+// runOnProcessor skips work whose client has gone, which CAs do routinely.
+func (s *submission) runOnProcessor(ctx context.Context, priority admission.Priority, work func() error) error {
+	return s.handler.processors.runWork(ctx, priority, s.client, func() error {
+		if s.clientContext.Err() != nil {
+			return errClientGone
+		}
+		return work()
+	})
+}

@@ -1,0 +1,278 @@
+// Package tiles reads any published tile, at any width, from a shard's write set
+// or its sealed segments, and authenticates hash tiles against signed checkpoints.
+package tiles
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+// The caches are separate, so that a bulk download evicts neither the tiles that
+// pollers read nor those that duplicates are verified with.
+const (
+	// recentCacheBytes holds a segment, so that an unsealed tile is compressed once.
+	recentCacheBytes        = 64 << 20
+	sealedCacheBytes        = 16 << 20
+	partialCacheBytes       = 16 << 20
+	authenticatedCacheBytes = 16 << 20
+	issuerCacheBytes        = 4 << 20
+	edgeCacheBytes          = 16 << 20
+
+	// checkpointTimeout leaves a request time to read a tile without a majority.
+	checkpointTimeout = time.Second
+)
+
+var (
+	// ErrNotFound reports that a majority read, begun after the call, showed that
+	// the object does not exist. Every other error is transient.
+	ErrNotFound = errors.New("not in the log")
+	// ErrNoMajority reports a failed checkpoint read.
+	ErrNoMajority = errors.New("no checkpoint from a majority of the write set")
+)
+
+// WriteSet is the part of *writeset.Client that a Reader uses.
+type WriteSet interface {
+	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
+	LatestCheckpoint(ct.ShardName) ct.Checkpoint
+	ReadEncodedTile(context.Context, ct.ShardName, ct.Tile) (content []byte, isCompressed bool, err error)
+	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
+}
+
+// Segments is the part of *storage.Store that a Reader uses.
+type Segments interface {
+	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent
+}
+
+// Options configures a Reader.
+type Options struct {
+	Logs     []*ct.Log
+	WriteSet WriteSet
+	Segments Segments
+}
+
+// Reader reads the shards in Options.Logs; its methods accept no other shard.
+// Returned bytes are shared and must not be modified.
+type Reader struct {
+	writeSet WriteSet
+	segments Segments
+	shards   map[ct.ShardName]*shardState
+
+	// compressors bounds the CPU that pollers of partial tiles can use.
+	compressors *semaphore.Weighted
+
+	// partial and recent hold recent tiles, and sealed older ones, as they are served.
+	partial, recent, sealed *cache.Cache[tileKey, []byte]
+	// authenticated holds full hash tiles that a signed checkpoint covers.
+	authenticated *cache.Cache[tileKey, []byte]
+	edges         *cache.Cache[ct.ShardName, *edge]
+	issuers       *cache.Cache[issuerKey, []byte]
+}
+
+type shardState struct {
+	log *ct.Log
+	// sealedSize is a hint: segments are tried first for the tiles below it.
+	sealedSize atomic.Uint64
+}
+
+type tileKey struct {
+	shard ct.ShardName
+	tile  ct.Tile
+}
+
+type issuerKey struct {
+	shard       ct.ShardName
+	fingerprint ct.Fingerprint
+}
+
+// NewReader returns a Reader with empty caches.
+func NewReader(options Options) *Reader {
+	reader := &Reader{
+		writeSet:      options.WriteSet,
+		segments:      options.Segments,
+		shards:        map[ct.ShardName]*shardState{},
+		recent:        cache.NewBytes[tileKey](recentCacheBytes),
+		sealed:        cache.NewBytes[tileKey](sealedCacheBytes),
+		partial:       cache.NewBytes[tileKey](partialCacheBytes),
+		compressors:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		authenticated: cache.NewBytes[tileKey](authenticatedCacheBytes),
+		edges:         cache.New[ct.ShardName](edgeCacheBytes, (*edge).measureBytes),
+		issuers:       cache.NewBytes[issuerKey](issuerCacheBytes),
+	}
+	for _, log := range options.Logs {
+		reader.shards[log.Name] = &shardState{log: log}
+	}
+	return reader
+}
+
+// ReadCheckpoint returns a checkpoint that covers every receipt returned before
+// the call.
+func (r *Reader) ReadCheckpoint(ctx context.Context, shard ct.ShardName) (ct.Checkpoint, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, shard)
+	if err != nil {
+		return ct.Checkpoint{}, fmt.Errorf("shard %s: %w: %w", shard, ErrNoMajority, err)
+	}
+	return checkpoint, nil
+}
+
+// GetKnownSize returns a lower bound of the published tree size, without I/O.
+func (r *Reader) GetKnownSize(shard ct.ShardName) ct.TreeSize {
+	return r.writeSet.LatestCheckpoint(shard).Size
+}
+
+// IsRecent reports whether tile covers any of the last ct.SegmentSize entries.
+func (r *Reader) IsRecent(shard ct.ShardName, tile ct.Tile) bool {
+	return tile.Full().End()+ct.SegmentSize > r.GetKnownSize(shard)
+}
+
+// CheckExistence returns ErrNotFound if tile is provably beyond the tree, and
+// otherwise nil: without a majority, a committed tile may still be readable.
+func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct.Tile) error {
+	if tile.End() <= max(r.GetKnownSize(shard), ct.TreeSize(r.shards[shard].sealedSize.Load())) {
+		return nil
+	}
+	if checkpoint, err := r.ReadCheckpoint(ctx, shard); err == nil && checkpoint.Size < tile.End() {
+		return newSizeError(tile.End(), checkpoint.Size)
+	}
+	return nil
+}
+
+func newSizeError(required, current ct.TreeSize) error {
+	return fmt.Errorf("%w: the request requires tree size %d, and the tree size is %d", ErrNotFound, required, current)
+}
+
+// ReadTile returns a published tile as it is served: data tiles are gzip. It never
+// returns ErrNotFound; see CheckExistence.
+func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+	served := r.sealed
+	if r.IsRecent(shard, tile) {
+		served = r.recent
+		if tile.Width < ct.TileWidth {
+			served = r.partial
+		}
+	}
+	return served.Get(ctx, tileKey{shard, tile}, func() ([]byte, error) {
+		content, isCompressed, err := r.fetchTile(ctx, shard, tile)
+		if err == nil && isCompressed && tile.Width < ct.TileWidth {
+			content, err = extractPrefix(tile, content)
+			isCompressed = false
+		}
+		if err != nil || isCompressed || tile.Kind == ct.HashTile {
+			return content, err
+		}
+		if err := r.compressors.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.compressors.Release(1)
+		return segment.CompressTile(content), nil
+	})
+}
+
+// ReadCachedTile is like ReadTile for a full sealed tile that is in this node's page
+// cache, and otherwise returns zero. It never blocks. The content belongs to the
+// caller, and uses the capacity of buffer if it suffices.
+func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
+	if tile.Width < ct.TileWidth || tile.Level >= ct.SegmentLevel {
+		return segment.Extent{}
+	}
+	return r.segments.ReadCachedTile(shard, tile, buffer)
+}
+
+// ReadUncompressed returns the uncompressed content of a published tile,
+// bypassing the caches.
+func (r *Reader) ReadUncompressed(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+	content, isCompressed, err := r.fetchTile(ctx, shard, tile)
+	if err != nil || !isCompressed {
+		return content, err
+	}
+	return extractPrefix(tile, content)
+}
+
+// extractPrefix returns the content of tile, given the gzip bytes of its full tile.
+func extractPrefix(tile ct.Tile, compressed []byte) ([]byte, error) {
+	content, err := segment.DecompressTile(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	return ct.TruncateTile(tile, content)
+}
+
+// fetchTile returns the uncompressed tile at its exact width, or the gzip
+// bytes of the full data tile.
+func (r *Reader) fetchTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
+	content, isCompressed, err = r.fetchFromSources(ctx, shard, tile)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	if isCompressed {
+		return content, true, nil
+	}
+	content, err = ct.TruncateTile(tile, content)
+	return content, false, err
+}
+
+// fetchFromSources tries both sources, the likelier one first. The write set
+// trims a segment only after it is sealed, so sealing never hides a tile.
+func (r *Reader) fetchFromSources(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
+	sealedSize := &r.shards[shard].sealedSize
+	segmentEnd := uint64(tile.Start().Segment().End())
+	isSealable := tile.Level < ct.SegmentLevel
+	var segmentErr error
+	if isSealable && segmentEnd <= sealedSize.Load() {
+		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
+			return content, tile.Kind == ct.DataTile, nil
+		}
+	}
+	if content, isCompressed, err = r.writeSet.ReadEncodedTile(ctx, shard, tile); err == nil || !isSealable {
+		return content, isCompressed, err
+	}
+	if segmentErr == nil {
+		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
+			sealedSize.Store(max(segmentEnd, sealedSize.Load()))
+			return content, tile.Kind == ct.DataTile, nil
+		}
+	}
+	return nil, false, fmt.Errorf("write set: %w; segments: %w", err, segmentErr)
+}
+
+// ReadIssuer returns the DER certificate with the given fingerprint.
+func (r *Reader) ReadIssuer(ctx context.Context, shard ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
+	for {
+		hasFetched := false
+		der, err := r.issuers.Get(ctx, issuerKey{shard, fingerprint}, func() ([]byte, error) {
+			hasFetched = true
+			return r.fetchIssuer(ctx, shard, fingerprint)
+		})
+		// Another caller's fetch may have begun before the issuer was logged.
+		if !errors.Is(err, ErrNotFound) || hasFetched {
+			return der, err
+		}
+	}
+}
+
+func (r *Reader) fetchIssuer(ctx context.Context, shard ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
+	der, err := r.writeSet.ReadIssuer(ctx, shard, fingerprint)
+	if errors.Is(err, writeset.ErrNotFound) {
+		err = ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("issuer %x: %w", fingerprint, err)
+	}
+	if actual := ct.NewIssuer(der).Fingerprint; actual != fingerprint {
+		return nil, fmt.Errorf("issuer %x: the stored certificate has fingerprint %x", fingerprint, actual)
+	}
+	return der, nil
+}

@@ -1,0 +1,167 @@
+package fsck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/client/staticlog/clustersource"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+// memberTimeout is how long a member may trail the checkpoint.
+const memberTimeout = 5 * time.Second
+
+type shardChecker struct {
+	*checker
+	cluster *operator.Connection
+	// isUnreadable marks the sealed segments without an intact copy. checker.mutex guards writes.
+	isUnreadable map[ct.SegmentIndex]bool
+}
+
+// CheckShard is CheckLog for a shard, which may be serving. It also verifies every
+// copy of each segment, each write set member, and each deduplication replica.
+func CheckShard(ctx context.Context, cluster *operator.Connection, options Options) (Summary, error) {
+	base, err := newChecker(ctx, clustersource.Open(cluster, options.Log.Name), options)
+	if err != nil {
+		return Summary{}, err
+	}
+	c := &shardChecker{checker: base, cluster: cluster, isUnreadable: map[ct.SegmentIndex]bool{}}
+	c.digests = new(keystore.Digests)
+	// Copies come first, because reading a bad one replaces it without a report.
+	segmentCount := ct.LeafIndex(c.tree.Size).Segment()
+	advance := c.StartPhase("copies", ct.TreeSize(segmentCount.Start()))
+	err = parallel.VisitRange(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
+		defer advance(ct.SegmentSize)
+		return c.reportObjectErrors(c.checkCopies(ctx, index))
+	})
+	if err == nil {
+		err = c.checkTiles(ctx, c.isUnreadable)
+	}
+	if err == nil {
+		err = c.checkWriteSet(ctx)
+	}
+	if err == nil {
+		err = c.checkIndex(ctx)
+	}
+	return c.summary, err
+}
+
+func (c *shardChecker) checkCopies(ctx context.Context, index ct.SegmentIndex) error {
+	root, err := c.tree.ReadHash(ctx, ct.SegmentLevel, uint64(index))
+	if err != nil {
+		return err
+	}
+	// Until the write set trims a segment, it needs no other copies.
+	_, err = c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, ct.GetTile(c.tree.Size, 1, uint64(index)))
+	isSealed := err != nil
+	reports := c.cluster.Segments.VerifyCopies(ctx, segment.ID{Log: c.Log.ID, Index: index}, root)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	var holders []topology.NodeName
+	for _, report := range reports {
+		if report.Err != nil {
+			c.addProblem(fmt.Errorf("segment %d on node %s: %w", index, report.Node, report.Err))
+		} else {
+			holders = append(holders, report.Node)
+		}
+	}
+	table := placement.NewTable(c.cluster.Table.Nodes())
+	if expected := table.CountHosts(); isSealed && table.Select(holders).CountHosts() < expected {
+		c.addProblem(fmt.Errorf("segment %d: intact copies are on %v, expected %d hosts", index, holders, expected))
+	}
+	if isSealed && len(holders) == 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isUnreadable[index] = true
+	}
+	return nil
+}
+
+func (c *shardChecker) checkWriteSet(ctx context.Context) error {
+	description, err := c.cluster.WriteSets.Describe(ctx, c.Log.Name)
+	if len(description.WriteSet) == 0 {
+		return err
+	}
+	for _, member := range description.WriteSet {
+		if err := c.checkMember(ctx, member); err != nil && ctx.Err() == nil {
+			c.addProblem(fmt.Errorf("write set member %s: %w", member, err))
+		}
+	}
+	return ctx.Err()
+}
+
+// checkMember verifies a member's issuers, segment roots and unsealed entries. The
+// member itself compares the entries' checksum, which covers the unhashed fields.
+func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName) error {
+	for fingerprint := range c.issuers {
+		der, err := c.readFromMember(ctx, member, &protocolpb.Request{Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}})
+		if err != nil {
+			return err
+		}
+		if ct.NewIssuer(der).Fingerprint != fingerprint {
+			c.addProblem(fmt.Errorf("write set member %s: %s is missing", member, fingerprint.Path()))
+		}
+	}
+	source := func(ctx context.Context, path string) ([]byte, error) {
+		return c.readFromMember(ctx, member, &protocolpb.Request{Operation: &protocolpb.Request_ReadTilePath{ReadTilePath: path}})
+	}
+	for _, level := range []int{ct.SegmentLevel, 0} {
+		for count := ct.CountTiles(c.tree.Size, level); count > 0; count-- {
+			tile := ct.GetTile(c.tree.Size, level, count-1)
+			if level == 0 {
+				tile.Kind = ct.DataTile
+			}
+			if err := c.tree.VerifyCopy(ctx, source, tile); errors.Is(err, writeset.ErrSealed) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *shardChecker) readFromMember(ctx context.Context, member topology.NodeName, request *protocolpb.Request) ([]byte, error) {
+	request.Shard = string(c.Log.Name)
+	return backoff.Retry(ctx, func() ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+		defer cancel()
+		response, err := writeset.Transport{Pool: c.cluster.Pool}.Call(ctx, member, request)
+		if response.GetRefusal() == protocolpb.Refusal_REFUSAL_SEALED {
+			err = backoff.Permanent(writeset.ErrSealed)
+		} else if response.GetRefusal() != protocolpb.Refusal_REFUSAL_NONE {
+			err = errors.New("it is behind the checkpoint")
+		}
+		return response.GetContent(), err
+	}, backoff.WithMaxElapsedTime(memberTimeout))
+}
+
+func (c *shardChecker) checkIndex(ctx context.Context) error {
+	if c.summary.EntryCount != c.tree.Size {
+		c.addProblem(fmt.Errorf("deduplication index: not checked, because %d entries are unreadable", c.tree.Size-c.summary.EntryCount))
+		return nil
+	}
+	advance := c.StartPhase("index", c.tree.Size)
+	err := c.cluster.Index.VerifyReplicas(ctx, c.Log.Name, c.tree.Size, c.digests)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	advance(c.tree.Size)
+	for _, problem := range splitErrors(err) {
+		c.addProblem(problem)
+	}
+	return nil
+}

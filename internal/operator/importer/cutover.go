@@ -1,0 +1,183 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/client/staticlog/clustersource"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/importer/fence"
+)
+
+// Outcome describes a completed cutover.
+type Outcome struct {
+	Final ct.TreeHead
+	// UnpublishedCount entries were committed by the source but not published.
+	UnpublishedCount ct.TreeSize
+	// Duration runs from the start of the fence to the cluster's first checkpoint.
+	Duration time.Duration
+}
+
+// CutOver fences the source and continues its tree in the cluster; a frozen shard
+// never extends that tree. It can be repeated after an error, and after success.
+func (m *Importer) CutOver(ctx context.Context, applyFence fence.Fence, isFrozen bool) (Outcome, error) {
+	// All that is slow or likely to fail happens while the source can still serve.
+	unsealed, err := m.prepareCutover(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer unsealed.close()
+	if unsealed != nil {
+		if err := m.checkCluster(ctx); err != nil {
+			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
+		}
+	}
+	start := time.Now()
+	final, err := applyFence(ctx, m.Log, m.Source)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("fence the source: %w", err)
+	}
+	outcome, err := m.completeCutover(ctx, final, unsealed, isFrozen)
+	if err != nil {
+		return outcome, fmt.Errorf("%w\nThe source is fenced. Keep it so, remove the cause and run the command again", err)
+	}
+	outcome.Duration = time.Since(start)
+	if err := m.state.deleteKeys(ctx); err != nil {
+		m.Logger.Warn("cannot delete the import's state from the lock", "error", err)
+	}
+	return outcome, nil
+}
+
+// prepareCutover copies all that the source has published. It returns nil for a
+// shard that an earlier cutover has created.
+func (m *Importer) prepareCutover(ctx context.Context) (*tail, error) {
+	err := m.reserveShard(ctx)
+	if errors.Is(err, ErrCreated) {
+		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+		if err == nil {
+			err = m.verifyShard(ctx, published.TreeHead)
+		}
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrCreated, err)
+		}
+		return nil, err
+	} else if err != nil {
+		return nil, err
+	}
+	// The source grows meanwhile. Each pass is shorter, or further ones gain nothing.
+	var tree *staticlog.Tree
+	for previousCount := ct.SegmentIndex(ct.MaxTreeSize); ; {
+		start := m.copiedCount
+		if tree, err = m.copyPublished(ctx, AllSegments); err != nil {
+			return nil, err
+		}
+		count := m.copiedCount - start
+		if count == 0 {
+			break
+		}
+		if err := m.buildIndex(ctx); err != nil {
+			return nil, err
+		}
+		if count >= previousCount {
+			break
+		}
+		previousCount = count
+	}
+	unsealed, err := newTail(m.getCopiedSize())
+	if err != nil {
+		return nil, err
+	}
+	if err := m.extendTail(ctx, unsealed, tree); err != nil {
+		unsealed.close()
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	return unsealed, nil
+}
+
+// checkCluster runs the shard's creation as a dry run. Each attempt reads a new
+// checkpoint, because a running source may have advanced a witness meanwhile.
+func (m *Importer) checkCluster(ctx context.Context) error {
+	var warning sync.Once
+	return retryOperation(ctx, func() error {
+		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+		if err != nil {
+			return fmt.Errorf("source: %w", err)
+		}
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note)
+		// createShard waits for an earlier cutover that is about to be committed.
+		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
+			return nil
+		}
+		warning.Do(func() { m.Logger.Warn("the cluster cannot take over yet", "error", err, "timeout", retryTimeout) })
+		return err
+	})
+}
+
+func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, unsealed *tail, isFrozen bool) (Outcome, error) {
+	// A stale copy of the source's lock is behind this checkpoint.
+	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+	if err != nil {
+		return Outcome{}, fmt.Errorf("source: %w", err)
+	}
+	tree, err := m.openTree(ctx, final.Source, final.TreeHead)
+	if err == nil {
+		err = tree.VerifyPrefix(ctx, published.TreeHead)
+	}
+	if err != nil {
+		return Outcome{}, fmt.Errorf("the source's committed state: %w", err)
+	}
+	outcome := Outcome{Final: final.TreeHead, UnpublishedCount: final.Size - published.Size}
+	if unsealed != nil {
+		if err := m.extendTail(ctx, unsealed, tree); err != nil {
+			return outcome, fmt.Errorf("source: %w", err)
+		}
+		imported := sequencer.ImportedTree{Head: final.TreeHead, SignedNote: published.Note, IsFrozen: isFrozen}
+		if published.Size < m.state.checkpoint.Size {
+			imported.SignedNote = m.state.checkpoint.Note
+		}
+		imported.Head.Timestamp = max(final.Timestamp, published.Timestamp, m.state.checkpoint.Timestamp, unsealed.lastTimestamp)
+		imported.WriteChunks = func(send func(*protocolpb.Chunk) error) error {
+			return unsealed.writeChunks(ctx, tree, m.state.listIssuers(), send)
+		}
+		if err := m.createShard(ctx, imported); err != nil {
+			return outcome, fmt.Errorf("create the shard: %w", err)
+		}
+	}
+	return outcome, m.verifyShard(ctx, final.TreeHead)
+}
+
+func (m *Importer) createShard(ctx context.Context, imported sequencer.ImportedTree) error {
+	return retryOperation(ctx, func() error {
+		if record, err := m.Cluster.ReadLockRecord(ctx, m.Log); err != nil || record.Head.IsCreated() {
+			return err
+		}
+		err := m.Cluster.Sequencer.Import(ctx, m.Log.Name, imported)
+		if errors.Is(err, sequencer.ErrAlreadyExists) {
+			return fmt.Errorf("waiting for a standby to commit an earlier attempt: %s", err.Error())
+		}
+		return err
+	})
+}
+
+// verifyShard returns an error unless the cluster's published tree extends head.
+func (m *Importer) verifyShard(ctx context.Context, head ct.TreeHead) error {
+	source := clustersource.Open(m.Cluster, m.Log.Name)
+	checkpoint, err := source.ReadCheckpoint(ctx, m.Log)
+	var tree *staticlog.Tree
+	if err == nil {
+		tree, err = m.openTree(ctx, source, checkpoint.TreeHead)
+	}
+	if err == nil {
+		err = tree.VerifyPrefix(ctx, head)
+	}
+	if err != nil {
+		return fmt.Errorf("compare the shard with the source: %w", err)
+	}
+	return nil
+}

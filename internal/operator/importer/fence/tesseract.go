@@ -1,0 +1,87 @@
+package fence
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// NewTesseraCTFence fences a TesseraCT log with POSIX storage. It commits by replacing
+// .state/treeState, and may return receipts before a checkpoint covers them. It
+// reads that file under a lock before each batch and each checkpoint, so the fence
+// also stops a running process.
+func NewTesseraCTFence(storageDirectory string) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+		published, err := source.ReadCheckpoint(ctx, log)
+		if err != nil {
+			return FinalTree{}, err
+		}
+		var final FinalTree
+		// The tree state does not name its log, but the checkpoint beside it does.
+		if final.Source, err = staticlog.Open(storageDirectory); err == nil {
+			_, err = final.Source.ReadCheckpoint(ctx, log)
+		}
+		if err == nil {
+			final.TreeHead, err = markTreeState(ctx, filepath.Join(storageDirectory, ".state"), published.TreeHead)
+		}
+		if err == nil {
+			published, err = final.Source.ReadCheckpoint(ctx, log)
+		}
+		if err != nil {
+			return final, fmt.Errorf("storage directory %s: %w", storageDirectory, err)
+		}
+		final.Timestamp = published.Timestamp
+		return final, nil
+	}
+}
+
+func markTreeState(ctx context.Context, stateDirectory string, published ct.TreeHead) (ct.TreeHead, error) {
+	for _, name := range []string{"publish.lock", "treeState.lock"} {
+		file, err := os.OpenFile(filepath.Join(stateDirectory, name), os.O_RDWR, 0)
+		if err != nil {
+			return ct.TreeHead{}, err
+		}
+		defer func() { _ = file.Close() }() // It releases the lock.
+		if err := lockFile(ctx, file); err != nil {
+			return ct.TreeHead{}, fmt.Errorf("lock %s; stop the source first: %w", file.Name(), err)
+		}
+	}
+	path := filepath.Join(stateDirectory, "treeState")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return ct.TreeHead{}, err
+	}
+	content = bytes.TrimPrefix(content, []byte(Marker))
+	var state struct {
+		Size ct.TreeSize `json:"size"`
+		Root []byte      `json:"root"`
+	}
+	if err := json.Unmarshal(content, &state); err != nil || len(state.Root) != ct.HashSize {
+		return ct.TreeHead{}, fmt.Errorf("%s is not JSON with a size and a root", path)
+	}
+	committed := ct.TreeHead{Size: state.Size, Root: ct.Hash(state.Root)}
+	if err := verifyCovers(committed, published); err != nil {
+		return committed, err
+	}
+	return committed, durable.WriteFile(path, append([]byte(Marker), content...))
+}
+
+// lockFile polls, because a blocking call could not be canceled.
+func lockFile(ctx context.Context, file *os.File) error {
+	const pollInterval, lockTimeout = 100 * time.Microsecond, 10 * time.Second
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		return struct{}{}, unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(lockTimeout))
+	return err
+}

@@ -1,0 +1,113 @@
+package importer
+
+import (
+	"context"
+	"os"
+	"sync"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// chunkBytes is the length at which a chunk is sent.
+const chunkBytes = 2 << 20
+
+// tail holds the verified entries after the copied segments, in a temporary file.
+type tail struct {
+	base, size ct.TreeSize
+
+	mutex    sync.Mutex
+	file     *os.File
+	fileSize int64
+	// extents locates each data tile by its index.
+	extents       map[uint64]extent
+	lastTimestamp ct.Timestamp
+}
+
+type extent struct {
+	offset int64
+	length int
+}
+
+func newTail(base ct.TreeSize) (*tail, error) {
+	file, err := createTemporaryFile()
+	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}}, err
+}
+
+func (t *tail) close() {
+	if t != nil {
+		_ = t.file.Close() // The content is no longer needed.
+	}
+}
+
+// extendTail reads the entries and issuers of tree that t lacks. tree must extend
+// the trees of earlier calls.
+func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree) error {
+	start := uint64(t.size / ct.TileWidth)
+	t.size = tree.Size
+	return parallel.VisitRange(ctx, m.WorkerCount, start, ct.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
+		content, leaves, err := tree.ReadEntries(ctx, index)
+		if err == nil {
+			err = m.state.copyIssuers(ctx, m.Source, leaves)
+		}
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for _, leaf := range leaves {
+			t.lastTimestamp = max(t.lastTimestamp, leaf.Timestamp())
+		}
+		t.extents[index] = extent{offset: t.fileSize, length: len(content)}
+		t.fileSize += int64(len(content))
+		_, err = t.file.Write(content)
+		return err
+	})
+}
+
+// writeChunks sends the base, then issuers, then the entries.
+func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, issuers [][]byte, send func(*protocolpb.Chunk) error) error {
+	chunk := &protocolpb.Chunk{Base: &protocolpb.Base{}, Start: uint64(t.base)}
+	for index := range uint64(t.base / ct.SegmentSize) {
+		root, err := tree.ReadHash(ctx, ct.SegmentLevel, index)
+		if err != nil {
+			return err
+		}
+		chunk.Base.SegmentRoots = append(chunk.Base.SegmentRoots, root[:]...)
+	}
+	length := len(chunk.Base.SegmentRoots)
+	// reserveBytes first sends the chunk if it is full, and starts the next at nextIndex.
+	reserveBytes := func(byteCount int, nextIndex ct.LeafIndex) (err error) {
+		if length >= chunkBytes {
+			err = send(chunk)
+			chunk, length = &protocolpb.Chunk{Start: uint64(nextIndex)}, 0
+		}
+		length += byteCount
+		return err
+	}
+	for _, der := range issuers {
+		if err := reserveBytes(len(der), ct.LeafIndex(t.base)); err != nil {
+			return err
+		}
+		chunk.Issuers = append(chunk.Issuers, der)
+	}
+	for index := uint64(t.base / ct.TileWidth); index < ct.CountTiles(t.size, 0); index++ {
+		content := make([]byte, t.extents[index].length)
+		if _, err := t.file.ReadAt(content, t.extents[index].offset); err != nil {
+			return err
+		}
+		leaves, err := ct.ParseLeaves(content)
+		if err != nil {
+			return err
+		}
+		for _, leaf := range leaves {
+			if err := reserveBytes(len(leaf.Bytes()), leaf.Index()); err != nil {
+				return err
+			}
+			chunk.Entries = append(chunk.Entries, leaf.Bytes()...)
+		}
+	}
+	return send(chunk)
+}

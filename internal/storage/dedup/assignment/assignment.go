@@ -1,0 +1,148 @@
+// Package assignment maps the partitions of the deduplication index to storage
+// nodes, as a pure function of the membership table. Nodes may disagree about
+// it: a replica's answers are true wherever it runs.
+package assignment
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+)
+
+// ReplicaCount is the number of hosts that store each partition.
+const ReplicaCount = topology.CopyCount
+
+// Reasons not to choose a node. Each outweighs all of those before it.
+const (
+	penaltyOverloaded = 1 << iota
+	penaltySameZone
+	penaltyDraining
+	penaltyDown
+	penaltySameHost
+)
+
+// Replicas lists the nodes of one partition.
+type Replicas struct {
+	// Targets must hold the partition. They are on distinct hosts.
+	Targets []topology.Node
+	// Replaced would be targets if they were not down or draining, and may still hold it.
+	Replaced []topology.Node
+}
+
+// Shard is the immutable assignment of one shard's partitions.
+type Shard [keystore.PartitionCount]Replicas
+
+// GroupByTarget returns, for each target of any of partitions, those that it must hold.
+func (s *Shard) GroupByTarget(partitions keystore.PartitionSet) map[topology.NodeName]keystore.PartitionSet {
+	groups := map[topology.NodeName]keystore.PartitionSet{}
+	for partition := range partitions.All() {
+		for _, target := range s[partition].Targets {
+			groups[target.Name] |= partition.Set()
+		}
+	}
+	return groups
+}
+
+// ListUsualPartitions returns the partitions that have node name as a target or as a replaced node.
+func (s *Shard) ListUsualPartitions(name topology.NodeName) (partitions keystore.PartitionSet) {
+	hasName := func(node topology.Node) bool { return node.Name == name }
+	for partition := range keystore.AllPartitions.All() {
+		if slices.ContainsFunc(s[partition].Targets, hasName) || slices.ContainsFunc(s[partition].Replaced, hasName) {
+			partitions |= partition.Set()
+		}
+	}
+	return partitions
+}
+
+// Compute assigns a log's partitions by rendezvous hashing with bounded load.
+// It first ignores node states and then replaces the unavailable nodes, so that a
+// failure or a drain moves no replica of any other node.
+func Compute(logID ct.LogID, storageNodes []topology.Node) *Shard {
+	const replicasPerShard = ReplicaCount * keystore.PartitionCount
+	c := chooser{
+		nodes: storageNodes, seeds: make([]uint64, len(storageNodes)), loads: make([]int, len(storageNodes)),
+		maxLoad: (replicasPerShard-1)/max(len(storageNodes), 1) + 2,
+	}
+	for i := range storageNodes {
+		c.seeds[i] = xxhash.Sum64String(string(storageNodes[i].Name)) ^ binary.BigEndian.Uint64(logID[:])
+	}
+	var preferred [keystore.PartitionCount][]int
+	for partition := range keystore.AllPartitions.All() {
+		preferred[partition] = c.addReplicas(partition, nil, func(*topology.Node) int { return 0 })
+	}
+	shard := new(Shard)
+	for partition := range keystore.AllPartitions.All() {
+		isUnavailable := func(i int) bool { return getStatePenalty(&storageNodes[i]) > 0 }
+		chosen := c.addReplicas(partition, slices.DeleteFunc(slices.Clone(preferred[partition]), isUnavailable), getStatePenalty)
+		for _, i := range chosen {
+			shard[partition].Targets = append(shard[partition].Targets, storageNodes[i])
+		}
+		for _, i := range preferred[partition] {
+			if !slices.Contains(chosen, i) {
+				shard[partition].Replaced = append(shard[partition].Replaced, storageNodes[i])
+			}
+		}
+	}
+	return shard
+}
+
+func getStatePenalty(node *topology.Node) int {
+	switch {
+	case node.State == topology.StateDown:
+		return penaltyDown
+	case node.Draining:
+		return penaltyDraining
+	}
+	return 0
+}
+
+// chooser identifies nodes by their index in nodes.
+type chooser struct {
+	nodes []topology.Node
+	seeds []uint64
+	loads []int
+	// maxLoad is one more than the mean number of replicas per node, rounded up.
+	maxLoad int
+}
+
+// addReplicas extends chosen to ReplicaCount nodes, if there are enough hosts.
+func (c *chooser) addReplicas(partition keystore.Partition, chosen []int, getPenalty func(*topology.Node) int) []int {
+	for len(chosen) < ReplicaCount {
+		best, bestPenalty, bestHash := -1, penaltySameHost, uint64(0)
+		for i := range c.nodes {
+			penalty := getPenalty(&c.nodes[i]) | c.getPlacementPenalty(i, chosen)
+			hash := rand.NewPCG(c.seeds[i], uint64(partition)).Uint64()
+			if cmp.Or(cmp.Compare(penalty, bestPenalty), cmp.Compare(hash, bestHash)) < 0 {
+				best, bestPenalty, bestHash = i, penalty, hash
+			}
+		}
+		if best < 0 {
+			break
+		}
+		chosen = append(chosen, best)
+		c.loads[best]++
+	}
+	return chosen
+}
+
+func (c *chooser) getPlacementPenalty(candidate int, chosen []int) (penalty int) {
+	if c.loads[candidate] >= c.maxLoad {
+		penalty = penaltyOverloaded
+	}
+	for _, other := range chosen {
+		if c.nodes[other].Host == c.nodes[candidate].Host {
+			penalty |= penaltySameHost
+		}
+		if c.nodes[other].Zone == c.nodes[candidate].Zone {
+			penalty |= penaltySameZone
+		}
+	}
+	return penalty
+}

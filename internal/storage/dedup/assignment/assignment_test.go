@@ -1,0 +1,89 @@
+package assignment
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+)
+
+func makeNodes(nodeCount int) []topology.Node {
+	nodes := make([]topology.Node, nodeCount)
+	for i := range nodes {
+		nodes[i] = topology.Node{Name: topology.NodeName(fmt.Sprint("n", i)), Host: fmt.Sprint("host", i)}
+	}
+	return nodes
+}
+
+func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes, zoneCount := makeNodes(rapid.IntRange(0, 12).Draw(t, "nodeCount")), rapid.IntRange(1, 4).Draw(t, "zoneCount")
+		for i := range nodes {
+			host := rapid.IntRange(0, 7).Draw(t, "host")
+			nodes[i].Host, nodes[i].Zone = fmt.Sprint(host), fmt.Sprint(host%zoneCount)
+			nodes[i].Draining = rapid.IntRange(0, 5).Draw(t, "draining") == 5
+			nodes[i].State = rapid.SampledFrom([]topology.State{topology.StateReady, topology.StateRecovering, topology.StateDown}).Draw(t, "state")
+		}
+		countDomains := func(nodes []topology.Node) [3]int {
+			hosts, availableHosts, availableZones := map[string]bool{}, map[string]bool{}, map[string]bool{}
+			for _, node := range nodes {
+				hosts[node.Host] = true
+				if !node.Draining && node.State != topology.StateDown {
+					availableHosts[node.Host], availableZones[node.Zone] = true, true
+				}
+			}
+			return [3]int{min(len(hosts), ReplicaCount), min(len(availableHosts), ReplicaCount), min(len(availableZones), ReplicaCount)}
+		}
+		for _, replicas := range Compute(ct.LogID{rapid.Byte().Draw(t, "logID")}, nodes) {
+			if expected := countDomains(nodes); countDomains(replicas.Targets) != expected || len(replicas.Targets) != expected[0] {
+				t.Fatalf("chose %v from %v", replicas.Targets, nodes)
+			}
+		}
+	})
+}
+
+func TestLoadIsBoundedAndAFailureMovesNoOtherReplica(t *testing.T) {
+	for nodeCount, maxLoad := range map[int]int{9: 7, 60: 2, 3000: 2} {
+		nodes := makeNodes(nodeCount)
+		before := Compute(ct.LogID{}, nodes)
+		failed := before[0].Targets[0].Name
+		for i := range nodes {
+			if nodes[i].Name == failed {
+				nodes[i].State = topology.StateDown
+			}
+		}
+		after := Compute(ct.LogID{}, nodes).GroupByTarget(keystore.AllPartitions)
+		for name, partitions := range before.GroupByTarget(keystore.AllPartitions) {
+			if partitions.Len() > maxLoad {
+				t.Errorf("node %s of %d has %d partitions, expected at most %d", name, nodeCount, partitions.Len(), maxLoad)
+			}
+			if hasLost := partitions&^after[name] != 0; hasLost != (name == failed) {
+				t.Errorf("node %s went from partitions %b to %b when %s failed", name, partitions, after[name], failed)
+			}
+		}
+	}
+}
+
+// BenchmarkCompute also reports the replicas that move when the last node is added.
+func BenchmarkCompute(b *testing.B) {
+	for _, nodeCount := range []int{4, 9, 60, 3000} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
+			const logCount = 100
+			nodes, movedCount := makeNodes(nodeCount), 0
+			for i := range byte(logCount) {
+				before := Compute(ct.LogID{i}, nodes[:nodeCount-1]).GroupByTarget(keystore.AllPartitions)
+				for name, partitions := range Compute(ct.LogID{i}, nodes).GroupByTarget(keystore.AllPartitions) {
+					movedCount += (partitions &^ before[name]).Len()
+				}
+			}
+			for b.Loop() {
+				Compute(ct.LogID{}, nodes)
+			}
+			b.ReportMetric(float64(movedCount)/logCount, "moved-replicas")
+		})
+	}
+}

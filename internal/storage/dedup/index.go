@@ -1,0 +1,187 @@
+// Package dedup is the exact deduplication index: it maps the key of every
+// published entry to the lowest index that holds it.
+//
+// Each shard's keys are split into partitions, which package assignment maps to
+// storage nodes. A node's replica derives its partitions from the log itself,
+// from the write set (tail.go) and from sealed segments (build.go). Every answer
+// is true by itself: a hit can be verified, and a miss states the watermark below
+// which it holds. So lookups (lookup.go) need no quorum, and moving a partition
+// (handover.go) needs no consensus.
+package dedup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/storage/dedup/assignment"
+	"navarretrust.example/tilelog/internal/storage/dedup/deduppb"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+const (
+	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
+	mergeBytesPerSecond = 48 << 20
+	// buildKeysPerSecond, over all shards, takes about one core. See journal/repair-pacing.md.
+	buildKeysPerSecond = 1_500_000
+	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
+	maxReaders = 512
+	// maxCachedFiles, over all shards, covers the runs that misses read in a shard of 10^9 entries on five nodes.
+	maxCachedFiles = 64
+)
+
+// Registry is the part of *cluster.Registry that an Index uses.
+type Registry interface {
+	assignment.Registry
+	Synced() bool
+}
+
+// Pool is the part of *peer.Pool that an Index uses.
+type Pool interface {
+	Conn(topology.NodeName, peer.Class) grpc.ClientConnInterface
+}
+
+// WriteSet is the part of *writeset.Client that an Index uses.
+type WriteSet interface {
+	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	LatestCheckpoint(ct.ShardName) ct.Checkpoint
+	// ReadFilteredKeys may block for a few seconds while no entry is published at start.
+	ReadFilteredKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error)
+}
+
+// Segments is the part of *storage.Store that an Index uses.
+type Segments interface {
+	ReadKeys(context.Context, ct.ShardName, ct.SegmentIndex, segment.KeyRange) ([]segment.IndexedKey, error)
+}
+
+// Options configures an Index. Operator commands need only Logs, Registry and Pool.
+type Options struct {
+	Logs     []*ct.Log
+	Registry Registry
+	Pool     Pool
+
+	// Name and Zone are this node's. Lookups prefer replicas in the same zone.
+	Name       topology.NodeName
+	Zone       string
+	WriteSet   WriteSet
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+
+	// Directory holds the stores of a storage node. It is empty on other nodes,
+	// which need none of the following fields.
+	Directory string
+	Server    grpc.ServiceRegistrar
+	Segments  Segments
+	// Congestion, if not nil, slows builds while new entries are delayed.
+	Congestion *admission.Congestion
+	// GetRequiredCopies returns f+1.
+	GetRequiredCopies func() int
+	// Fail is called after an unrecoverable disk error.
+	Fail func(error)
+}
+
+// Index is a node's access to the deduplication index. It is safe for concurrent use.
+type Index struct {
+	options     Options
+	logIDs      map[ct.ShardName]ct.LogID
+	assignments *assignment.Cache
+	metrics     *metrics
+
+	sourcesMutex sync.Mutex
+	sources      map[sourceID]*source
+
+	// replicas has one element for each log on a storage node, and none elsewhere.
+	replicas map[ct.LogID]*replica
+	// largeChunks limits the memory and CPU of building, over all shards.
+	largeChunks                *semaphore.Weighted
+	readers                    *semaphore.Weighted
+	fileCache                  *keystore.FileCache
+	mergeLimiter, scrubLimiter *rate.Limiter
+	buildPacer                 admission.Pacer
+}
+
+// New returns an Index and, on a storage node, registers its service.
+func New(options Options) (*Index, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	x := &Index{
+		options:      options,
+		logIDs:       map[ct.ShardName]ct.LogID{},
+		assignments:  assignment.NewCache(options.Registry),
+		metrics:      newMetrics(options.Registerer),
+		sources:      map[sourceID]*source{},
+		replicas:     map[ct.LogID]*replica{},
+		largeChunks:  semaphore.NewWeighted(1),
+		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
+		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
+		buildPacer:   admission.Pacer{Limiter: rate.NewLimiter(buildKeysPerSecond, ct.SegmentSize), Congestion: options.Congestion},
+		readers:      semaphore.NewWeighted(maxReaders),
+		fileCache:    keystore.NewFileCache(maxCachedFiles),
+	}
+	for _, log := range options.Logs {
+		x.logIDs[log.Name] = log.ID
+	}
+	if options.Directory == "" {
+		return x, nil
+	}
+	if err := prepareDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	for _, log := range options.Logs {
+		x.replicas[log.ID] = newReplica(x, log)
+		x.replicas[log.ID].localSource = x.getSource(log.ID, options.Name)
+		registerReplicaMetrics(options.Registerer, x.replicas[log.ID])
+	}
+	deduppb.RegisterIndexServer(options.Server, &server{index: x})
+	return x, nil
+}
+
+// Run maintains this node's replicas until ctx ends.
+func (x *Index) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, r := range x.replicas {
+		group.Go(func() error { return r.runStores(ctx) })
+		group.Go(func() error { r.followAssignment(ctx); return nil })
+	}
+	<-ctx.Done()
+	return group.Wait()
+}
+
+// Waiting lists the shards with partitions that this node may have lost, and
+// that are neither current here nor current on f+1 other hosts.
+func (x *Index) Waiting() (reasons []string) {
+	for _, log := range x.options.Logs {
+		if r := x.replicas[log.ID]; r != nil {
+			if unrecovered := r.updateUnrecovered(0); unrecovered != 0 {
+				reasons = append(reasons, fmt.Sprintf("%d deduplication partitions of shard %s to catch up (indexed: %d entries, published: at least %d)",
+					unrecovered.Len(), log.Name, r.getWatermarks().Min(unrecovered), r.getKnownSize()))
+			}
+		}
+	}
+	return reasons
+}
+
+func (x *Index) findLogID(shard ct.ShardName) (ct.LogID, error) {
+	logID, found := x.logIDs[shard]
+	if !found {
+		return logID, fmt.Errorf("shard %q is not configured", shard)
+	}
+	return logID, nil
+}
+
+func (x *Index) connect(name topology.NodeName, class peer.Class) deduppb.IndexClient {
+	return deduppb.NewIndexClient(x.options.Pool.Conn(name, class))
+}

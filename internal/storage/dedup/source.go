@@ -1,0 +1,126 @@
+package dedup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/dedup/deduppb"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+)
+
+const (
+	// demotionDuration is how long a slow, failed, stale or wrong replica is asked last.
+	demotionDuration = 2 * time.Second
+	checkTimeout     = 10 * time.Second
+)
+
+// answer is one replica's response to a list of keys.
+type answer struct {
+	matches       []keystore.Match
+	watermarks    keystore.Watermarks
+	knownSize     ct.TreeSize
+	formerHolders map[string]uint32
+}
+
+type sourceID struct {
+	logID ct.LogID
+	name  topology.NodeName
+}
+
+// source is a client's handle on one node's replica of one shard.
+type source struct {
+	sourceID
+	// local is nil unless the replica is on this node.
+	local      *replica
+	remote     deduppb.IndexClient
+	demotedAt  atomic.Pointer[time.Time]
+	isChecking atomic.Bool
+}
+
+func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
+	id := sourceID{logID: logID, name: name}
+	x.sourcesMutex.Lock()
+	defer x.sourcesMutex.Unlock()
+	s := x.sources[id]
+	if s == nil {
+		s = &source{sourceID: id, remote: x.connect(name, peer.Submit)}
+		if name == x.options.Name {
+			s.local = x.replicas[logID]
+		}
+		x.sources[id] = s
+	}
+	return s
+}
+
+func (s *source) demote() { s.demotedAt.Store(new(time.Now())) }
+
+// getDemotion returns the remaining time of the source's demotion, or 0.
+func (s *source) getDemotion() time.Duration {
+	if demotedAt := s.demotedAt.Load(); demotedAt != nil {
+		return max(0, demotionDuration-time.Since(*demotedAt))
+	}
+	return 0
+}
+
+func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error) {
+	if s.local != nil {
+		return s.local.lookup(keys)
+	}
+	request := &deduppb.LookupRequest{LogId: s.logID[:], Keys: make([]byte, 0, len(keys)*keyLength)}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, key[:]...)
+	}
+	response, err := s.remote.Lookup(ctx, request)
+	if err != nil {
+		return answer{}, err
+	}
+	result := answer{
+		matches: make([]keystore.Match, len(keys)), watermarks: parseWatermarks(response.GetWatermarks()),
+		knownSize: ct.TreeSize(response.GetKnownSize()), formerHolders: response.GetFormerHolders(),
+	}
+	if length, err := binary.Decode(response.GetMatches(), binary.BigEndian, result.matches); err != nil || length != len(response.GetMatches()) {
+		return answer{}, fmt.Errorf("response has %d bytes of matches for %d keys", len(response.GetMatches()), len(keys))
+	}
+	return result, nil
+}
+
+// ReportStaleMiss reports that the sequencer refused the watermark of miss. The
+// next lookups prefer the other replicas.
+func (x *Index) ReportStaleMiss(miss Result) {
+	if miss.source != nil {
+		miss.source.demote()
+	}
+}
+
+// ReportFalseHit reports that hit failed verification. The next lookups prefer
+// the other replicas, while the one that returned hit compares it with the log
+// and, if they differ, rebuilds its store. It does not block.
+func (x *Index) ReportFalseHit(shard ct.ShardName, key ct.DedupKey, hit Result) {
+	s := hit.source
+	s.demote()
+	x.metrics.falseHits.Inc()
+	if !s.isChecking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer s.isChecking.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+		defer cancel()
+		var err error
+		if s.local != nil {
+			err = s.local.checkKey(ctx, key)
+		} else {
+			_, err = s.remote.CheckKey(ctx, &deduppb.CheckKeyRequest{LogId: s.logID[:], Key: key[:]})
+		}
+		if err != nil {
+			x.options.Logger.Warn("cannot check a deduplication hit that failed verification", "shard", shard, "node", s.name, "error", err)
+			time.Sleep(retryInterval)
+		}
+	}()
+}

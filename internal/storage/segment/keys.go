@@ -1,0 +1,135 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// IndexedKey is the deduplication key, index and timestamp of one entry.
+type IndexedKey struct {
+	Key       ct.DedupKey
+	Index     ct.LeafIndex
+	Timestamp ct.Timestamp
+}
+
+// KeyRange selects the keys whose first two bytes, read as a big-endian number,
+// are between First and Last inclusive.
+type KeyRange struct {
+	First, Last uint16
+}
+
+// AllKeys selects every key.
+var AllKeys = KeyRange{Last: math.MaxUint16}
+
+// Contains reports whether the range selects key.
+func (r KeyRange) Contains(key ct.DedupKey) bool {
+	prefix := binary.BigEndian.Uint16(key[:])
+	return r.First <= prefix && prefix <= r.Last
+}
+
+// A key record is the key without its first byte, the entry's position in the
+// segment (2 bytes), and its timestamp delta. A block's records are sorted by
+// key and position.
+const (
+	keySuffixSize   = len(ct.DedupKey{}) - 1
+	timestampOffset = keySuffixSize + 2
+)
+
+// timestampEncoding stores a timestamp as its difference from base, in width bytes.
+type timestampEncoding struct {
+	base  ct.Timestamp
+	width int
+}
+
+// chooseTimestampEncoding returns the narrowest encoding that covers records.
+func chooseTimestampEncoding(records []ct.KeyRecord) timestampEncoding {
+	lowest, highest := records[0].Timestamp, records[0].Timestamp
+	for i := range records {
+		lowest, highest = min(lowest, records[i].Timestamp), max(highest, records[i].Timestamp)
+	}
+	return timestampEncoding{base: lowest, width: (bits.Len64(uint64(highest-lowest)) + 7) / 8}
+}
+
+// sortPositions returns the positions of a segment's records in order of key and
+// position. Keys are uniform, so a counting sort by two bytes leaves about one record
+// in each bucket (journal/command-timing.md).
+func sortPositions(records []ct.KeyRecord) []uint16 {
+	offsets := make([]uint32, 1<<16)
+	for i := range records {
+		offsets[binary.BigEndian.Uint16(records[i].Key[:])]++
+	}
+	var total, start uint32
+	for prefix, count := range offsets {
+		offsets[prefix], total = total, total+count
+	}
+	positions := make([]uint16, len(records))
+	for position := range records {
+		offset := &offsets[binary.BigEndian.Uint16(records[position].Key[:])]
+		positions[*offset] = uint16(position)
+		*offset++
+	}
+	for _, end := range offsets {
+		if end-start > 1 {
+			slices.SortFunc(positions[start:end], func(a, b uint16) int {
+				return cmp.Or(bytes.Compare(records[a].Key[:], records[b].Key[:]), cmp.Compare(a, b))
+			})
+		}
+		start = end
+	}
+	return positions
+}
+
+// encodeKeyBlocks encodes the records of a whole segment, given in index order.
+func encodeKeyBlocks(records []ct.KeyRecord, timestamps timestampEncoding) [][]byte {
+	blocks, recordSize := make([][]byte, keyBlockCount), timestampOffset+timestamps.width
+	content := make([]byte, 0, len(records)*recordSize)
+	for _, position := range sortPositions(records) {
+		record := &records[position]
+		var delta [8]byte
+		binary.BigEndian.PutUint64(delta[:], uint64(record.Timestamp-timestamps.base))
+		blockStart := len(content) - len(blocks[record.Key[0]])
+		content = append(content, record.Key[1:]...)
+		content = binary.BigEndian.AppendUint16(content, position)
+		content = append(content, delta[8-timestamps.width:]...)
+		blocks[record.Key[0]] = slices.Clip(content[blockStart:])
+	}
+	return blocks
+}
+
+// ReadKeys returns the keys within keyRange, sorted by key and index. It reads
+// only the key blocks that overlap keyRange.
+func (r *Reader) ReadKeys(keyRange KeyRange) ([]IndexedKey, error) {
+	recordSize := timestampOffset + r.timestamps.width
+	// Keys are uniform, so a two-byte prefix has one key on average.
+	keys := make([]IndexedKey, 0, max(0, int(keyRange.Last)-int(keyRange.First)+1))
+	var block []byte
+	for firstByte := int(keyRange.First >> 8); firstByte <= int(keyRange.Last>>8); firstByte++ {
+		var err error
+		if block, err = r.readBlock(firstKeyBlock+firstByte, block); err != nil {
+			return nil, err
+		}
+		if len(block)%recordSize != 0 {
+			return nil, r.id.newCorruptionError("key block %d has length %d with record size %d", firstByte, len(block), recordSize)
+		}
+		for record := range slices.Chunk(block, recordSize) {
+			var delta [8]byte
+			copy(delta[8-r.timestamps.width:], record[timestampOffset:])
+			key := IndexedKey{
+				Key:       ct.DedupKey{byte(firstByte)},
+				Index:     r.id.Index.Start() + ct.LeafIndex(binary.BigEndian.Uint16(record[keySuffixSize:])),
+				Timestamp: r.timestamps.base + ct.Timestamp(binary.BigEndian.Uint64(delta[:])),
+			}
+			copy(key.Key[1:], record)
+			if keyRange.Contains(key.Key) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,149 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"syscall"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// Reader reads one segment file. It returns only bytes that match their
+// checksum, and is safe for concurrent use.
+type Reader struct {
+	header
+	file io.ReaderAt
+}
+
+// NewReader reads the header of file, which must belong to segment id. The
+// intact blocks of a damaged or truncated file remain readable.
+func NewReader(file io.ReaderAt, id ID) (*Reader, error) {
+	encoded := make([]byte, headerSize)
+	length, err := file.ReadAt(encoded, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	reader := &Reader{file: file}
+	if err := reader.parse(encoded[:length], id); err != nil {
+		return nil, err
+	}
+	return reader, nil
+}
+
+// Root returns the Merkle root that the header states.
+func (r *Reader) Root() ct.Hash { return r.root }
+
+// Size returns the file length that the header states.
+func (r *Reader) Size() int64 { return r.offsets[blockCount] }
+
+// ReadTile returns the full tile of which tile is a prefix: the gzip bytes of a
+// data tile, or the hashes of a level 0 or level 1 tile.
+func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
+	extent, err := r.ReadExtent(tile, nil)
+	return extent.Content, err
+}
+
+// Extent is a verified tile and its position in a segment file.
+type Extent struct {
+	Content []byte
+	Offset  int64
+	// File is optional, and is set by the owner of the file. It may be closed at any time.
+	File syscall.RawConn
+}
+
+// ReadExtent is like ReadTile, and uses the capacity of buffer if it suffices.
+func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
+	block, err := r.id.findBlock(tile)
+	if err != nil {
+		return Extent{}, err
+	}
+	content, err := r.readBlock(block, buffer)
+	return Extent{Content: content, Offset: r.offsets[block]}, err
+}
+
+// WriteTo copies the file to output, and verifies the checksum of each block
+// before it writes that block.
+func (r *Reader) WriteTo(output io.Writer) (int64, error) {
+	content := r.encode()
+	for block := 0; ; block++ {
+		start := r.offsets[block] - int64(len(content))
+		length, err := output.Write(content)
+		if err != nil || block == blockCount {
+			return start + int64(length), err
+		}
+		if content, err = r.readBlock(block, content); err != nil {
+			return r.offsets[block], err
+		}
+	}
+}
+
+// VerifyEntries decompresses and parses every entry, and verifies that the hash
+// tiles, the keys and Root are those of the entries. If visitTile is not nil, it
+// receives each uncompressed data tile, valid only during the call.
+func (r *Reader) VerifyEntries(visitTile func(ct.Tile, []byte) error) error {
+	gzipCodec := codecs.Get().(*codec)
+	defer codecs.Put(gzipCodec)
+	entries := newSummary(r.id)
+	var stored []byte
+	var err error
+	for position := range tileCount {
+		if stored, err = r.readBlock(position, stored); err != nil {
+			return err
+		}
+		content, err := gzipCodec.decompress(stored)
+		if err != nil {
+			return r.id.newCorruptionError("data tile %d: %v", position, err)
+		}
+		if err := entries.addTile(content); err != nil {
+			return err
+		}
+		if visitTile != nil {
+			if err := visitTile(r.id.GetDataTile(position), content); err != nil {
+				return err
+			}
+		}
+	}
+	derivedBlocks, root, timestamps := entries.finish()
+	if root != r.root {
+		return r.id.newCorruptionError("entries have root %s, header has %s", root, r.root)
+	}
+	if timestamps != r.timestamps {
+		return r.id.newCorruptionError("entries have timestamp encoding %v, header has %v", timestamps, r.timestamps)
+	}
+	for i, expected := range derivedBlocks {
+		if stored, err = r.readBlock(firstLevel0Block+i, stored); err != nil {
+			return err
+		}
+		if !bytes.Equal(stored, expected) {
+			return r.id.newCorruptionError("block %d does not match the entries", firstLevel0Block+i)
+		}
+	}
+	return nil
+}
+
+// VerifyRoot returns ErrWrongRoot unless Root equals expected.
+func (r *Reader) VerifyRoot(expected ct.Hash) error {
+	if r.root != expected {
+		return fmt.Errorf("%w: %s has %s, expected %s", ErrWrongRoot, r.id, r.root, expected)
+	}
+	return nil
+}
+
+// readBlock reads a block into buffer, which it grows as needed.
+func (r *Reader) readBlock(block int, buffer []byte) ([]byte, error) {
+	length := int(r.offsets[block+1] - r.offsets[block])
+	content := slices.Grow(buffer[:0], length)[:length]
+	if readLength, err := r.file.ReadAt(content, r.offsets[block]); readLength < length {
+		if errors.Is(err, io.EOF) {
+			return nil, r.id.newCorruptionError("block %d is truncated to %d of %d bytes", block, readLength, length)
+		}
+		return nil, err
+	}
+	if computeChecksum(content) != r.checksums[block] {
+		return nil, r.id.newCorruptionError("checksum mismatch in block %d", block)
+	}
+	return content, nil
+}

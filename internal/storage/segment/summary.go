@@ -1,0 +1,52 @@
+package segment
+
+import (
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+)
+
+// summary derives everything in a segment other than the data tiles from them.
+// Build writes the result and Reader.VerifyEntries compares it.
+type summary struct {
+	id          ID
+	level0Tiles [][]byte
+	tileRoots   []ct.Hash
+	records     []ct.KeyRecord
+}
+
+func newSummary(id ID) *summary {
+	return &summary{id: id, records: make([]ct.KeyRecord, 0, ct.SegmentSize)}
+}
+
+// addTile takes the next uncompressed data tile, which it does not retain.
+func (s *summary) addTile(content []byte) error {
+	var hashes [ct.TileWidth]ct.Hash
+	for i := range hashes {
+		index := s.id.Index.Start() + ct.LeafIndex(len(s.records))
+		leaf, rest, err := ct.CutLeaf(content)
+		if err != nil {
+			return s.id.newCorruptionError("entry %d: %v", index, err)
+		}
+		if leaf.Index() != index {
+			return s.id.newCorruptionError("entry %d has leaf_index %d", index, leaf.Index())
+		}
+		hashes[i], content = leaf.Hash(), rest
+		s.records = append(s.records, ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()})
+	}
+	if len(content) > 0 {
+		return s.id.newCorruptionError("data tile %d has %d trailing bytes", len(s.tileRoots), len(content))
+	}
+	s.level0Tiles = append(s.level0Tiles, ct.EncodeHashes(hashes[:]))
+	s.tileRoots = append(s.tileRoots, tree.ComputeRoot(hashes[:]))
+	return nil
+}
+
+// finish returns the blocks from firstLevel0Block on, and the header fields
+// that depend on the entries. All data tiles must have been added.
+func (s *summary) finish() (blocks [][]byte, root ct.Hash, timestamps timestampEncoding) {
+	timestamps = chooseTimestampEncoding(s.records)
+	blocks = append(blocks, s.level0Tiles...)
+	blocks = append(blocks, ct.EncodeHashes(s.tileRoots))
+	blocks = append(blocks, encodeKeyBlocks(s.records, timestamps)...)
+	return blocks, tree.ComputeRoot(s.tileRoots), timestamps
+}

@@ -1,0 +1,171 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"time"
+
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/load"
+)
+
+const (
+	idleDuration   = 3 * time.Second
+	failoverPeriod = 6 * time.Second
+)
+
+// BenchmarkOptions configures RunBenchmark.
+type BenchmarkOptions struct {
+	// KeyTypes are issuer key types; each gets a fixed-rate and a saturation phase.
+	KeyTypes []string
+	// Rate and Duration define the fixed-rate phases. A zero Duration omits them.
+	Rate     float64
+	Duration time.Duration
+	// SaturationEntries are submitted over Connections. Zero omits those phases.
+	SaturationEntries, Connections int
+	// WarmupEntries precede the measured phases. Half a segment puts each later
+	// sealing in the middle of a phase, so that its cost is counted there.
+	WarmupEntries int
+	// FailoverCount is how often the sequencer is killed, and how often paused.
+	FailoverCount int
+	// ClientCPUs, if set, is the taskset(1) list of cores for the calling process.
+	ClientCPUs string
+	Output     io.Writer
+}
+
+type phase struct {
+	name      string
+	leafCount int
+	load      load.Options
+}
+
+func (options BenchmarkOptions) listPhases(cluster *harness.Cluster) []phase {
+	var phases []phase
+	addPhase := func(name, keyType string, leafCount, connections int) {
+		workload := load.DefaultOptions()
+		workload.Target, workload.Shards = cluster.Target, []string{cluster.Target.Logs[0].Name}
+		workload.KeyMix, workload.Rate, workload.Connections = keyType, options.Rate, connections
+		// Only new entries, until the corpus ends: duplicates are cheaper, and readers are not receipts.
+		workload.Duration, workload.DuplicateShare = 0, 0
+		workload.TailingMonitors, workload.Pollers, workload.ProbeRate = 0, 0, 1
+		workload.CorpusFile = filepath.Join(cluster.Directory, fmt.Sprintf("corpus-%d", len(phases)))
+		if leafCount > 0 {
+			phases = append(phases, phase{name, leafCount, workload})
+		}
+	}
+	addPhase("warmup", "p256", options.WarmupEntries, options.Connections)
+	for _, keyType := range options.KeyTypes {
+		addPhase(fmt.Sprintf("%g/s", options.Rate), keyType, int(options.Rate*options.Duration.Seconds()), 0)
+		addPhase("saturation", keyType, options.SaturationEntries, options.Connections)
+	}
+	return phases
+}
+
+// RunBenchmark measures latency, CPU time, memory and failover on the first
+// shard, verifies every receipt, and prints the results.
+func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options BenchmarkOptions) error {
+	// Leaves are issued beforehand, on all cores: that costs more than logging them.
+	phases := options.listPhases(cluster)
+	for _, phase := range phases {
+		if err := load.WriteCorpus(ctx, phase.load, phase.leafCount); err != nil {
+			return err
+		}
+	}
+	if err := pinClient(ctx, cluster, options.ClientCPUs); err != nil {
+		return err
+	}
+	idle, err := MeasureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(options.Output, "%d nodes, %d shards, %.3f cores when idle; CPU is the sum over all nodes, RSS the highest peak so far\n",
+		len(cluster.Nodes), len(cluster.Target.Logs), idle.CPUSeconds/idleDuration.Seconds())
+	fmt.Fprintln(options.Output, "load        issuer   receipts  receipts/s  p50 ms  p99 ms  max ms  refusals  CPU us/receipt  cores  RSS MiB  client cores")
+	for _, phase := range phases {
+		if err := runPhase(ctx, cluster, phase, options.Output); err != nil {
+			return fmt.Errorf("%s phase with %s issuers: %w", phase.name, phase.load.KeyMix, err)
+		}
+	}
+	workload := harness.NewLoadOptions(options.Rate)
+	workload.Shards = []string{cluster.Target.Logs[0].Name}
+	rounds := PlanFailovers(options.FailoverCount, 2*time.Duration(options.FailoverCount)*failoverPeriod, Kill, Pause)
+	report, err := Run(ctx, cluster, Options{Rounds: rounds, Load: workload, MaxWriteGap: harness.RecoveryTimeout, Progress: io.Discard})
+	if report != nil {
+		fmt.Fprintf(options.Output, "\nsequencer failover at %g/s: %v", options.Rate, report)
+	}
+	return err
+}
+
+func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output io.Writer) error {
+	var report *load.Report
+	usage, err := MeasureUsage(cluster, func() (err error) {
+		report, err = cluster.RunLoad(ctx, phase.load)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	remark := ""
+	if report.Generator.FellBehind {
+		remark = " (client fell behind)"
+	}
+	fmt.Fprintf(output, "%-10s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f%s\n",
+		phase.name, phase.load.KeyMix, report.Receipts, report.ReceiptsPerSecond, report.Latency.P50, report.Latency.P99, report.Latency.Max,
+		report.Refusals, 1e6*usage.CPUSeconds/float64(report.Receipts), usage.CPUSeconds/report.Seconds, usage.PeakResidentBytes>>20,
+		report.Generator.CPUSeconds/report.Seconds, remark)
+	return os.Remove(phase.load.CorpusFile)
+}
+
+// MeasureUsage returns the CPU time that all nodes used during action, and the
+// highest peak resident size among them.
+func MeasureUsage(cluster *harness.Cluster, action func() error) (process.Usage, error) {
+	before, err := readUsage(cluster)
+	if err != nil {
+		return process.Usage{}, err
+	}
+	if err := action(); err != nil {
+		return process.Usage{}, err
+	}
+	usage, err := readUsage(cluster)
+	usage.CPUSeconds -= before.CPUSeconds
+	return usage, err
+}
+
+func readUsage(cluster *harness.Cluster) (process.Usage, error) {
+	var total process.Usage
+	for _, node := range cluster.Nodes {
+		usage, err := node.Process().ReadUsage()
+		if err != nil {
+			return process.Usage{}, fmt.Errorf("measure %s: %w", node, err)
+		}
+		total.CPUSeconds += usage.CPUSeconds
+		total.PeakResidentBytes = max(total.PeakResidentBytes, usage.PeakResidentBytes)
+	}
+	return total, nil
+}
+
+// pinClient restricts the calling process and cluster.Servers to a taskset(1) list of cores, unless that is empty.
+func pinClient(ctx context.Context, cluster *harness.Cluster, cpus string) error {
+	if cpus == "" {
+		return nil
+	}
+	pids := []int{os.Getpid()}
+	for _, server := range cluster.Servers {
+		pids = append(pids, server.Process().PID())
+	}
+	for _, pid := range pids {
+		command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus, strconv.Itoa(pid))
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%v: %w: %s", command, err, output)
+		}
+	}
+	runtime.SetDefaultGOMAXPROCS()
+	return nil
+}

@@ -1,0 +1,129 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/testkit/history"
+)
+
+const (
+	maxJitter          = 250 * time.Millisecond
+	maxBackoffExponent = 7
+)
+
+// submit sends one submission until it has a receipt or a final error, or until
+// RetryTimeout or ctx ends.
+func (r *run) submit(ctx context.Context, s *submission) {
+	policy := retryPolicy{endpoint: s.firstEndpoint, endpointCount: len(r.logs[0].Endpoints)}
+	var firstStart time.Duration
+	deadline := time.Since(r.start) + r.options.RetryTimeout
+	retries := r.options.Retries
+	if retries != nil {
+		defer retries.removeSubmission(s)
+	}
+	for {
+		timeout := r.options.AttemptTimeout
+		if policy.endpointCount == 1 {
+			timeout = max(timeout, deadline-time.Since(r.start))
+		}
+		event := r.sendAttempt(s, policy.endpoint, timeout)
+		firstStart = cmp.Or(firstStart, event.Start)
+		r.statistics.addAttempt(s, event)
+		if event.Receipt == nil && !event.IsFinalError() {
+			if retries != nil {
+				retries.recordFailure(s, attemptTimes{r.start.Add(firstStart), r.start.Add(event.Start)})
+			}
+			if delay := policy.planRetry(event); delay < deadline-event.End && wait.Sleep(ctx, delay) {
+				r.recordEvent(event)
+				continue
+			}
+		}
+		event.Last, event.Scheduled, event.FirstStart = true, s.scheduled, firstStart
+		r.recordEvent(event)
+		if event.Receipt != nil && r.options.ProbeRate > 0 && r.probeLimiter.Allow() {
+			r.background.Go(func() { r.probeAfterReceipt(ctx, s.leaf, event.Endpoint) })
+		}
+		r.statistics.addOutcome(s, event, r.start)
+		return
+	}
+}
+
+func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *history.Event {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	path := "ct/v1/add-chain"
+	if s.leaf.Precertificate {
+		path = "ct/v1/add-pre-chain"
+	}
+	request.SetRequestURI(history.JoinURL(r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path))
+	request.Header.SetMethod(http.MethodPost)
+	request.Header.SetContentType("application/json")
+	body := request.SwapBody(nil)
+	body = append(body[:0], `{"chain":["`...)
+	body = base64.StdEncoding.AppendEncode(body, s.leaf.DER)
+	request.SwapBody(append(body, r.issuers[s.leaf.Issuer].bodySuffix...))
+
+	event := &history.Event{
+		Kind: history.KindSubmission, Log: s.leaf.Log, Endpoint: endpoint,
+		Class: s.class, Key: s.leaf.Key, ChainDigest: s.leaf.ChainDigest,
+	}
+	if r.submitClient.roundTrip(event, request, response, timeout) {
+		var receipt history.Receipt
+		if json.Unmarshal(response.Body(), &receipt) == nil && len(receipt.Signature) > 0 {
+			event.Receipt = &receipt
+		} else {
+			event.Detail = truncateDetail(response.Body())
+		}
+	}
+	return event
+}
+
+// retryPolicy is that of the certificate-transparency-go client behind a load
+// balancer without health checks.
+type retryPolicy struct {
+	endpoint, endpointCount                    int
+	transportErrors, refusals, backoffExponent int
+}
+
+// planRetry selects the endpoint of the next attempt and returns the delay before it.
+func (policy *retryPolicy) planRetry(failed *history.Event) time.Duration {
+	if failed.Status == 0 {
+		policy.transportErrors++
+	} else {
+		policy.refusals++
+	}
+	// The first refusal is retried on the same endpoint, so that an endpoint's
+	// lost issuance does not depend on whether the next one has failed.
+	if failed.Status == 0 || policy.refusals > 1 {
+		policy.endpoint = (policy.endpoint + 1) % policy.endpointCount
+	}
+	// Backoff starts once all endpoints have failed, the first one twice: its
+	// connection may only have been stale.
+	if failed.Status == 0 && policy.transportErrors%(policy.endpointCount+1) != 0 {
+		return 0
+	}
+	jitter := rand.N(maxJitter)
+	if seconds, err := strconv.ParseUint(failed.RetryAfter, 10, 31); err == nil {
+		return time.Duration(seconds)*time.Second + jitter
+	}
+	if date, err := http.ParseTime(failed.RetryAfter); err == nil {
+		return max(time.Until(date), jitter)
+	}
+	if failed.Status == http.StatusRequestTimeout {
+		return jitter
+	}
+	delay := time.Second << policy.backoffExponent
+	policy.backoffExponent = min(policy.backoffExponent+1, maxBackoffExponent)
+	return delay + jitter
+}

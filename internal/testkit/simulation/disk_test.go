@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+const walDirectory = "/wal"
+
+var errDiskFault = errors.New("injected disk fault")
+
+// faultyFS tears a write or fails an fsync when the host's countdown expires.
+type faultyFS struct {
+	vfs.FS
+	host *host
+}
+
+type faultyFile struct {
+	vfs.File
+	host *host
+}
+
+func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	return faultyFile{file, f.host}, err
+}
+
+func (f faultyFile) isFaultDue() bool {
+	isDue := f.host.writesUntilFault == 1
+	f.host.writesUntilFault = max(0, f.host.writesUntilFault-1)
+	return isDue
+}
+
+func (f faultyFile) Write(data []byte) (int, error) {
+	if f.isFaultDue() {
+		return testutil.Must(f.File.Write(data[:f.host.world.random.IntN(len(data))])), errDiskFault
+	}
+	return f.File.Write(data)
+}
+
+func (f faultyFile) SyncData() error {
+	if f.isFaultDue() {
+		return errDiskFault
+	}
+	return f.File.SyncData()
+}
+
+// snapshotDisk returns what a power loss would leave.
+func (h *host) snapshotDisk() *vfs.MemFS { return h.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// restoreDisk stops the host and replaces its disk by a copy of snapshot.
+func (h *host) restoreDisk(snapshot *vfs.MemFS) {
+	h.crash()
+	h.disk = snapshot.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// flipBit damages one WAL file, also while the host is running.
+func (h *host) flipBit() {
+	directory := path.Join(walDirectory, string(shardName))
+	names, err := h.disk.List(directory)
+	if err != nil || len(names) == 0 {
+		return // The disk is empty.
+	}
+	slices.Sort(names)
+	if content := testutil.Must(h.disk.UnsafeGetFileDataBuffer(path.Join(directory, drawElement(h.world, names)))); len(content) > 0 {
+		content[h.world.random.IntN(len(content))] ^= 1 << h.world.random.IntN(8)
+	}
+}

@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// limits are small enough that a few dozen entries reach each of them.
+var limits = machine.Limits{
+	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, PipelineBytes: 100, UnpublishedBytes: 4000, RetainedBytes: 3000,
+	WindowKeys: 8, LoadedWindowKeys: 6,
+}
+
+// host is a machine with a disk. Clones share a name.
+type host struct {
+	world *world
+	name  topology.NodeName
+	disk  *vfs.MemFS
+	// wasCopied is what the marker will say at the next start.
+	wasCopied bool
+	// process is nil while the host is down.
+	process *process
+
+	pausedUntil time.Duration
+	clockOffset time.Duration
+	// responseDelay precedes the handling of each response, as on a host that is short of CPU time.
+	responseDelay time.Duration
+	isLockLeader  bool
+	// writesUntilFault counts down to a failed write or fsync; 0 is never.
+	writesUntilFault int
+	// usesClones directs this host's requests to a node's clone, if it has one.
+	usesClones bool
+	// staleLock replaces the lock for this host, as a rolled-back majority would.
+	staleLock     *lock
+	isLockBlocked bool
+	readCount     int
+}
+
+// process is one boot of a host, and its machine.Environment.
+type process struct {
+	*host
+	replicas *replica.Set
+	machine  *machine.Machine
+	// checkedSize is the published prefix that the checker has read.
+	checkedSize ct.TreeSize
+	// lastRead carries the write set from one checkpoint read to the next.
+	lastRead           protocol.CheckpointRead
+	pendingSubmitCount int
+}
+
+func (h *host) start() {
+	if h.process != nil || !slices.Contains(h.world.hosts, h) {
+		return
+	}
+	w, p := h.world, &process{host: h}
+	logger := slog.New(slog.DiscardHandler)
+	if *traceEvents {
+		logger = slog.New(slog.NewTextHandler(w, nil)).With("node", h.name)
+	}
+	var logs []*ct.Log
+	for _, signer := range w.signers {
+		logs = append(logs, signer.Log)
+	}
+	var err error
+	p.replicas, err = replica.Open(replica.Options{
+		Name: h.name, Logs: logs, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
+		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
+		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
+		Fail: func(error) { p.After(w.drawDuration(100*time.Millisecond), h.restart) },
+	})
+	if errors.Is(err, errDiskFault) {
+		h.start()
+		return
+	} else if err != nil {
+		w.failf("%s does not start: %v", h.name, err)
+		return
+	}
+	h.process, h.wasCopied = p, false
+	h.setState(topology.StateReady)
+	p.machine = machine.New(machine.Options{
+		Name: h.name, Signers: w.signers, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
+		FreezeTimes: w.freezeTimes, CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
+			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
+		},
+	})
+	w.tracef("%s starts with %d entries", h.name, h.getReplica().Head().Size)
+}
+
+func (h *host) crash() {
+	if p := h.process; p != nil {
+		h.process, h.pausedUntil = nil, 0
+		p.machine.Close()
+		h.world.schedule(10*time.Second, func() {
+			if !slices.ContainsFunc(h.world.hosts, func(other *host) bool { return other.name == h.name && other.process != nil }) {
+				h.setState(topology.StateDown)
+			}
+		})
+	}
+}
+
+func (h *host) setState(state topology.State) { h.world.nodes[h.name[0]-'A'].State = state }
+
+func (h *host) restart() {
+	h.crash()
+	h.start()
+}
+
+func (h *host) isRunning() bool                { return h.process != nil && h.pausedUntil <= h.world.elapsed }
+func (h *host) getReplica() *replica.Replica   { return h.process.replicas.Get(shardName) }
+func (h *host) getStatus() machine.ShardStatus { return h.process.machine.Status()[0] }
+
+func (p *process) Now() time.Time         { return p.world.now() }
+func (p *process) WallClock() time.Time   { return p.world.now().Add(p.clockOffset) }
+func (p *process) Random() uint64         { return p.world.random.Uint64() }
+func (p *process) Nodes() []topology.Node { return p.world.nodes }
+func (p *process) IsLockLeader() bool     { return p.isLockLeader }
+
+// After postpones callback past any pause, and drops it after a crash.
+func (p *process) After(delay time.Duration, callback func()) {
+	p.world.schedule(delay, func() {
+		switch {
+		case p.process != p:
+		case !p.isRunning():
+			p.After(p.pausedUntil-p.world.elapsed, callback)
+		default:
+			callback()
+		}
+	})
+}
+
+func (p *process) FetchEvidence(_ ct.ShardName, _ time.Duration, callback func(ct.TreeHead, error)) {
+	p.After(time.Millisecond, func() { callback(p.world.evidence, p.world.evidenceError) })
+}

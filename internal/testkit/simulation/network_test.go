@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+var (
+	errTimeout = errors.New("timeout")
+	errRefused = errors.New("connection refused")
+)
+
+type network struct {
+	// isBlocked is indexed by sender and receiver.
+	isBlocked map[[2]*host]bool
+	// faultRate is the probability of each of loss, a long delay, duplication and corruption.
+	faultRate float64
+	// intercept, if it returns true, takes over the delivery of a request.
+	intercept func(message) bool
+	// onResponse may inspect or change a response that is about to be sent.
+	onResponse func(message, *protocolpb.Response)
+}
+
+type message struct {
+	from, to *host
+	request  *protocolpb.Request
+	deliver  func()
+}
+
+// transmit runs deliver after a latency, or twice, or never.
+func (w *world) transmit(deliver func()) {
+	rate := w.network.faultRate
+	switch draw := w.random.Float64(); {
+	case draw < rate:
+	case draw < 2*rate:
+		w.schedule(w.drawDuration(4*time.Second), deliver)
+	case draw < 3*rate:
+		w.schedule(w.drawDuration(4*time.Second), deliver)
+		fallthrough
+	default:
+		w.schedule(50*time.Microsecond+w.drawDuration(4*time.Millisecond), deliver)
+	}
+}
+
+func (w *world) transmitBetween(from, to *host, deliver func()) {
+	if !w.network.isBlocked[[2]*host{from, to}] {
+		w.transmit(deliver)
+	}
+}
+
+// setPartition blocks or unblocks the traffic between h and others, both ways.
+func (w *world) setPartition(isBlocked bool, h *host, others ...*host) {
+	for _, other := range others {
+		if other != h {
+			w.network.isBlocked[[2]*host{h, other}], w.network.isBlocked[[2]*host{other, h}] = isBlocked, isBlocked
+		}
+	}
+}
+
+func (h *host) resolveName(name topology.NodeName) (resolved *host) {
+	for _, candidate := range h.world.hosts {
+		if candidate.name == name && (resolved == nil || h.usesClones) {
+			resolved = candidate
+		}
+	}
+	return resolved
+}
+
+// withTimeout returns a function that passes its first result to callback, unless
+// timeout has passed.
+func withTimeout[Value any](p *process, timeout time.Duration, callback func(Value, error)) func(Value, error) {
+	isDone := false
+	finish := func(value Value, err error) {
+		if !isDone {
+			isDone = true
+			p.After(p.responseDelay, func() { callback(value, err) })
+		}
+	}
+	var zero Value
+	p.world.schedule(timeout, func() { finish(zero, errTimeout) })
+	return finish
+}
+
+func (p *process) CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error)) {
+	w, finish := p.world, withTimeout(p, timeout, callback)
+	if checkpoint := request.GetPublish(); checkpoint != nil && request.Shard == string(shardName) {
+		w.checker.recordSignature(protocol.ParseCheckpoint(checkpoint).TreeHead)
+	}
+	if entries := request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 && w.drawChance(w.network.faultRate) {
+		request = proto.CloneOf(request)
+		request.GetAppend().Chunk.Entries[w.random.IntN(len(entries))] ^= 1
+	}
+	m := message{from: p.host, to: p.resolveName(member), request: request}
+	respond := func(response *protocolpb.Response, err error) {
+		w.transmitBetween(m.to, m.from, func() { finish(response, err) })
+	}
+	m.deliver = func() {
+		receiver := m.to.process
+		if receiver == nil {
+			respond(nil, errRefused)
+			return
+		}
+		receiver.After(0, func() {
+			response, err := receiver.replicas.Handle(request)
+			w.checker.checkReplica(receiver)
+			respond(response, err)
+			if err == nil && w.network.onResponse != nil {
+				w.network.onResponse(m, response)
+			}
+		})
+	}
+	if w.network.intercept == nil || !w.network.intercept(m) {
+		w.transmitBetween(m.from, m.to, m.deliver)
+	}
+}
+
+// QueryNodeStatus draws no random number, so that it does not change the schedule of a seed.
+func (p *process) QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(machine.NodeStatus, error)) {
+	w, to, finish := p.world, p.resolveName(node), withTimeout(p, timeout, callback)
+	w.schedule(time.Millisecond, func() {
+		if to.isRunning() && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
+			finish(to.process.machine.ReportNodeStatus(isReservation), nil)
+		}
+	})
+}
+
+func (p *process) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error)) {
+	w, to := p.world, p.resolveName(successor)
+	finish := withTimeout(p, timeout, func(_ struct{}, err error) { callback(err) })
+	w.transmitBetween(p.host, to, func() {
+		if to.isRunning() {
+			to.process.machine.TakeOver(shard, from, isPinned, func(err error) {
+				w.transmitBetween(to, p.host, func() { finish(struct{}{}, err) })
+			})
+		}
+	})
+}
