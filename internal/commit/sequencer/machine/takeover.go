@@ -110,20 +110,8 @@ func (t *term) substituteRecord() error {
 	switch {
 	case t.err != nil:
 		return t.err
-	case t.cause == CauseCreation && t.latestHead.IsCreated():
-		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
 	case t.cause == CauseCreation:
-		writeSet := t.selectWriteSet(nil)
-		t.probePeers(writeSet, func() bool { return writeSet.Count(t.machine.isReachable) == len(writeSet) })
-		if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
-			return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
-		}
-		// If the lock was rolled back, only a majority of a write set need know the shard.
-		if hostCount := topology.CountHosts(silent); hostCount >= writeSet.Majority() {
-			return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
-				"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
-		}
-		t.record.Head = t.newGenesisHead(writeSet)
+		return t.prepareGenesisRecord(silent)
 	case t.latestHead.IsCreated():
 		// The latest head may be uncommitted, so only its membership is kept.
 		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
