@@ -10,6 +10,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
+	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
 func newFaultsCommand(space *workspace) *cobra.Command {
@@ -36,6 +37,8 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 	shardCount := flags.Int("shards", 2, "number of shards, which share the load by Zipf's law")
 	roundsPerCluster := flags.Uint("rounds-per-cluster", 50, "rounds after which the history is verified and a new cluster starts, which bounds disk use")
 	externalEtcd := flags.Bool("external-etcd", false, "use three separate etcd processes as the lock")
+	sizes := load.DefaultOptions().SizeOptions
+	sizes.AddSizeFlags(flags)
 
 	runCluster := func(directory string, rounds []scenario.Round) error {
 		cluster, err := harness.Start(command.Context(), harness.Options{
@@ -46,7 +49,7 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 			return err
 		}
 		options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: harness.RecoveryTimeout, Progress: command.OutOrStdout()}
-		options.Load.Seed = *seed
+		options.Load.Seed, options.Load.SizeOptions = *seed, sizes
 		err = space.runAction(command, cluster, func(*harness.Cluster) error {
 			_, err := runScenario(command, cluster, options)
 			return err

@@ -66,7 +66,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	command.MarkFlagsMutuallyExclusive("rate", "connections")
 	command.MarkFlagsMutuallyExclusive("record", "no-record")
-	for _, name := range []string{"key-mix", "precertificate-share", "old-share"} {
+	for _, name := range []string{"key-mix", "precertificate-share", "old-share", "large-leaf-share", "leaf-padding", "new-issuer-share", "issuer-padding"} {
 		command.MarkFlagsMutuallyExclusive("corpus", name)
 	}
 	command.AddCommand(newLoadCreateCACommand(), newLoadCreateCorpusCommand())
@@ -79,6 +79,7 @@ func addLeafFlags(flags *pflag.FlagSet, options *load.Options) {
 	flags.StringVar(&options.KeyMix, "key-mix", options.KeyMix, "issuer keys: rsa2048, p256, p384 or mix")
 	flags.Float64Var(&options.PrecertificateShare, "precertificate-share", options.PrecertificateShare, "fraction of new leaves that are precertificates")
 	flags.Float64Var(&options.OldShare, "old-share", 0, "fraction of new leaves with a NotBefore 60 days ago")
+	options.AddSizeFlags(flags)
 }
 
 func runLoad(command *cobra.Command, options load.Options, reportFile string) error {

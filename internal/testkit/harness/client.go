@@ -3,15 +3,11 @@ package harness
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
-	"time"
-
-	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 // AddChainPath is relative to a shard's prefix.
@@ -55,15 +51,6 @@ func expectSuccess(response Response, err error) ([]byte, error) {
 // FetchBody sends a GET request and expects status 200.
 func (cluster *Cluster) FetchBody(ctx context.Context, url string) ([]byte, error) {
 	return expectSuccess(cluster.SendRequest(ctx, http.MethodGet, url, nil))
-}
-
-// IssueChain returns a new certificate for the shard, followed by its issuers.
-func (cluster *Cluster) IssueChain(shardIndex int) ([][]byte, error) {
-	issuer := cluster.authority.Issuers[testca.IssuerIndex(testca.P256, 0)]
-	options := testca.LeafOptions{NotBefore: time.Now(), NotAfter: cluster.Target.Logs[shardIndex].NotAfterLimit.Add(-time.Second)}
-	_, _ = rand.Read(options.Seed[:])
-	leaf, err := issuer.IssueLeaf(options)
-	return append([][]byte{leaf.DER}, issuer.Chain...), err
 }
 
 // EncodeChain returns the body of an add-chain request.

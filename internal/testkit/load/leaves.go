@@ -65,6 +65,8 @@ type leaf struct {
 	Class                 history.Class
 	Precertificate        bool
 	DER, Key, ChainDigest []byte
+	// Subordinate, if set, is the DER of an intermediate between the leaf and Issuer.
+	Subordinate []byte
 }
 
 // generateLeaves issues leaves in parallel until leafCount or the end of ctx.
@@ -113,16 +115,28 @@ func (r *run) issueLeaf(number int64, now time.Time) (*leaf, error) {
 	if notAfter.Before(notBefore) {
 		notBefore = notAfter.Add(-oldAge)
 	}
-	signer := &r.issuers[result.Issuer]
-	issued, err := signer.IssueLeaf(testca.LeafOptions{
+	options := testca.LeafOptions{
 		// now makes the leaves of two runs with one seed distinct.
 		Seed:      sha256.Sum256(fmt.Appendf(nil, "content %d %d %d", r.options.Seed, number, now.UnixNano())),
 		NotBefore: notBefore, NotAfter: notAfter, Precertificate: result.Precertificate,
-	})
+	}
+	if random.Float64() < r.options.LargeLeafShare {
+		options.PaddingBytes = r.options.LeafPaddingBytes
+	}
+	signer, fingerprints := r.issuers[result.Issuer].Issuer, r.issuers[result.Issuer].fingerprints
+	if random.Float64() < r.options.NewIssuerShare {
+		subordinate, err := signer.IssueSubordinate(options.Seed, r.options.IssuerPaddingBytes)
+		if err != nil {
+			return nil, err
+		}
+		result.Subordinate = subordinate.Chain[0]
+		signer, fingerprints = subordinate, append(history.Digest(result.Subordinate), fingerprints...)
+	}
+	issued, err := signer.IssueLeaf(options)
 	if err != nil {
 		return nil, err
 	}
 	result.DER = issued.DER
-	result.Key, result.ChainDigest = history.DigestEntry(issued.DER, issued.LoggedTBS, signer.KeyHash[:], signer.fingerprints)
+	result.Key, result.ChainDigest = history.DigestEntry(issued.DER, issued.LoggedTBS, signer.KeyHash[:], fingerprints)
 	return result, nil
 }

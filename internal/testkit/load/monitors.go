@@ -96,7 +96,11 @@ func (r *run) probeAfterReceipt(ctx context.Context, logged *leaf, endpoint int)
 	otherCount := max(len(r.logs[0].Endpoints)-1, 1)
 	probe := r.newReader(readerProbe, logged.Log, endpoint+1+number%otherCount)
 	if _, ok := probe.readTreeSize(ctx); ok && number%probesPerIssuerRead == 1 {
-		probe.readPath(ctx, history.KindIssuer, "issuer/"+hex.EncodeToString(r.issuers[logged.Issuer].fingerprints[:sha256.Size]))
+		fingerprint := r.issuers[logged.Issuer].fingerprints[:sha256.Size]
+		if logged.Subordinate != nil {
+			fingerprint = history.Digest(logged.Subordinate)
+		}
+		probe.readPath(ctx, history.KindIssuer, "issuer/"+hex.EncodeToString(fingerprint))
 	}
 }
 

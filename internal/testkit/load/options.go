@@ -40,10 +40,11 @@ type Options struct {
 	KeyMix string
 	// PrecertificateShare and OldShare are fractions of the new leaves.
 	PrecertificateShare, OldShare float64
+	SizeOptions
 	// DuplicateShare and InvalidShare are fractions of all submissions.
 	DuplicateShare, InvalidShare float64
 	// CorpusFile, if set, supplies the new leaves (see WriteCorpus), and with
-	// them KeyMix, PrecertificateShare and OldShare.
+	// them KeyMix, PrecertificateShare, OldShare and SizeOptions.
 	CorpusFile string
 
 	// TailingMonitors follow the end of a log, BulkMonitors download it
@@ -86,6 +87,7 @@ func DefaultOptions() Options {
 		Duration:            30 * time.Second,
 		KeyMix:              "mix",
 		PrecertificateShare: 0.7,
+		SizeOptions:         SizeOptions{LeafPaddingBytes: 60_000},
 		DuplicateShare:      0.05,
 		TailingMonitors:     2,
 		Pollers:             2,
@@ -133,6 +135,10 @@ func (options *Options) checkRanges() error {
 		{"duration in seconds", options.Duration.Seconds(), 0, week - 2*3600},
 		{"precertificate share", options.PrecertificateShare, 0, 1},
 		{"old share", options.OldShare, 0, 1},
+		{"large leaf share", options.LargeLeafShare, 0, 1},
+		{"leaf padding in bytes", float64(options.LeafPaddingBytes), 0, maxPaddingBytes},
+		{"new issuer share", options.NewIssuerShare, 0, 1},
+		{"issuer padding in bytes", float64(options.IssuerPaddingBytes), 0, maxPaddingBytes},
 		{"duplicate share", options.DuplicateShare, 0, 1},
 		{"invalid share", options.InvalidShare, 0, 1},
 		{"duplicate share plus invalid share", options.DuplicateShare + options.InvalidShare, 0, 1},

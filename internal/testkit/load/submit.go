@@ -72,6 +72,9 @@ func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *h
 	body := request.SwapBody(nil)
 	body = append(body[:0], `{"chain":["`...)
 	body = base64.StdEncoding.AppendEncode(body, s.leaf.DER)
+	if s.leaf.Subordinate != nil {
+		body = base64.StdEncoding.AppendEncode(append(body, `","`...), s.leaf.Subordinate)
+	}
 	request.SwapBody(append(body, r.issuers[s.leaf.Issuer].bodySuffix...))
 
 	event := &history.Event{

@@ -60,7 +60,7 @@ type workload struct {
 	random *rand.Rand
 	// recent is a ring of the latest leaves, pending ones included, and old is a
 	// uniform sample of all leafCount leaves.
-	recent    [recentPoolSize]*leaf
+	recent    []*leaf
 	old       []*leaf
 	leafCount int
 	starved   time.Duration
@@ -76,7 +76,9 @@ func (r *run) startWorkload(ctx context.Context, group *errgroup.Group) *workloa
 	w := &workload{
 		options:       &r.options,
 		endpointCount: len(r.logs[0].Endpoints),
-		leaves:        make(chan *leaf, min(max(lookahead, 64), maxLookahead)),
+		leaves:        make(chan *leaf, max(min(lookahead, r.options.scaleLeafCount(maxLookahead)), 64)),
+		recent:        make([]*leaf, r.options.scaleLeafCount(recentPoolSize)),
+		old:           make([]*leaf, 0, r.options.scaleLeafCount(oldPoolSize)),
 		random:        rand.New(rand.NewPCG(r.options.Seed, 1)),
 	}
 	if !r.options.hasSubmissions() {
@@ -143,11 +145,11 @@ func (w *workload) takeNewLeaf() *leaf {
 	if next == nil {
 		return nil
 	}
-	w.recent[w.leafCount%recentPoolSize] = next
+	w.recent[w.leafCount%len(w.recent)] = next
 	w.leafCount++
-	if len(w.old) < oldPoolSize {
+	if len(w.old) < cap(w.old) {
 		w.old = append(w.old, next)
-	} else if index := w.random.IntN(w.leafCount); index < oldPoolSize {
+	} else if index := w.random.IntN(w.leafCount); index < cap(w.old) {
 		w.old[index] = next
 	}
 	return next
@@ -157,8 +159,8 @@ func (w *workload) drawEarlierLeaf() *leaf {
 	if w.random.IntN(2) == 0 {
 		return w.old[drawZipf(w.random, len(w.old))]
 	}
-	age := drawZipf(w.random, min(w.leafCount, recentPoolSize))
-	return w.recent[(w.leafCount-1-age)%recentPoolSize]
+	age := drawZipf(w.random, min(w.leafCount, len(w.recent)))
+	return w.recent[(w.leafCount-1-age)%len(w.recent)]
 }
 
 // corruptLeaf mostly invalidates the signature, which is the most expensive fault

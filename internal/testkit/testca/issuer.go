@@ -16,14 +16,15 @@ import (
 // Issuer is an intermediate CA. It is safe for concurrent use.
 type Issuer struct {
 	KeyType KeyType
-	// Chain holds the DER of the intermediate, then of its root.
+	// Chain holds the DER of the intermediate, then of each issuer up to the root.
 	Chain [][]byte
 	// KeyHash is the issuer_key_hash of this issuer's precertificate entries.
 	KeyHash [sha256.Size]byte
 
-	signer   crypto.Signer
-	hash     crypto.Hash
-	template template
+	certificate *x509.Certificate
+	signer      crypto.Signer
+	hash        crypto.Hash
+	template    template
 }
 
 // LeafOptions determines a leaf: equal options give identical bytes.
@@ -32,6 +33,8 @@ type LeafOptions struct {
 	Seed                [32]byte
 	NotBefore, NotAfter time.Time
 	Precertificate      bool
+	// PaddingBytes, if positive, adds an extension with this many random bytes.
+	PaddingBytes int
 }
 
 // Leaf is an issued certificate or precertificate.
@@ -47,10 +50,6 @@ func readIssuer(path string, keyType KeyType) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := x509.ParseCertificate(pair.Certificate[0])
-	if err != nil {
-		return nil, err
-	}
 	signer, ok := pair.PrivateKey.(crypto.Signer)
 	if !ok {
 		return nil, fmt.Errorf("%s: key of type %T cannot sign", path, pair.PrivateKey)
@@ -58,13 +57,22 @@ func readIssuer(path string, keyType KeyType) (*Issuer, error) {
 	if key, isRSA := signer.(*rsa.PrivateKey); isRSA {
 		signer = newMultiPrimeSigner(key)
 	}
+	return newIssuer(pair.Certificate, signer, keyType)
+}
+
+func newIssuer(chain [][]byte, signer crypto.Signer, keyType KeyType) (*Issuer, error) {
+	certificate, err := x509.ParseCertificate(chain[0])
+	if err != nil {
+		return nil, err
+	}
 	issuer := &Issuer{
-		KeyType:  keyType,
-		Chain:    pair.Certificate,
-		KeyHash:  sha256.Sum256(certificate.RawSubjectPublicKeyInfo),
-		signer:   signer,
-		hash:     crypto.SHA256,
-		template: newTemplate(certificate, keyType),
+		KeyType:     keyType,
+		Chain:       chain,
+		certificate: certificate,
+		KeyHash:     sha256.Sum256(certificate.RawSubjectPublicKeyInfo),
+		signer:      signer,
+		hash:        crypto.SHA256,
+		template:    newTemplate(certificate, keyType),
 	}
 	if keyType == P384 {
 		issuer.hash = crypto.SHA384

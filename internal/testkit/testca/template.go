@@ -32,6 +32,9 @@ var (
 	oidSCTList        = encodeOID(1, 3, 6, 1, 4, 1, 11129, 2, 4, 2)
 	poisonExtension   = encodeCriticalExtension(encodeOID(1, 3, 6, 1, 4, 1, 11129, 2, 4, 3), derNull)
 
+	// oidPadding is in the arc that is reserved for examples.
+	oidPadding = []int{2, 999, 1}
+
 	hostPrefixes = []string{"", "www.", "mail.", "api.", "shop.", "cdn.", "staging."}
 )
 
@@ -90,8 +93,12 @@ func (t template) buildTBS(random *rand.Rand, options LeafOptions) (tbs, loggedT
 	}
 	keyID := encodeExtension(oidSubjectKeyID, encodeDER(asn1.OCTET_STRING, drawBytes(random, 20)))
 	altNames := encodeExtension(oidSubjectAltName, encodeSequence(names))
+	var padding []byte
+	if options.PaddingBytes > 0 {
+		padding = encodeExtension(encodeOID(oidPadding...), drawBytes(random, options.PaddingBytes))
+	}
 	encodeTBS := func(lastExtension []byte) []byte {
-		extensions := encodeSequence(t.extensions, keyID, altNames, lastExtension)
+		extensions := encodeSequence(t.extensions, keyID, altNames, padding, lastExtension)
 		return encodeSequence(fields, encodeDER(asn1.Tag(3).ContextSpecific().Constructed(), extensions))
 	}
 	if options.Precertificate {

@@ -125,7 +125,7 @@ func createHierarchy(directory string, keyType KeyType) ([]byte, error) {
 			}
 			template := newCATemplate(fmt.Sprintf("Load Test Issuer %s %d", keyType, rank+1))
 			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-			template.MaxPathLenZero = true
+			template.MaxPathLen = 1 // for IssueSubordinate
 			issuerDER, err := x509.CreateCertificate(rand.Reader, template, root, key.Public(), rootKey)
 			if err != nil {
 				return err

@@ -98,7 +98,7 @@ func (log *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (log *Log) addChain(request *http.Request) ([]byte, error) {
 	var body ct.AddChainRequest
-	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || len(body.Chain) != 2 {
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil || len(body.Chain) < 2 {
 		return nil, errors.New("expected a leaf and an intermediate")
 	}
 	certificates, err := x509.ParseCertificates(slices.Concat(body.Chain...))
@@ -116,7 +116,7 @@ func (log *Log) addChain(request *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	issuers := [][]byte{body.Chain[1], log.roots[string(certificates[1].RawIssuer)]}
+	issuers := append(body.Chain[1:], log.roots[string(certificates[len(certificates)-1].RawIssuer)])
 	if log.OmitRoot {
 		issuers = issuers[:1]
 	}
