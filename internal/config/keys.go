@@ -65,12 +65,13 @@ func ReadPrivateKey(path string) (*ecdsa.PrivateKey, error) { return readKey[*ec
 // ReadPublicKey reads a log's public key from a PEM file.
 func ReadPublicKey(path string) (*ecdsa.PublicKey, error) { return readKey[*ecdsa.PublicKey](path) }
 
-// readKey returns the first key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
+// readKey returns the only key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
 func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error) {
 	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
+	var keys []Key
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		var parsed any
 		switch block.Type {
@@ -87,10 +88,18 @@ func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error)
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		key, ok := parsed.(Key)
-		if !ok {
+		if ok {
+			keys = append(keys, key)
+		} else if len(keys) == 0 {
 			return nil, fmt.Errorf("%s holds a %T, expected a %T", path, parsed, key)
 		}
-		return key, nil
 	}
-	return nil, fmt.Errorf("%s holds no unencrypted PEM key", path)
+	switch len(keys) {
+	case 0:
+		return nil, fmt.Errorf("%s holds no unencrypted PEM key", path)
+	case 1:
+		return keys[0], nil
+	default:
+		return nil, fmt.Errorf("%s holds %d keys, expected one", path, len(keys))
+	}
 }

@@ -3,7 +3,6 @@ package roots
 import (
 	"bytes"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -22,12 +21,12 @@ const (
 	algorithmOIDPrefix = "\x2a\x86\x48"
 )
 
-// Files lists the paths of PEM files. Text between blocks is ignored.
+// Files lists the paths of PEM files. Descriptive text between blocks is ignored.
 type Files struct {
 	// Roots hold at least one CERTIFICATE block each.
 	Roots []string
-	// BlockedKeys hold at least one PUBLIC KEY or CERTIFICATE block each. A chain
-	// that contains one of these keys is rejected.
+	// BlockedKeys hold at least one key each: a PUBLIC KEY block, a CERTIFICATE block, or
+	// a line with a key's hash. A chain that contains one of these keys is rejected.
 	BlockedKeys []string
 }
 
@@ -44,7 +43,7 @@ func (f Files) read() (certificates [][]byte, blockedKeys []certificate.KeyHash,
 	if certificates, err = readPEMFiles(f.Roots, parseRootBlock); err != nil {
 		return nil, nil, fmt.Errorf("read roots: %w", err)
 	}
-	if blockedKeys, err = readPEMFiles(f.BlockedKeys, parseBlockedKeyBlock); err != nil {
+	if blockedKeys, err = readFiles(f.BlockedKeys, parseBlockedKeys); err != nil {
 		return nil, nil, fmt.Errorf("read blocked keys: %w", err)
 	}
 	return certificates, blockedKeys, nil
@@ -58,29 +57,18 @@ func parseRootBlock(blockType string, der []byte) ([]byte, error) {
 	return der, err
 }
 
-func parseBlockedKeyBlock(blockType string, der []byte) (certificate.KeyHash, error) {
-	switch blockType {
-	case blockPublicKey:
-		_, err := x509.ParsePKIXPublicKey(der)
-		return sha256.Sum256(der), err
-	case blockCertificate:
-		parsed, err := certificate.Parse(der)
-		if err != nil {
-			return certificate.KeyHash{}, err
-		}
-		return parsed.HashKey(), nil
-	}
-	return certificate.KeyHash{}, fmt.Errorf("PEM block is %q, expected %q or %q", blockType, blockPublicKey, blockCertificate)
+func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
+	return readFiles(paths, func(content []byte) ([]T, error) { return parsePEM(content, parseBlock) })
 }
 
-func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
+func readFiles[T any](paths []string, parseFile func(content []byte) ([]T, error)) ([]T, error) {
 	var values []T
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		parsed, err := parsePEM(content, parseBlock)
+		parsed, err := parseFile(content)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -93,12 +81,16 @@ func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der [
 // which encoding/pem would skip silently.
 var pemPattern = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END [A-Z0-9 ]+-----|---(?:BEGIN|END)`)
 
+var errNoBlock = errors.New(`no PEM block found, expected a line such as "-----BEGIN CERTIFICATE-----"`)
+
+// decodeASCII deletes NUL bytes. That decodes ASCII text in UTF-16, also where only a part of the file has that encoding.
+func decodeASCII(content []byte) []byte { return bytes.ReplaceAll(content, []byte{0}, nil) }
+
 func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
 	if before, _, hasDER := bytes.Cut(content, []byte(algorithmOIDPrefix)); hasDER {
 		return nil, fmt.Errorf("line %d: binary DER content, expected PEM; convert a certificate with `openssl x509 -inform der`", 1+bytes.Count(before, []byte("\n")))
 	}
-	// PEM is ASCII, so deleting NUL bytes decodes UTF-16, also where only a part of the file has that encoding.
-	text := bytes.ReplaceAll(content, []byte{0}, nil)
+	text := decodeASCII(content)
 	var values []T
 	for _, match := range pemPattern.FindAllSubmatchIndex(text, -1) {
 		addLine := func(err error) error {
@@ -119,7 +111,7 @@ func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byt
 		values = append(values, value)
 	}
 	if len(values) == 0 {
-		return nil, errors.New(`no PEM block found, expected a line such as "-----BEGIN CERTIFICATE-----"`)
+		return nil, errNoBlock
 	}
 	return values, nil
 }
