@@ -116,7 +116,7 @@ func (log *Log) addChain(request *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	issuers := append(body.Chain[1:], log.roots[string(certificates[len(certificates)-1].RawIssuer)])
+	issuers := append(slices.Clone(body.Chain[1:]), log.roots[string(certificates[len(certificates)-1].RawIssuer)])
 	if log.OmitRoot {
 		issuers = issuers[:1]
 	}
