@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/pem"
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 
 	ctgo "github.com/google/certificate-transparency-go"
@@ -14,13 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-const chainDirectory = "../../shared/testdata/chains"
-
 func readCertificates(t *testing.T, name string) []ctgo.ASN1Cert {
-	content, err := os.ReadFile(filepath.Join(chainDirectory, name))
-	require.NoError(t, err)
+	content := testutil.ReadRealFile(t, "chains/"+name)
 	var certificates []ctgo.ASN1Cert
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		certificates = append(certificates, ctgo.ASN1Cert{Data: block.Bytes})
@@ -29,10 +25,7 @@ func readCertificates(t *testing.T, name string) []ctgo.ASN1Cert {
 }
 
 func TestReferenceClientLogsRealChains(t *testing.T) {
-	if _, err := os.Stat(chainDirectory); err != nil {
-		t.Skipf("real chains are unavailable: %v", err)
-	}
-	cluster, _ := startDev(t, "--first-shard", "2024h1", "--shards", "4", "--roots", filepath.Join(chainDirectory, "roots.pem"))
+	cluster, _ := startDev(t, "--first-shard", "2024h1", "--shards", "4", "--roots", testutil.GetRealPath(t, "chains/roots.pem"))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.RecoveryTimeout)
 	defer cancel()
 	submissions := []struct {

@@ -49,7 +49,7 @@ func TestStaticResources(t *testing.T) {
 
 func TestNamesTilesEqualRealOnes(t *testing.T) {
 	f := newFixture(t)
-	dataTile, expected := readRealData(t, "navigli2025h2/tile/data/000"), string(readRealData(t, "navigli2025h2/tile/names/000"))
+	dataTile, expected := testutil.ReadRealFile(t, "navigli2025h2/tile/data/000"), string(testutil.ReadRealFile(t, "navigli2025h2/tile/names/000"))
 	f.AppendLeaves(testutil.Must(ct.ParseLeaves(dataTile)), nil)
 	f.ModifyTile = func(_ ct.Tile, content []byte) { copy(content, dataTile) } // Restores the timestamps.
 	firstLine, _, _ := strings.Cut(expected, "\n")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/x509"
 	"encoding/pem"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -21,16 +20,6 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testca"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
-
-const realDataDirectory = "../../../../shared/testdata/"
-
-func readRealData(t testing.TB, path string) []byte {
-	content, err := os.ReadFile(realDataDirectory + path)
-	if err != nil {
-		t.Skipf("real test data is absent: %v", err)
-	}
-	return content
-}
 
 // newLogClient returns a client that verifies the signature of every SCT and STH.
 func (f *fixture) newLogClient() *client.LogClient {
@@ -53,16 +42,16 @@ func (f *fixture) submitWithClient(certificates [][]byte, isPrecertificate bool)
 }
 
 func TestClientSubmitsRealChainsAfterRootReload(t *testing.T) {
-	readRealData(t, "chains/roots.pem")
+	testutil.ReadRealFile(t, "chains/roots.pem")
 	f := newFixture(t)
 	rootsBefore := testutil.Must(f.newLogClient().GetAcceptedRoots(t.Context()))
-	f.roots.Replace(testutil.Must(roots.Load(roots.Files{Roots: []string{realDataDirectory + "chains/roots.pem"}})))
+	f.roots.Replace(testutil.Must(roots.Load(roots.Files{Roots: []string{testutil.GetRealPath(t, "chains/roots.pem")}})))
 	if rootsAfter := testutil.Must(f.newLogClient().GetAcceptedRoots(t.Context())); len(rootsBefore) != 1 || len(rootsAfter) != 2 {
 		t.Errorf("%d roots, then %d; expected 1, then 2", len(rootsBefore), len(rootsAfter))
 	}
 	for _, name := range []string{"lets-encrypt-precertificate", "lets-encrypt-certificate", "google-trust-services-certificate"} {
 		var certificates [][]byte
-		for block, rest := pem.Decode(readRealData(t, "chains/"+name+".pem")); block != nil; block, rest = pem.Decode(rest) {
+		for block, rest := pem.Decode(testutil.ReadRealFile(t, "chains/"+name+".pem")); block != nil; block, rest = pem.Decode(rest) {
 			certificates = append(certificates, block.Bytes)
 		}
 		f.submitWithClient(certificates, name == "lets-encrypt-precertificate")

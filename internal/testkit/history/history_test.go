@@ -2,25 +2,19 @@ package history
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestRealDataTileMatchesHashTile(t *testing.T) {
-	const directory = "../../../../shared/testdata/navigli2025h2/tile/"
-	data, dataErr := os.ReadFile(directory + "data/001")
-	hashes, hashErr := os.ReadFile(directory + "0/001")
-	if errors.Is(dataErr, fs.ErrNotExist) {
-		t.Skip("real test data is absent")
-	}
+	data, hashes := testutil.ReadRealFile(t, "navigli2025h2/tile/data/001"), testutil.ReadRealFile(t, "navigli2025h2/tile/0/001")
 	entries, err := parseDataTile(data, TileWidth)
-	if err = errors.Join(dataErr, hashErr, err); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	for i, entry := range entries {

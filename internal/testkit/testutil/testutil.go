@@ -4,7 +4,6 @@ package testutil
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -29,15 +28,26 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 }
 
 // GetRealPath returns the path of name in ../shared/testdata beside the
-// repository. It skips the test if that directory is absent.
+// repository. If that directory is absent, it skips the test, or fails it with CI=true.
 func GetRealPath(t testing.TB, name string) string {
 	t.Helper()
-	_, source, _, _ := runtime.Caller(0)
-	directory := filepath.Join(filepath.Dir(source), "../../../../shared/testdata")
-	if _, err := os.Stat(directory); err != nil {
+	directory := filepath.Join(findModuleDirectory(t), "../shared/testdata")
+	if _, err := os.Stat(directory); err != nil && os.Getenv("CI") == "true" {
+		t.Fatalf("real test data is required with CI=true: %v", err)
+	} else if err != nil {
 		t.Skipf("real test data is absent: %v", err)
 	}
 	return filepath.Join(directory, name)
+}
+
+func findModuleDirectory(t testing.TB) string {
+	for directory := Must(os.Getwd()); ; directory = filepath.Dir(directory) {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil {
+			return directory
+		} else if directory == filepath.Dir(directory) {
+			t.Fatal("no parent of the working directory has go.mod")
+		}
+	}
 }
 
 // ReadRealFile reads the file at GetRealPath.

@@ -10,14 +10,13 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// ReadRealTiles returns uncompressed data tiles of a production log, or skips
-// the test if they are absent.
+// ReadRealTiles returns uncompressed data tiles of a production log; see testutil.GetRealPath.
 func ReadRealTiles(t testing.TB) [][]byte {
 	t.Helper()
 	pattern := testutil.GetRealPath(t, "*/tile/data/*")
 	paths, _ := filepath.Glob(pattern)
 	if len(paths) == 0 {
-		t.Skipf("no real data tiles match %s", pattern)
+		t.Fatalf("no real data tiles match %s", pattern)
 	}
 	tiles := make([][]byte, len(paths))
 	for i, path := range paths {
