@@ -34,6 +34,7 @@ type Node struct {
 // Shared holds the settings that are the same on every node. A cluster file has
 // them at its top level too. ListPaths must name each field that is a file path.
 type Shared struct {
+	Revision     Revision     `json:"revision,omitempty"`
 	ExternalLock ExternalLock `json:"external_lock,omitzero"`
 	// WriteSetSize is 2f+1, where f is the number of host failures to tolerate.
 	WriteSetSize int `json:"write_set_size"`
@@ -50,6 +51,9 @@ type Shared struct {
 	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
 	Metadata        Metadata        `json:"metadata,omitzero"`
 }
+
+// Revision orders versions of a cluster's configuration.
+type Revision uint64
 
 // PublicTLS makes the public listener speak HTTPS, with either the files or ACME.
 type PublicTLS struct {

@@ -24,7 +24,6 @@ import (
 	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/public"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -148,6 +147,7 @@ func (n *node) openReplicas(c *components) error {
 		Logs:      n.keys.Logs,
 		FS:        wal.MeasureSyncs(n.options.FS, n.metrics),
 		Directory: n.joinDataPath(walDirectory),
+		Settings:  n.listSettings(),
 		WasCopied: wasCopied,
 		WallClock: n.options.Now,
 		Fail:      n.reportDiskFault,
@@ -176,8 +176,7 @@ func (n *node) openWriteSets(c *components) error {
 		c.sequencer = sequencer.NewService(sequencer.Options{
 			Name:           n.config.Name,
 			Signers:        n.keys.Signers,
-			WriteSetSize:   n.config.WriteSetSize,
-			FreezeTimes:    n.listFreezeTimes(),
+			Settings:       n.listSettings(),
 			Lock:           c.lock.WithHedging(),
 			Transport:      transport,
 			Nodes:          c.registry.ListJoinedNodes,
@@ -314,6 +313,7 @@ func (n *node) openPublicAPI(c *components) error {
 				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,
 			}),
 			DescribeShard: c.writeSets.Describe,
+			GetSettings:   c.writeSets.GetSettings,
 			Tiles:         c.tiles,
 			Clients:       clients,
 			Congestion:    &c.congestion,
@@ -325,15 +325,10 @@ func (n *node) openPublicAPI(c *components) error {
 	return nil
 }
 
-func (n *node) listSubmitShards() []submit.Shard {
-	var shards []submit.Shard
-	for i, shard := range n.config.Shards {
-		shards = append(shards, submit.Shard{Signer: n.keys.Signers[i], Policy: chain.Policy{
-			NotAfterStart:     shard.NotAfterStart,
-			NotAfterEnd:       shard.NotAfterLimit,
-			RejectExpired:     shard.RejectExpired,
-			RequireServerAuth: shard.RequireServerAuth,
-		}})
+func (n *node) listSubmitShards() (shards []submit.Shard) {
+	settings := n.listSettings()
+	for _, signer := range n.keys.Signers {
+		shards = append(shards, submit.Shard{Signer: signer, Settings: settings[signer.Name]})
 	}
 	return shards
 }

@@ -41,16 +41,6 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	return description
 }
 
-func (n *node) listFreezeTimes() map[ct.ShardName]ct.Timestamp {
-	times := map[ct.ShardName]ct.Timestamp{}
-	for _, shard := range n.config.Shards {
-		if !shard.FreezeAt.IsZero() {
-			times[shard.Name] = ct.NewTimestamp(shard.FreezeAt)
-		}
-	}
-	return times
-}
-
 func (n *node) getTombstonePath(logID ct.LogID) string {
 	return filepath.Join(n.joinDataPath(tombstoneDirectory), fmt.Sprintf("%x", logID[:]))
 }

@@ -38,6 +38,7 @@ type Head struct {
 	CommittedSize ct.TreeSize
 	Membership    Membership
 	Lifecycle     Lifecycle
+	Settings      Settings
 	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
 	// the last head of Epoch that it had fsynced, or zero. It may be empty.
 	AcceptedTimestamps []ct.Timestamp
@@ -68,6 +69,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		},
 		Lifecycle:          Lifecycle(message.Lifecycle),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
+		Settings:           parseSettings(message.Settings),
 		Encoded:            encoded,
 	}, nil
 }
@@ -78,7 +80,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
-		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps),
+		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 	})
 	return h
 }

@@ -31,6 +31,8 @@ type Report struct {
 	Bindings       Bindings
 	// Checkpoint is the newest published to the member. It is not yet verified.
 	Checkpoint ct.Checkpoint
+	// ProposedSettings are those of the member's configuration file. Only a poll reports them.
+	ProposedSettings Settings
 }
 
 // ParseReport decodes the report at index in a response from member.
@@ -48,6 +50,7 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		Recovered: message.Recovered, Suspect: message.Suspect, Readable: message.Readable,
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
 		ComplaintCount: int(message.ComplaintCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
+		ProposedSettings: parseSettings(message.ProposedSettings),
 	}, nil
 }
 

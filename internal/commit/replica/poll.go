@@ -34,6 +34,7 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 		}
 		report := current.encodeProgress(s.options.MonotonicClock())
 		report.ComplaintCount = uint32(complaintCount)
+		report.ProposedSettings = s.options.Settings[ct.ShardName(shard.Name)].Encode()
 		reports = append(reports, report)
 	}
 	return reports

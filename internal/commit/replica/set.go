@@ -26,7 +26,9 @@ const maxConcurrentReplays = 4
 type Options struct {
 	Name topology.NodeName
 	Logs []*ct.Log
-	FS   vfs.FS
+	// Settings are what this node proposes for each shard.
+	Settings map[ct.ShardName]protocol.Settings
+	FS       vfs.FS
 	// Directory receives one subdirectory per shard.
 	Directory string
 	// WasCopied says that Directory was restored from a copy. Each WAL retains

@@ -13,6 +13,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -31,13 +32,12 @@ type Lock interface {
 type Options struct {
 	Name topology.NodeName
 	// Signers lists the shards, in the same order on every node.
-	Signers      []*ct.Signer
-	WriteSetSize int
-	Lock         Lock
-	Transport    writeset.Transport
-	Nodes        func() []topology.Node
-	WallClock    func() time.Time
-	FreezeTimes  map[ct.ShardName]ct.Timestamp
+	Signers   []*ct.Signer
+	Settings  map[ct.ShardName]protocol.Settings
+	Lock      Lock
+	Transport writeset.Transport
+	Nodes     func() []topology.Node
+	WallClock func() time.Time
 	// IsLockLeader may be nil.
 	IsLockLeader func() bool
 	// FetchEvidence returns the newest verified tree head known outside the
@@ -65,7 +65,7 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, metrics: newMetrics(options), events: make(chan func(), 256)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
-		Name: options.Name, Signers: options.Signers, WriteSetSize: options.WriteSetSize, FreezeTimes: options.FreezeTimes,
+		Name: options.Name, Signers: options.Signers, Settings: options.Settings,
 		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
 	})
 	return s

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -57,7 +59,8 @@ type shard struct {
 	// sampleSeed is the same for all shards of a client.
 	sampleSeed maphash.Seed
 	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
-	dataTileDelay hedge.DelayEstimator
+	dataTileDelay   hedge.DelayEstimator
+	settingsRefresh rate.Sometimes
 
 	mutex sync.Mutex
 	// last is the most recent query that has finished.
@@ -72,7 +75,7 @@ func NewClient(options Options) *Client {
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, compressor: newTileCompressor()}
 	sampleSeed := maphash.MakeSeed()
 	for _, log := range options.Logs {
-		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed}
+		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed, settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval}}
 		if replicas := options.Transport.Replicas; replicas != nil {
 			s.local = replicas.Get(log.Name)
 		}

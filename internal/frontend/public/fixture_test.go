@@ -19,11 +19,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
@@ -163,8 +163,9 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
 	congestion := new(admission.Congestion)
 	f.submit = submit.NewHandler(submit.Options{
-		Shards: []submit.Shard{{Signer: f.Signer, Policy: chain.Policy{NotAfterEnd: time.Now().AddDate(1, 0, 0)}}},
-		Roots:  f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
+		Shards:      []submit.Shard{{Signer: f.Signer}},
+		GetSettings: getSettings,
+		Roots:       f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
 		Congestion: congestion, DescribeShard: f.describeShard,
 	})
 	f.server = NewServer(refusals)
@@ -272,4 +273,8 @@ func (f *fixture) sendRaw(text string) net.Conn {
 	f.test.Cleanup(func() { connection.Close() })
 	testutil.Must(io.WriteString(connection, text))
 	return connection
+}
+
+func getSettings(context.Context, ct.ShardName) (protocol.Settings, error) {
+	return protocol.Settings{WriteSetSize: 3, NotAfterLimit: protocol.UnixSeconds(time.Now().AddDate(1, 0, 0).Unix())}, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -52,7 +53,8 @@ type Sequencer interface {
 // Shard is one shard's key and acceptance policy.
 type Shard struct {
 	Signer *ct.Signer
-	Policy chain.Policy
+	// Settings apply until the shard has replicated ones.
+	Settings protocol.Settings
 }
 
 // Options configures a Handler.
@@ -63,8 +65,10 @@ type Options struct {
 	Sequencer Sequencer
 	// DescribeShard queries a majority of a write set.
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
-	Tiles         *tiles.Reader
-	Clients       admission.Identifier
+	// GetSettings returns a shard's replicated settings, normally without I/O.
+	GetSettings func(context.Context, ct.ShardName) (protocol.Settings, error)
+	Tiles       *tiles.Reader
+	Clients     admission.Identifier
 	// Congestion receives the latencies of new entries.
 	Congestion *admission.Congestion
 	Refusals   *refusal.Writer
@@ -85,6 +89,7 @@ type Handler struct {
 
 	prober        *tiles.Prober
 	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	getSettings   func(context.Context, ct.ShardName) (protocol.Settings, error)
 
 	memory     *admission.Memory
 	processors *processorQueue
@@ -106,17 +111,18 @@ type shardState struct {
 // NewHandler registers the handler's metrics.
 func NewHandler(options Options) *Handler {
 	h := &Handler{
-		shards:     map[ct.ShardName]*shardState{},
-		roots:      options.Roots,
-		validator:  chain.NewValidator(chain.Options{Roots: options.Roots}),
-		index:      options.Index,
-		sequencer:  options.Sequencer,
-		tiles:      options.Tiles,
-		clients:    options.Clients,
-		refusals:   options.Refusals,
-		memory:     admission.NewMemory(memoryBytes),
-		congestion: options.Congestion,
-		processors: newProcessorQueue(),
+		shards:      map[ct.ShardName]*shardState{},
+		roots:       options.Roots,
+		validator:   chain.NewValidator(chain.Options{Roots: options.Roots}),
+		index:       options.Index,
+		sequencer:   options.Sequencer,
+		tiles:       options.Tiles,
+		clients:     options.Clients,
+		refusals:    options.Refusals,
+		memory:      admission.NewMemory(memoryBytes),
+		congestion:  options.Congestion,
+		processors:  newProcessorQueue(),
+		getSettings: options.GetSettings,
 	}
 	// The first collection after a burst shrinks the stack of every connection that is idle
 	// again, and delays commits by 100 ms or more. Left to the runtime, that would be a
@@ -176,7 +182,15 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	parsed, err := h.validator.Parse(certificates, isPrecertificate, shard.Policy)
+	// A disconnect does not cancel ctx, so that the reservation covers the entry for
+	// as long as a batch retains it.
+	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
+	defer cancel()
+	policy, err := h.getPolicy(ctx, shard)
+	if err != nil {
+		return err
+	}
+	parsed, err := h.validator.Parse(certificates, isPrecertificate, policy)
 	if err != nil {
 		return err
 	}
@@ -187,10 +201,6 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {
 		return err
 	}
-	// A disconnect does not cancel ctx, so that the reservation covers the entry for
-	// as long as a batch retains it.
-	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
-	defer cancel()
 	receipt, err := pending.obtainReceipt(ctx)
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ type host struct {
 	disk  *vfs.MemFS
 	// wasCopied is what the marker will say at the next start.
 	wasCopied bool
+	// settings is the configuration file. The running process shares it.
+	settings map[ct.ShardName]protocol.Settings
 	// process is nil while the host is down.
 	process *process
 
@@ -67,13 +69,19 @@ func (h *host) start() {
 	if *traceEvents {
 		logger = slog.New(slog.NewTextHandler(w, nil)).With("node", h.name)
 	}
+	if h.settings == nil {
+		h.settings = map[ct.ShardName]protocol.Settings{}
+		for _, signer := range w.signers {
+			h.settings[signer.Name] = protocol.Settings{WriteSetSize: w.writeSetSize}
+		}
+	}
 	var logs []*ct.Log
 	for _, signer := range w.signers {
 		logs = append(logs, signer.Log)
 	}
 	var err error
 	p.replicas, err = replica.Open(replica.Options{
-		Name: h.name, Logs: logs, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
+		Name: h.name, Logs: logs, Settings: h.settings, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
 		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
 		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
 		Fail: func(error) { p.After(w.drawDuration(100*time.Millisecond), h.restart) },
@@ -88,8 +96,8 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
-		Name: h.name, Signers: w.signers, WriteSetSize: w.writeSetSize, Limits: limits, Environment: p, Logger: logger,
-		FreezeTimes: w.freezeTimes, CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
+		Name: h.name, Signers: w.signers, Settings: h.settings, Limits: limits, Environment: p, Logger: logger,
+		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},
 	})

@@ -10,14 +10,14 @@ import (
 
 func TestShardFreezesAtConfiguredTimeDespiteOneWrongClock(t *testing.T) {
 	w, a, _, _ := startSchedule(t, 3)
-	w.freezeTimes[shardName] = ct.NewTimestamp(w.now().Add(20 * time.Second))
+	configureHosts(protocol.Settings{WriteSetSize: 3, FreezeTime: ct.NewTimestamp(w.now().Add(20 * time.Second))}, w.hosts...)
 	a.clockOffset = 365 * 24 * time.Hour
 	w.runFor(10 * time.Second)
 	w.expect(w.obtainReceipts(3, 5*time.Second), "receipts before the freeze time")
 	w.runFor(12 * time.Second)
 	w.expect(!w.obtainReceipts(1, 2*time.Second), "no receipt after the freeze time")
 
-	clear(w.freezeTimes)
+	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts...)
 	w.findSequencer().crash()
 	w.expect(!w.obtainReceipts(1, 5*time.Second) && w.findSequencer() != nil, "the freeze to outlast its configuration")
 }

@@ -55,8 +55,6 @@ type world struct {
 	network network
 	lock    lock
 	checker checker
-	// freezeTimes is shared by every machine.
-	freezeTimes map[ct.ShardName]ct.Timestamp
 	// evidence and evidenceError answer FetchEvidence.
 	evidence      ct.TreeHead
 	evidenceError error
@@ -73,7 +71,6 @@ func newWorld(seed uint64, nodeCount, writeSetSize int, otherSigners ...*ct.Sign
 	}
 	w.takeoverTimes = map[machine.Cause][]time.Duration{}
 	w.checker = newChecker(w)
-	w.freezeTimes = map[ct.ShardName]ct.Timestamp{}
 	for i := range nodeCount {
 		name := string(rune('A' + i))
 		w.nodes = append(w.nodes, topology.Node{

@@ -157,7 +157,8 @@ type Head struct {
 	NextWriteSet  []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
 	Lifecycle     uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	// One for each element of write_set, or none.
-	AcceptedTimestamps []uint64 `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
+	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
+	Settings           *Settings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -262,6 +263,105 @@ func (x *Head) GetAcceptedTimestamps() []uint64 {
 	return nil
 }
 
+func (x *Head) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type Settings struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Revision          uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	WriteSetSize      uint32                 `protobuf:"varint,2,opt,name=write_set_size,json=writeSetSize,proto3" json:"write_set_size,omitempty"`
+	FreezeTime        uint64                 `protobuf:"varint,3,opt,name=freeze_time,json=freezeTime,proto3" json:"freeze_time,omitempty"`
+	NotAfterStart     int64                  `protobuf:"varint,4,opt,name=not_after_start,json=notAfterStart,proto3" json:"not_after_start,omitempty"`
+	NotAfterLimit     int64                  `protobuf:"varint,5,opt,name=not_after_limit,json=notAfterLimit,proto3" json:"not_after_limit,omitempty"`
+	RejectExpired     bool                   `protobuf:"varint,6,opt,name=reject_expired,json=rejectExpired,proto3" json:"reject_expired,omitempty"`
+	RequireServerAuth bool                   `protobuf:"varint,7,opt,name=require_server_auth,json=requireServerAuth,proto3" json:"require_server_auth,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Settings) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Settings) GetWriteSetSize() uint32 {
+	if x != nil {
+		return x.WriteSetSize
+	}
+	return 0
+}
+
+func (x *Settings) GetFreezeTime() uint64 {
+	if x != nil {
+		return x.FreezeTime
+	}
+	return 0
+}
+
+func (x *Settings) GetNotAfterStart() int64 {
+	if x != nil {
+		return x.NotAfterStart
+	}
+	return 0
+}
+
+func (x *Settings) GetNotAfterLimit() int64 {
+	if x != nil {
+		return x.NotAfterLimit
+	}
+	return 0
+}
+
+func (x *Settings) GetRejectExpired() bool {
+	if x != nil {
+		return x.RejectExpired
+	}
+	return false
+}
+
+func (x *Settings) GetRequireServerAuth() bool {
+	if x != nil {
+		return x.RequireServerAuth
+	}
+	return false
+}
+
 // LockRecord is stored as: version byte, this message, MAC.
 type LockRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +376,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +388,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +401,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockRecord) GetEpoch() *Epoch {
@@ -343,7 +443,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +455,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +468,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Binding) GetMember() string {
@@ -404,7 +504,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +516,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +529,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -471,7 +571,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +583,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +596,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Base) GetSegmentRoots() []byte {
@@ -529,7 +629,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +641,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +654,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chunk) GetBase() *Base {
@@ -612,7 +712,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +724,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +737,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetShard() string {
@@ -834,7 +934,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +946,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +959,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Poll) GetShards() []*Poll_Shard {
@@ -886,7 +986,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +998,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1011,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fence) GetEpoch() *Epoch {
@@ -943,7 +1043,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1055,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1068,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Append) GetEpoch() *Epoch {
@@ -1012,7 +1112,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1124,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1137,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1069,7 +1169,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1181,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1194,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 type ReadKeys struct {
@@ -1113,7 +1213,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1225,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1238,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1199,7 +1299,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1311,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1324,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1302,13 +1402,15 @@ type Report struct {
 	Bindings                []*Binding             `protobuf:"bytes,8,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	Checkpoint              *Checkpoint            `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	ComplaintCount          uint32                 `protobuf:"varint,10,opt,name=complaint_count,json=complaintCount,proto3" json:"complaint_count,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// For poll: the settings in the member's configuration file.
+	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1422,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1435,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -1406,6 +1508,13 @@ func (x *Report) GetComplaintCount() uint32 {
 	return 0
 }
 
+func (x *Report) GetProposedSettings() *Settings {
+	if x != nil {
+		return x.ProposedSettings
+	}
+	return nil
+}
+
 // WALRecord is the metadata of one WAL record; the chunk's entries follow it.
 // A record with a snapshot starts each file and replaces all earlier state.
 type WALRecord struct {
@@ -1422,7 +1531,7 @@ type WALRecord struct {
 
 func (x *WALRecord) Reset() {
 	*x = WALRecord{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1543,7 @@ func (x *WALRecord) String() string {
 func (*WALRecord) ProtoMessage() {}
 
 func (x *WALRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1556,7 @@ func (x *WALRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WALRecord.ProtoReflect.Descriptor instead.
 func (*WALRecord) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WALRecord) GetPromised() *Epoch {
@@ -1498,7 +1607,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1619,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1632,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetLogId() []byte {
@@ -1567,7 +1676,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1688,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1701,7 @@ func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll_Shard.ProtoReflect.Descriptor instead.
 func (*Poll_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Poll_Shard) GetName() string {
@@ -1627,7 +1736,7 @@ type Snapshot_Extent struct {
 
 func (x *Snapshot_Extent) Reset() {
 	*x = Snapshot_Extent{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1748,7 @@ func (x *Snapshot_Extent) String() string {
 func (*Snapshot_Extent) ProtoMessage() {}
 
 func (x *Snapshot_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1761,7 @@ func (x *Snapshot_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot_Extent.ProtoReflect.Descriptor instead.
 func (*Snapshot_Extent) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Snapshot_Extent) GetFile() uint64 {
@@ -1684,7 +1793,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05Epoch\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\"\xd3\x02\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"\x8e\x03\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1696,7 +1805,17 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0enext_write_set\x18\b \x03(\tR\fnextWriteSet\x12\x1c\n" +
 	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12/\n" +
 	"\x13accepted_timestamps\x18\n" +
-	" \x03(\x04R\x12acceptedTimestamps\"\xb9\x01\n" +
+	" \x03(\x04R\x12acceptedTimestamps\x129\n" +
+	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\"\x94\x02\n" +
+	"\bSettings\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
+	"\x0ewrite_set_size\x18\x02 \x01(\rR\fwriteSetSize\x12\x1f\n" +
+	"\vfreeze_time\x18\x03 \x01(\x04R\n" +
+	"freezeTime\x12&\n" +
+	"\x0fnot_after_start\x18\x04 \x01(\x03R\rnotAfterStart\x12&\n" +
+	"\x0fnot_after_limit\x18\x05 \x01(\x03R\rnotAfterLimit\x12%\n" +
+	"\x0ereject_expired\x18\x06 \x01(\bR\rrejectExpired\x12.\n" +
+	"\x13require_server_auth\x18\a \x01(\bR\x11requireServerAuth\"\xb9\x01\n" +
 	"\n" +
 	"LockRecord\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
@@ -1773,7 +1892,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x12\x17\n" +
-	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xaf\x03\n" +
+	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xfb\x03\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -1787,7 +1906,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"checkpoint\x18\t \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\n" +
 	"checkpoint\x12'\n" +
 	"\x0fcomplaint_count\x18\n" +
-	" \x01(\rR\x0ecomplaintCount\"\xeb\x01\n" +
+	" \x01(\rR\x0ecomplaintCount\x12J\n" +
+	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\"\xeb\x01\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -1826,66 +1946,69 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),            // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),           // 1: tilelog.protocol.v1.Epoch
 	(*Head)(nil),            // 2: tilelog.protocol.v1.Head
-	(*LockRecord)(nil),      // 3: tilelog.protocol.v1.LockRecord
-	(*Binding)(nil),         // 4: tilelog.protocol.v1.Binding
-	(*Checkpoint)(nil),      // 5: tilelog.protocol.v1.Checkpoint
-	(*Base)(nil),            // 6: tilelog.protocol.v1.Base
-	(*Chunk)(nil),           // 7: tilelog.protocol.v1.Chunk
-	(*Request)(nil),         // 8: tilelog.protocol.v1.Request
-	(*Poll)(nil),            // 9: tilelog.protocol.v1.Poll
-	(*Fence)(nil),           // 10: tilelog.protocol.v1.Fence
-	(*Append)(nil),          // 11: tilelog.protocol.v1.Append
-	(*ReadTail)(nil),        // 12: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),           // 13: tilelog.protocol.v1.Query
-	(*ReadKeys)(nil),        // 14: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),        // 15: tilelog.protocol.v1.Response
-	(*Report)(nil),          // 16: tilelog.protocol.v1.Report
-	(*WALRecord)(nil),       // 17: tilelog.protocol.v1.WALRecord
-	(*Snapshot)(nil),        // 18: tilelog.protocol.v1.Snapshot
-	(*Poll_Shard)(nil),      // 19: tilelog.protocol.v1.Poll.Shard
-	(*Snapshot_Extent)(nil), // 20: tilelog.protocol.v1.Snapshot.Extent
+	(*Settings)(nil),        // 3: tilelog.protocol.v1.Settings
+	(*LockRecord)(nil),      // 4: tilelog.protocol.v1.LockRecord
+	(*Binding)(nil),         // 5: tilelog.protocol.v1.Binding
+	(*Checkpoint)(nil),      // 6: tilelog.protocol.v1.Checkpoint
+	(*Base)(nil),            // 7: tilelog.protocol.v1.Base
+	(*Chunk)(nil),           // 8: tilelog.protocol.v1.Chunk
+	(*Request)(nil),         // 9: tilelog.protocol.v1.Request
+	(*Poll)(nil),            // 10: tilelog.protocol.v1.Poll
+	(*Fence)(nil),           // 11: tilelog.protocol.v1.Fence
+	(*Append)(nil),          // 12: tilelog.protocol.v1.Append
+	(*ReadTail)(nil),        // 13: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),           // 14: tilelog.protocol.v1.Query
+	(*ReadKeys)(nil),        // 15: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),        // 16: tilelog.protocol.v1.Response
+	(*Report)(nil),          // 17: tilelog.protocol.v1.Report
+	(*WALRecord)(nil),       // 18: tilelog.protocol.v1.WALRecord
+	(*Snapshot)(nil),        // 19: tilelog.protocol.v1.Snapshot
+	(*Poll_Shard)(nil),      // 20: tilelog.protocol.v1.Poll.Shard
+	(*Snapshot_Extent)(nil), // 21: tilelog.protocol.v1.Snapshot.Extent
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 1: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
-	5,  // 2: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
-	6,  // 3: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
-	9,  // 4: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	10, // 5: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	11, // 6: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	12, // 7: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	5,  // 8: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	13, // 9: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	14, // 10: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	19, // 11: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 12: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	4,  // 13: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 14: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 15: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	0,  // 16: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	16, // 17: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	7,  // 18: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	1,  // 19: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	4,  // 20: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	5,  // 21: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	1,  // 22: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 23: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
-	18, // 24: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
-	20, // 25: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Snapshot.Extent
-	1,  // 26: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 27: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 28: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	15, // 29: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 1: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 2: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 3: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	7,  // 4: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
+	10, // 5: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	11, // 6: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	12, // 7: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	13, // 8: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	6,  // 9: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
+	14, // 10: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	15, // 11: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	20, // 12: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 13: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	5,  // 14: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 15: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 16: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	0,  // 17: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	17, // 18: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	8,  // 19: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	1,  // 20: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	5,  // 21: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	6,  // 22: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	3,  // 23: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 24: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 25: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
+	19, // 26: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
+	21, // 27: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Snapshot.Extent
+	1,  // 28: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 29: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	9,  // 30: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	16, // 31: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	31, // [31:32] is the sub-list for method output_type
+	30, // [30:31] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -1893,7 +2016,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 	if File_internal_commit_protocol_protocolpb_protocol_proto != nil {
 		return
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8].OneofWrappers = []any{
 		(*Request_Poll)(nil),
 		(*Request_Fence)(nil),
 		(*Request_Append)(nil),
@@ -1911,7 +2034,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

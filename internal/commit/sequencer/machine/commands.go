@@ -97,15 +97,6 @@ func (s *shard) advanceLifecycle(lifecycle protocol.Lifecycle, done func(error))
 	s.enqueue(&request{lifecycle: lifecycle, done: func(_ []Result, err error) { done(err) }})
 }
 
-// freezeIfDue compares the configured time with a batch's timestamp, which one
-// wrong clock cannot advance.
-func (t *term) freezeIfDue(timestamp ct.Timestamp) {
-	if freezeTime, isSet := t.machine.FreezeTimes[t.signer.Name]; isSet && timestamp >= freezeTime && t.lifecycle == protocol.Active {
-		t.logger.Info("freezing the shard at its configured time", "tree_size", t.head.Size)
-		t.lifecycle = protocol.Frozen
-	}
-}
-
 // Move hands the shard over to successor and pins it there. It does not wait for the takeover.
 func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {

@@ -91,8 +91,10 @@ func (t *term) cutBatch() {
 		t.lifecycle = max(t.lifecycle, r.lifecycle)
 	}
 	b.entries, b.length = make([]byte, 0, entriesLength), b.length+entriesLength
-	timestamp := max(t.head.Timestamp+1, t.machine.readBoundedClock(t.head.Membership.Current))
-	t.freezeIfDue(timestamp)
+	t.refreshSettings()
+	now := t.refreshClock(t.head.Membership.Current)
+	t.freezeIfDue(now)
+	timestamp := max(t.head.Timestamp+1, now)
 	for _, r := range b.requests {
 		r.results = make([]Result, len(r.submissions))
 		for i, submission := range r.submissions {
@@ -108,6 +110,7 @@ func (t *term) cutBatch() {
 		CommittedSize: max(t.head.CommittedSize, t.record.Head.Size),
 		Membership:    membership,
 		Lifecycle:     t.lifecycle,
+		Settings:      t.head.Settings,
 
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 	}.Authenticate(t.signer)
@@ -127,7 +130,10 @@ func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[c
 	if t.lifecycle != protocol.Active || t.frontier.Size() == ct.MaxTreeSize {
 		return Result{Outcome: Frozen}
 	}
-	if len(t.head.Membership.Current) < min(2, t.machine.WriteSetSize) {
+	if t.isPastFreezeTime(timestamp) {
+		return Result{Outcome: Retry} // The freeze awaits clocks that agree.
+	}
+	if len(t.head.Membership.Current) < min(2, t.getSettings().WriteSetSize) {
 		return Result{Outcome: Retry} // An operator's recovery left a single copy.
 	}
 	result := Result{Outcome: Committed, Index: ct.LeafIndex(t.frontier.Size()), Timestamp: timestamp}

@@ -13,8 +13,8 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 	}
 	writeSet := t.selectWriteSet(nil)
 	t.probePeers(writeSet, func() bool { return writeSet.Count(t.machine.isReachable) == len(writeSet) })
-	if count := writeSet.Count(t.machine.isReachable); count < t.machine.WriteSetSize {
-		return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.machine.WriteSetSize, count)
+	if count := writeSet.Count(t.machine.isReachable); count < t.getSettings().WriteSetSize {
+		return fmt.Errorf("a new shard needs storage nodes on %d hosts, but %d answer", t.getSettings().WriteSetSize, count)
 	}
 	// If the lock was rolled back, only a majority of a write set need know the shard.
 	if hostCount := topology.CountHosts(silent); hostCount >= writeSet.Majority() {

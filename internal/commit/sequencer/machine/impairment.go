@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// maxClockOffset is far above the error of a poll, and far below the 15 minutes that S3 tolerates.
-	maxClockOffset = 10 * time.Second
-
 	// A node is starved if three quarters of its last delaySampleCount round trips exceed
 	// minStarvedDelay, and starvedDelayRatio times the Delay of a standby with at least half its load.
 	delaySampleCount  = 30

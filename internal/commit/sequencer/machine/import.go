@@ -95,7 +95,7 @@ func (t *term) finishDryRun() error {
 }
 
 func (t *term) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
-	if lead := timestamp.Time().Sub(t.machine.readBoundedClock(writeSet).Time()); lead > maxSourceClockLead {
+	if lead := timestamp.Time().Sub(t.refreshClock(writeSet).Time()); lead > maxSourceClockLead {
 		return fmt.Errorf("the source's last timestamp is %v ahead of the cluster's clocks", lead)
 	}
 	return nil

@@ -54,13 +54,11 @@ type Options struct {
 	Name topology.NodeName
 	// Signers lists the shards, in the same order on every node.
 	Signers []*ct.Signer
-	// FreezeTimes has the shards that freeze by themselves, before an entry gets that timestamp.
-	FreezeTimes map[ct.ShardName]ct.Timestamp
-	// WriteSetSize is 2f+1.
-	WriteSetSize int
-	Limits       Limits
-	Environment  Environment
-	Logger       *slog.Logger
+	// Settings are those of this node's file. They apply to a shard only until its head has some.
+	Settings    map[ct.ShardName]protocol.Settings
+	Limits      Limits
+	Environment Environment
+	Logger      *slog.Logger
 	// CountTakeover is called after each completed takeover. It may be nil.
 	CountTakeover func(ct.ShardName, Cause)
 }
@@ -107,6 +105,7 @@ func (m *Machine) tick() {
 	for _, s := range m.shards {
 		s.refreshPlan()
 		s.refreshHint()
+		s.refreshClock(s.latestHead.Membership.Current)
 	}
 	m.pollPeers()
 	m.rebalance()
@@ -140,6 +139,8 @@ type ShardStatus struct {
 	Head  protocol.Head
 	// Problem says why the shard has no sequencer, if this node has tried.
 	Problem string
+	// LacksClockAgreement means that this node serves the shard although fewer than f+1 members' clocks agree.
+	LacksClockAgreement bool
 	// Takeovers lists this node's recent takeovers, oldest first.
 	Takeovers []Takeover
 }
@@ -160,7 +161,7 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Problem: s.problem, Takeovers: s.takeovers,
+			Problem: s.problem, Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
 		})
 	}
 	return statuses

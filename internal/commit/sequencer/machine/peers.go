@@ -14,8 +14,6 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	pollTimeout  = time.Second
-	// maxClockDeviation bounds a timestamp's distance from the write set's median clock.
-	maxClockDeviation = time.Second
 )
 
 // peer is what the last poll of a storage node revealed. One poll carries the
@@ -158,30 +156,4 @@ func (t *term) probeStorageNodes() (silent []topology.Node) {
 		silent = append(silent, slices.DeleteFunc(group, func(node topology.Node) bool { return t.machine.isReachable(node.Name) })...)
 	}
 	return silent
-}
-
-// listClockOffsets returns how far each reachable member's clock is ahead of the local one, in ascending order.
-func (m *Machine) listClockOffsets(members protocol.WriteSet, local time.Time) (offsets []time.Duration) {
-	now := m.Environment.Now()
-	for _, member := range members {
-		if m.isReachable(member) {
-			offsets = append(offsets, m.peers[member].estimateClock(now).Sub(local))
-		}
-	}
-	slices.Sort(offsets)
-	return offsets
-}
-
-// readBoundedClock returns the local time, limited to maxClockDeviation around the
-// latest time that a majority of writeSet has reached. A minority of wrong clocks,
-// the local one included, therefore cannot move the log into the future. It
-// returns zero while no majority is reachable.
-func (m *Machine) readBoundedClock(writeSet protocol.WriteSet) ct.Timestamp {
-	local := m.Environment.WallClock()
-	offsets := m.listClockOffsets(writeSet, local)
-	if len(offsets) < writeSet.Majority() {
-		return 0
-	}
-	median := offsets[len(offsets)-writeSet.Majority()]
-	return ct.NewTimestamp(local.Add(min(max(0, median-maxClockDeviation), median+maxClockDeviation)))
 }

@@ -145,7 +145,7 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) (writeSet protocol.Wri
 		}
 	}
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.health != healthy && !c.isMember })
-	selected := selectCandidates(candidates, s.machine.WriteSetSize)
+	selected := selectCandidates(candidates, s.getSettings().WriteSetSize)
 	if len(selected) == 3 && selected[1].health != failed && selected[2].health == failed {
 		selected = selected[:2]
 	}
@@ -155,7 +155,7 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) (writeSet protocol.Wri
 	slices.Sort(writeSet)
 	// A table that lacks members must not reduce the redundancy.
 	keepsTwoSurvivors := len(current) == 3 && len(writeSet) == 2 && current.Count(s.machine.isReachable) <= 2
-	if len(writeSet) < min(len(current), s.machine.WriteSetSize) && !keepsTwoSurvivors {
+	if len(writeSet) < min(len(current), s.getSettings().WriteSetSize) && !keepsTwoSurvivors {
 		return current
 	}
 	return writeSet

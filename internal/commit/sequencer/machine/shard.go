@@ -43,6 +43,8 @@ type shard struct {
 	// rateSamples are recent heads, oldest first.
 	rateSamples []ct.TreeHead
 
+	clock agreedClock
+
 	plan plan
 	// hint is the record that refreshHint last read, at hintTime.
 	hint                   protocol.LockRecord

@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -80,7 +81,8 @@ func (c *Cluster) startNode(node *peertest.Peer) {
 	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
 	writeset.NewClient(writeset.Options{Transport: transport}).RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
-		Name: node.Name, Signers: []*ct.Signer{c.Signer}, WriteSetSize: len(c.nodes), Lock: &c.lock,
+		Name: node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
+		Settings:  map[ct.ShardName]protocol.Settings{c.Signer.Name: {WriteSetSize: len(c.nodes)}},
 		Transport: transport, Nodes: c.listNodes, WallClock: time.Now, Logger: logger,
 	})
 	service.Register(node.Server)

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/testkit/harness"
+)
+
+func TestDriftOfFreezeTime(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	sequencer, second, third := cluster.findRoles()
+	freezeTime := time.Now().Add(5 * time.Second).UTC().Truncate(time.Second)
+	require.NoError(t, cluster.EditConfigurations(func(node *config.Node) { node.Shards[0].FreezeAt = freezeTime }))
+	for _, node := range (nodeList{second, third}) {
+		cluster.restartNodes(node)
+		cluster.waitUntilReady(cluster.Nodes...)
+	}
+	time.Sleep(time.Until(freezeTime.Add(5 * time.Second)))
+	require.Equal(t, http.StatusForbidden, cluster.submitUntil(second, cluster.issueChain(), 5*time.Second).StatusCode, "sequencer %s was not restarted", sequencer)
+}
+
+func TestDriftOfWriteSetSize(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{NodeCount: 5})
+	node := cluster.Nodes[0]
+	cluster.reconfigureNode(node, func(configuration *config.Node) { configuration.WriteSetSize = 3 })
+	require.NoError(t, cluster.MoveShard(t.Context(), node))
+	time.Sleep(3 * time.Second)
+	cluster.waitForWriteSet(node, "n1", "n2", "n3", "n4", "n5")
+}
+
+func TestDriftOfExpiryRange(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	node := cluster.Nodes[0]
+	cluster.reconfigureNode(node, func(configuration *config.Node) {
+		shard := &configuration.Shards[0]
+		shard.NotAfterStart, shard.NotAfterLimit = shard.NotAfterStart.AddDate(5, 0, 0), shard.NotAfterLimit.AddDate(5, 0, 0)
+	})
+	require.Equal(t, http.StatusOK, cluster.submitUntil(node, cluster.issueChain(), 5*time.Second).StatusCode)
+}
+
+// reconfigureNode restarts one node with an edited file.
+func (cluster fixture) reconfigureNode(node *harness.Node, edit func(*config.Node)) {
+	configuration, err := config.Load(node.GetConfigFile())
+	require.NoError(cluster.t, err)
+	edit(configuration)
+	require.NoError(cluster.t, configuration.Save(node.GetConfigFile()))
+	cluster.restartNodes(node)
+	cluster.waitUntilReady(cluster.Nodes...)
+}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// listSettings returns what this node's file proposes for each shard.
+func (n *node) listSettings() map[ct.ShardName]protocol.Settings {
+	// Certificates expire at whole seconds, so rounding a bound up keeps its meaning.
+	roundUp := func(bound time.Time) protocol.UnixSeconds {
+		return protocol.UnixSeconds(bound.Add(time.Second - 1).Unix())
+	}
+	proposals := map[ct.ShardName]protocol.Settings{}
+	for _, shard := range n.config.Shards {
+		settings := protocol.Settings{
+			Revision: protocol.Revision(n.config.Revision), WriteSetSize: n.config.WriteSetSize,
+			NotAfterStart: roundUp(shard.NotAfterStart), NotAfterLimit: roundUp(shard.NotAfterLimit),
+			RejectExpired: shard.RejectExpired, RequireServerAuth: shard.RequireServerAuth,
+		}
+		if !shard.FreezeAt.IsZero() {
+			settings.FreezeTime = ct.NewTimestamp(shard.FreezeAt)
+		}
+		proposals[shard.Name] = settings
+	}
+	return proposals
+}
