@@ -30,9 +30,9 @@ type GapTracker struct {
 }
 
 // AddEvent ignores all but the last attempts of new valid submissions: a log
-// can answer duplicates without writing. start is Header.Start.
+// can answer duplicates without writing, and a frozen one has no writes due. start is Header.Start.
 func (tracker *GapTracker) AddEvent(event *Event, start time.Time) {
-	if !event.Last || event.Class == ClassDuplicate || event.Class == ClassInvalid {
+	if !event.Last || event.Class == ClassDuplicate || event.Class == ClassInvalid || event.isFreezeError() {
 		return
 	}
 	end := int(event.End.Milliseconds())

@@ -2,6 +2,12 @@ package history
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -78,6 +84,41 @@ func TestLateReceiptDoesNotSplitGap(t *testing.T) {
 		tracker.VisitGaps("log", start, func(gap Gap) { longest = max(longest, gap.Seconds) })
 		if longest != test.expected {
 			t.Errorf("%s: the longest gap is %v s, expected %v s", name, longest, test.expected)
+		}
+	}
+}
+
+func TestStatus403IsValidOnlyForPermanentFreeze(t *testing.T) {
+	for name, test := range map[string]struct {
+		detail       string
+		class        Class
+		receiptStart time.Duration
+		expected     []Rule
+	}{
+		"receipt in flight during the freeze": {"shard_frozen: read-only", ClassPrecertificate, 2999 * time.Millisecond, nil},
+		"duplicate after the freeze":          {"shard_frozen: read-only", ClassDuplicate, 4 * time.Second, nil},
+		"new entry after the freeze":          {"shard_frozen: read-only", ClassPrecertificate, 4 * time.Second, []Rule{RuleFreeze}},
+		"another cause":                       {"Forbidden", ClassPrecertificate, 0, []Rule{RuleFinalError}},
+	} {
+		result := &Result{Violations: map[Rule]*Violation{}}
+		key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		publicKey, _ := x509.MarshalPKIXPublicKey(key.Public())
+		tree, err := newTreeChecker(Log{PublicKey: publicKey, Endpoints: []Endpoint{{}}}, nil, t.TempDir(), result)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := scanner{tree: tree, result: result, endpoints: []Endpoint{{}}, start: time.Now()}
+		receipt := &Receipt{LogID: tree.logID, Extensions: []byte{0, 0, 5, 0, 0, 0, 0, 0}}
+		err = errors.Join(
+			s.scanEvent(&Event{Kind: KindSubmission, Last: true, End: 3 * time.Second, Status: 403, Detail: test.detail}),
+			s.scanEvent(&Event{
+				Kind: KindSubmission, Last: true, Class: test.class, FirstStart: test.receiptStart, End: test.receiptStart + 5*time.Millisecond, Status: 200, Receipt: receipt,
+			}))
+		s.checkFreeze()
+		s.checkGaps(time.Second)
+		delete(result.Violations, RuleReceiptInTree) // This test has no final tree.
+		if actual := slices.Collect(maps.Keys(result.Violations)); err != nil || !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: the violations are %v with error %v, expected %v", name, actual, err, test.expected)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/testkit/history/stream"
@@ -99,4 +100,9 @@ func (event *Event) IsRefusal() bool {
 // IsFinalError reports whether the response is an error that CT clients do not retry.
 func (event *Event) IsFinalError() bool {
 	return event.Status != 0 && event.Status != http.StatusOK && !event.IsRefusal()
+}
+
+// isFreezeError reports whether the log declared itself read-only.
+func (event *Event) isFreezeError() bool {
+	return event.Status == http.StatusForbidden && strings.HasPrefix(event.Detail, "shard_frozen")
 }

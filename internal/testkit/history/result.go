@@ -28,6 +28,7 @@ const (
 	RuleTileAvailable      Rule = "P3/published-data-missing"
 	RuleCheckpointCoverage Rule = "P3/checkpoint-coverage"
 	RuleFinalError         Rule = "P4/final-error"
+	RuleFreeze             Rule = "P4/freeze"
 	RuleRetryAfter         Rule = "P4/retry-after"
 	RuleWriteGap           Rule = "P4/write-gap"
 	RuleIdenticalReceipt   Rule = "P5/identical-receipt"

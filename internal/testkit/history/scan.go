@@ -58,6 +58,8 @@ type scanner struct {
 
 	receiptSize, checkpointSize, checkpointTime runningMaximum
 	gaps                                        GapTracker
+	// firstFreezeError ended first, and lastNewReceipt started last, among their kinds. Either may be nil.
+	firstFreezeError, lastNewReceipt *Event
 }
 
 func (s *scanner) getSource(event *Event) source {
@@ -98,7 +100,11 @@ func (s *scanner) scanSubmission(event *Event, from source) error {
 	if event.Last && !invalid && event.Receipt == nil && !event.IsFinalError() {
 		s.result.Unanswered++
 	}
-	if event.IsFinalError() && (!invalid || event.Status/100 != 4) {
+	if event.isFreezeError() {
+		if s.firstFreezeError == nil || event.End < s.firstFreezeError.End {
+			s.firstFreezeError = new(*event)
+		}
+	} else if event.IsFinalError() && (!invalid || event.Status/100 != 4) {
 		s.tree.addViolation(RuleFinalError, from, "%s submission has status %d: %q", ClassNames[event.Class], event.Status, event.Detail)
 	}
 	if event.Status != http.StatusOK {
@@ -122,6 +128,8 @@ func (s *scanner) scanSubmission(event *Event, from source) error {
 	s.result.Receipts++
 	if event.Class == ClassDuplicate {
 		s.result.DuplicateReceipts++
+	} else if event.Last && (s.lastNewReceipt == nil || event.FirstStart > s.lastNewReceipt.FirstStart) {
+		s.lastNewReceipt = new(*event)
 	}
 	s.checkTimestamp("receipt", receipt.Timestamp, from)
 	s.receiptSize.addValue(event.End, index+1)
@@ -175,6 +183,13 @@ func (s *scanner) scanTile(event *Event, from source) error {
 func (s *scanner) checkTimestamp(subject string, timestamp uint64, from source) {
 	if limit := time.UnixMicro(from.UnixMicro).Add(s.clockTolerance); timestamp > uint64(limit.UnixMilli()) {
 		s.tree.addViolation(RuleTimestamp, from, "%s timestamp %d is more than %s ahead of the client's clock", subject, timestamp, s.clockTolerance)
+	}
+}
+
+// checkFreeze requires that a freeze is permanent, because clients do not retry status 403.
+func (s *scanner) checkFreeze() {
+	if frozen, accepted := s.firstFreezeError, s.lastNewReceipt; frozen != nil && accepted != nil && accepted.FirstStart > frozen.End {
+		s.tree.addViolation(RuleFreeze, s.getSource(accepted), "a new submission that started %s after status 403 shard_frozen has a receipt", accepted.FirstStart-frozen.End)
 	}
 }
 

@@ -134,6 +134,7 @@ func (v *verification) scanRecord(ctx context.Context, record openedRecord) erro
 		return cmp.Or(scanners[event.Log].scanEvent(event), ctx.Err())
 	})
 	for _, s := range scanners {
+		s.checkFreeze()
 		s.checkGaps(v.options.MaxWriteGap)
 	}
 	return err
