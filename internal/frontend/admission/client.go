@@ -21,6 +21,18 @@ const (
 // Client is an IPv4 address or the first address of an IPv6 prefix.
 type Client netip.Addr
 
+// AsPrefix returns the addresses that count as this client.
+func (c Client) AsPrefix() netip.Prefix {
+	return netip.PrefixFrom(netip.Addr(c), min(netip.Addr(c).BitLen(), ipv6PrefixLength))
+}
+
+func (c Client) String() string {
+	if netip.Addr(c).Is6() {
+		return c.AsPrefix().String()
+	}
+	return netip.Addr(c).String()
+}
+
 var bucketSeed = maphash.MakeSeed()
 
 func (c Client) computeBucket() uint64 {
@@ -50,6 +62,11 @@ func (i Identifier) IdentifyClient(request *http.Request) Client {
 		address = netip.PrefixFrom(address, ipv6PrefixLength).Masked().Addr()
 	}
 	return Client(address)
+}
+
+// IsTrustedProxy takes the host:port of a connection's peer.
+func (i Identifier) IsTrustedProxy(remoteAddress string) bool {
+	return i.isTrusted(parseAddress(remoteAddress))
 }
 
 func (i Identifier) isTrusted(address netip.Addr) bool {

@@ -44,6 +44,7 @@ var (
 	RequestTimeout   = Kind{http.StatusRequestTimeout, "request_timeout"}
 	BodyTooLarge     = Kind{http.StatusRequestEntityTooLarge, "body_too_large"}
 	ClientLimit      = Kind{http.StatusTooManyRequests, "client_limit"}
+	RateLimit        = Kind{http.StatusTooManyRequests, "rate_limit"}
 	HeaderTooLarge   = Kind{http.StatusRequestHeaderFieldsTooLarge, "header_too_large"}
 
 	MemoryLimit          = Kind{http.StatusServiceUnavailable, "memory_limit"}
@@ -84,6 +85,14 @@ func (k Kind) Errorf(format string, arguments ...any) error {
 func (e *Error) Error() string { return e.detail.Error() }
 func (e *Error) Unwrap() error { return e.detail }
 
+// GetKind returns Unavailable for an err that wraps no *Error.
+func GetKind(err error) Kind {
+	if refused, ok := errors.AsType[*Error](err); ok {
+		return refused.Kind
+	}
+	return Unavailable
+}
+
 // NewUnknownShard refuses a shard that is not configured.
 func NewUnknownShard(shard ct.ShardName) error {
 	return UnknownShard.Errorf("this log has no shard %.200q", shard)
@@ -123,12 +132,8 @@ func NewWriter(registerer prometheus.Registerer) *Writer {
 }
 
 // Count records a refusal, and returns its kind and the message "cause: detail".
-// An err that wraps no *Error is Unavailable.
 func (w *Writer) Count(endpoint Endpoint, err error) (kind Kind, message string) {
-	kind = Unavailable
-	if refused, ok := errors.AsType[*Error](err); ok {
-		kind = refused.Kind
-	}
+	kind = GetKind(err)
 	w.refusals.WithLabelValues(string(endpoint), strconv.Itoa(kind.Status), string(kind.Cause)).Inc()
 	return kind, string(kind.Cause) + ": " + err.Error()
 }
