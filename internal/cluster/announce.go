@@ -33,7 +33,7 @@ func (r *Registry) Admit(ctx context.Context) error {
 		return err
 	}
 	// The first verdict suffices, so one frozen peer delays no restart.
-	recipients := r.listRecipients()
+	recipients := r.ListRecipients()
 	verdicts := make(chan error, len(recipients))
 	for _, name := range recipients {
 		go func() { verdicts <- r.announceTo(ctx, name) }()
@@ -70,7 +70,7 @@ func (r *Registry) keepAnnounced(ctx context.Context) error {
 		if r.Synced() && r.isFollowing.Load() {
 			continue
 		}
-		for _, name := range r.listRecipients() {
+		for _, name := range r.ListRecipients() {
 			group.Go(func() error {
 				// Once registered, a node yields only to the lock's record.
 				if err := r.announceTo(ctx, name); !r.Synced() {
@@ -87,7 +87,8 @@ func (r *Registry) isSeedOrLockNode(node topology.Node) bool {
 	return node.HasRole(topology.RoleLock) || slices.ContainsFunc(r.options.Seeds, func(seed topology.Node) bool { return seed.Name == node.Name })
 }
 
-func (r *Registry) listRecipients() []topology.NodeName {
+// ListRecipients returns the other nodes, or in a large cluster only the seeds and lock nodes among them.
+func (r *Registry) ListRecipients() []topology.NodeName {
 	nodes := r.Nodes()
 	var names []topology.NodeName
 	for _, node := range nodes {

@@ -30,14 +30,11 @@ func (r *Registry) probePeer(ctx context.Context, name topology.NodeName) (*clus
 // ProbeState asks a node for its current state, bypassing the table. A node that
 // does not answer before ctx ends is down.
 func (r *Registry) ProbeState(ctx context.Context, name topology.NodeName) topology.State {
-	switch response, err := r.probePeer(ctx, name); {
-	case err != nil:
+	response, err := r.probePeer(ctx, name)
+	if err != nil {
 		return topology.StateDown
-	case response.GetReady():
-		return topology.StateReady
-	default:
-		return topology.StateRecovering
 	}
+	return topology.State(response.GetState())
 }
 
 // checkNoOtherBoot returns an error that wraps ErrClone if the named node answers

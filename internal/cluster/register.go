@@ -53,8 +53,10 @@ func (r *Registry) getWriteDelay(stored, actual record) time.Duration {
 		// Another boot has replaced this one's registration. The table may come from a second
 		// lock cluster, founded with a clone during a partition, which is about to dissolve.
 		return r.options.DownAfter / 2
-	case isOwnBoot && !stored.Suspected && stored.State == topology.StateReady && !equalNodes(stored.Node, actual.Node):
-		// Leaving the ready state is published late, so that a short wait, such as a takeover, causes no event.
+	case stored.State == topology.StateServing && actual.State == topology.StateReady:
+		return 0
+	case isOwnBoot && !stored.Suspected && stored.State.IsServing() && !equalNodes(stored.Node, actual.Node):
+		// The end of serving is published late, so that a short wait, such as a takeover, causes no event.
 		return 2 * r.getProbeInterval()
 	default:
 		return 0

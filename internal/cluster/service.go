@@ -20,7 +20,7 @@ type service struct {
 
 func (s *service) Probe(context.Context, *clusterpb.ProbeRequest) (*clusterpb.ProbeResponse, error) {
 	self, _ := s.registry.FindNode(s.registry.options.Self.Name)
-	return &clusterpb.ProbeResponse{BootId: string(s.registry.bootID), Ready: self.State == topology.StateReady}, nil
+	return &clusterpb.ProbeResponse{BootId: string(s.registry.bootID), State: string(self.State)}, nil
 }
 
 func (s *service) Announce(ctx context.Context, request *clusterpb.AnnounceRequest) (*clusterpb.AnnounceResponse, error) {

@@ -23,7 +23,10 @@ func (n *node) registerMetrics() {
 			return member.Name == n.config.Name && member.State == topology.StateReady
 		})
 	})
-	for _, state := range []topology.State{topology.StateReady, topology.StateRecovering, topology.StateDown} {
+	addGauge("tilelog_node_serving", "1 if this node is serving or ready.", nil, func() float64 {
+		return n.countNodes(func(member topology.Node) bool { return member.Name == n.config.Name && member.State.IsServing() })
+	})
+	for _, state := range []topology.State{topology.StateReady, topology.StateServing, topology.StateRecovering, topology.StateDown} {
 		addGauge("tilelog_cluster_nodes", "Nodes in the membership table.", prometheus.Labels{"state": string(state)}, func() float64 {
 			return n.countNodes(func(member topology.Node) bool { return member.State == state })
 		})

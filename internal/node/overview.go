@@ -86,7 +86,7 @@ func (n *node) computeWriteSetRedundancy(status admin.Status) (redundancy []admi
 	for _, shard := range status.Shards {
 		item := admin.Redundancy{Shard: shard.Name, Data: admin.WriteSetData, ExpectedCopies: n.config.WriteSetSize}
 		for _, member := range status.Nodes {
-			if member.State == topology.StateReady && slices.Contains(shard.WriteSet, member.Name) {
+			if member.State.IsServing() && slices.Contains(shard.WriteSet, member.Name) {
 				item.Copies++
 			}
 		}

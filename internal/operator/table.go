@@ -106,7 +106,7 @@ func (t *Table) fetchNodes(ctx context.Context) ([]topology.Node, error) {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Name == seed.Name && node.State == topology.StateReady }) {
+			if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Name == seed.Name && node.State.IsServing() }) {
 				best = nodes
 				cancel()
 			} else if best == nil {

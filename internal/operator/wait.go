@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 const (
@@ -64,6 +65,32 @@ func retryCommand(ctx context.Context, progress io.Writer, command func(context.
 		}
 		return []string{err.Error()}, nil
 	})
+}
+
+// WaitUntilServing returns once the named node does all of its work, so that the next node may be restarted.
+func (c *Connection) WaitUntilServing(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	return c.waitUntilNodeIsDone(ctx, progress, name, NodeStatus.listWaits)
+}
+
+// WaitUntilReady returns once the named node has also verified its disk, so that the next node may be restored.
+func (c *Connection) WaitUntilReady(ctx context.Context, progress io.Writer, name topology.NodeName) error {
+	return c.waitUntilNodeIsDone(ctx, progress, name, func(node NodeStatus) problemList { return append(node.listWaits(), node.listUnverified()...) })
+}
+
+func (c *Connection) waitUntilNodeIsDone(ctx context.Context, progress io.Writer, name topology.NodeName, listPending func(NodeStatus) problemList) error {
+	return waitUntilDone(ctx, progress, func() ([]string, error) {
+		if node, err := c.Table.FindNode(name); err == nil {
+			return listPending(c.describeNode(ctx, node)), nil
+		}
+		return []string{fmt.Sprintf("node %s has not joined; list it in the cluster file and run `tilelog apply`", name)}, nil
+	})
+}
+
+func (node NodeStatus) listUnverified() (descriptions []string) {
+	for _, subject := range node.Unverified {
+		descriptions = append(descriptions, fmt.Sprintf("node %s has not verified %s", node.Name, subject))
+	}
+	return descriptions
 }
 
 // WaitUntilHealthy returns the first status without problems, or the current

@@ -60,7 +60,7 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 type ProbeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BootId        string                 `protobuf:"bytes,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,11 +102,11 @@ func (x *ProbeResponse) GetBootId() string {
 	return ""
 }
 
-func (x *ProbeResponse) GetReady() bool {
+func (x *ProbeResponse) GetState() string {
 	if x != nil {
-		return x.Ready
+		return x.State
 	}
-	return false
+	return ""
 }
 
 // The caller's name and roles come from its certificate.
@@ -471,10 +471,10 @@ var File_internal_cluster_clusterpb_cluster_proto protoreflect.FileDescriptor
 const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"(internal/cluster/clusterpb/cluster.proto\x12\x12tilelog.cluster.v1\"\x0e\n" +
-	"\fProbeRequest\">\n" +
+	"\fProbeRequest\"D\n" +
 	"\rProbeResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\"D\n" +
+	"\x05state\x18\x03 \x01(\tR\x05stateJ\x04\b\x02\x10\x03\"D\n" +
 	"\x0fAnnounceRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\tR\x06bootId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb4\x01\n" +

@@ -24,10 +24,16 @@ type State string
 
 // The node states.
 const (
-	StateReady      State = "ready"
+	// StateReady adds to StateServing that the node has verified its disk, so another node may be restored.
+	StateReady State = "ready"
+	// StateServing means that the node does all of its work, so another node may be restarted.
+	StateServing    State = "serving"
 	StateRecovering State = "recovering"
 	StateDown       State = "down"
 )
+
+// IsServing reports whether s is StateServing or StateReady.
+func (s State) IsServing() bool { return s == StateServing || s == StateReady }
 
 // Node is one row of the membership table.
 type Node struct {

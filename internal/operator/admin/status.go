@@ -24,10 +24,11 @@ type Status struct {
 	PID    int               `json:"pid"`
 	// LockLeader is true on the node whose embedded etcd member is the leader.
 	LockLeader bool `json:"lock_leader"`
-	// Waiting is empty exactly when the node is ready.
-	Waiting []string        `json:"waiting"`
-	Nodes   []topology.Node `json:"nodes"`
-	Shards  []ShardStatus   `json:"shards"`
+	// Waiting is empty exactly when the node is serving. It is ready if Unverified is empty too.
+	Waiting    []string        `json:"waiting"`
+	Unverified []string        `json:"unverified,omitempty"`
+	Nodes      []topology.Node `json:"nodes"`
+	Shards     []ShardStatus   `json:"shards"`
 }
 
 // ShardStatus is what a majority of a shard's write set reports.
@@ -49,6 +50,9 @@ func (s Status) Problems() []string {
 	var problems []string
 	for _, reason := range s.Waiting {
 		problems = append(problems, fmt.Sprintf("node %s is waiting for %s", s.Name, reason))
+	}
+	for _, subject := range s.Unverified {
+		problems = append(problems, fmt.Sprintf("node %s has not verified %s", s.Name, subject))
 	}
 	for _, node := range s.Nodes {
 		if node.State != topology.StateReady && node.Name != s.Name {

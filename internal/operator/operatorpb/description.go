@@ -7,7 +7,8 @@ import "time"
 type NodeDescription struct {
 	// Version is the release of the running process.
 	Version string `json:"version,omitempty"`
-	// Waiting is empty exactly when the node is ready.
+	// Waiting is empty exactly when the node is serving. It is ready if Unverified is empty too.
+	Unverified        []string  `json:"unverified,omitempty"`
 	Waiting           []string  `json:"waiting,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// LogIDs and WriteSetSize are from the configuration that the node started with.

@@ -111,7 +111,9 @@ type Index struct {
 	readers                    *semaphore.Weighted
 	fileCache                  *keystore.FileCache
 	mergeLimiter, scrubLimiter *rate.Limiter
-	buildPacer                 admission.Pacer
+	buildPacer, verifyPacer    admission.Pacer
+	// verifySlot admits one store at a time to its first scrub.
+	verifySlot *semaphore.Weighted
 }
 
 // New returns an Index and, on a storage node, registers its service.
@@ -128,6 +130,8 @@ func New(options Options) (*Index, error) {
 		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
 		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
 		buildPacer:   admission.Pacer{Limiter: rate.NewLimiter(buildKeysPerSecond, ct.SegmentSize), Congestion: options.Congestion},
+		verifyPacer:  admission.Pacer{Limiter: rate.NewLimiter(mergeBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
+		verifySlot:   semaphore.NewWeighted(1),
 		readers:      semaphore.NewWeighted(maxReaders),
 		fileCache:    keystore.NewFileCache(maxCachedFiles),
 	}

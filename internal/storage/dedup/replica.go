@@ -35,6 +35,8 @@ type replica struct {
 	localSource *source
 	// store is nil while the node holds no partition.
 	store atomic.Pointer[keystore.Store]
+	// isVerified is set once no unread file from before this boot remains.
+	isVerified atomic.Bool
 	// lookupSeen reports a lookup in a shard that is not known to be created.
 	lookupSeen chan struct{}
 	// checkMutex admits one checkKey at a time.
@@ -149,6 +151,7 @@ func (r *replica) runStores(ctx context.Context) error {
 	for ctx.Err() == nil {
 		state, changed := r.getState()
 		if _, err := os.Stat(options.Directory); err != nil && state.assigned == 0 {
+			r.isVerified.Store(true)
 			wait.Receive(ctx, changed.Done())
 			continue
 		}
@@ -191,6 +194,6 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	context.AfterFunc(store.Health(), cancel)
 	workers.Go(func() { r.followLog(ctx, store) })
 	workers.Go(func() { r.checkHistory(ctx, store) })
-	workers.Go(func() { r.index.runScrubber(ctx, store) })
+	workers.Go(func() { r.verifyStore(ctx, store) })
 	return r.maintainPartitions(ctx, store)
 }

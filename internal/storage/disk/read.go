@@ -15,6 +15,10 @@ import (
 // checked. If the copy is missing or unreadable, or use returns
 // segment.ErrCorrupt, the copy is quarantined and the segment becomes lost.
 func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
+	return d.inspectFile(id, func(_ *os.File, reader *segment.Reader) error { return use(reader) })
+}
+
+func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader) error) error {
 	if !d.Holds(id) {
 		return fmt.Errorf("%w: %s", ErrNotHeld, id)
 	}
@@ -33,7 +37,7 @@ func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
 	}
 	reader, err := openComplete(file, info, id)
 	if err == nil {
-		err = use(reader)
+		err = use(file, reader)
 	}
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		d.quarantineCopy(id, info, err)

@@ -64,6 +64,11 @@ func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Li
 	})
 }
 
+// VerifyChecksums reads the local copy of segment id as fast as the disk allows, unless new entries are delayed.
+func (s *Server) VerifyChecksums(ctx context.Context, id segment.ID) error {
+	return s.options.Disk.VerifyChecksums(id, func() error { return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, disk.ScanBytes) })
+}
+
 // confirmCopy reports on the local copy of segment id, if it passes check.
 // Peers rely on the report when they trim a WAL or delete a copy.
 func (s *Server) confirmCopy(id segment.ID, check func(*segment.Reader) error) (*storagepb.CopyStatus, error) {

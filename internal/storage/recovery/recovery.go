@@ -63,7 +63,9 @@ type Recovery struct {
 	shards  []*shard
 	// restoreSlots is granted in order of arrival, so the shards alternate.
 	restoreSlots *semaphore.Weighted
-	// isStarted is set once the catalog records were read and scrubNewest has returned.
+	// scanSlot admits one call of VerifyChecksums at a time.
+	scanSlot *semaphore.Weighted
+	// isStarted is set once the catalog records were read.
 	isStarted    atomic.Bool
 	startFailure lastFailure
 }
@@ -77,6 +79,12 @@ type shard struct {
 	// isAssessed is set once the inventory lists everything lost before this boot.
 	isAssessed                        atomic.Bool
 	assessmentFailure, restoreFailure lastFailure
+
+	// heldAtStart is never modified. unreadCount of its copies have unverified checksums.
+	heldAtStart                  *roaring.Bitmap
+	unreadCount                  atomic.Uint64
+	areRootsVerified             atomic.Bool
+	checksumFailure, rootFailure lastFailure
 }
 
 // lastFailure is the latest error of a repeated operation, for Waiting.
@@ -91,9 +99,10 @@ func (f *lastFailure) annotateReason(reason string) string {
 
 // New returns a Recovery that is waiting until it has run.
 func New(options Options) *Recovery {
-	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency)}
+	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency), scanSlot: semaphore.NewWeighted(1)}
 	for _, log := range options.Logs {
-		s := &shard{Recovery: r, log: log}
+		s := &shard{Recovery: r, log: log, heldAtStart: options.Disk.GetInventory(log.ID).Held}
+		s.unreadCount.Store(s.heldAtStart.GetCardinality())
 		s.presumedLost.Store(roaring.New())
 		r.shards = append(r.shards, s)
 	}
@@ -118,25 +127,21 @@ func (r *Recovery) Waiting() (reasons []string) {
 	return reasons
 }
 
-// Run reads the catalog records, and then assesses, publishes, restores and scrubs until ctx ends.
+// Run reads the catalog records, and then assesses, verifies, publishes, restores and scrubs until ctx ends.
 func (r *Recovery) Run(ctx context.Context) {
-	var startupScrub, group sync.WaitGroup
-	defer startupScrub.Wait()
+	var group sync.WaitGroup
 	defer group.Wait()
-	startupScrub.Go(func() { r.scrubNewest(ctx) })
 	if !r.retryUntilSuccess(ctx, &r.startFailure, func() error { return r.options.Publisher.Publish(ctx) }) {
 		return
 	}
-	for _, s := range r.shards {
-		group.Go(func() { s.runAssessment(ctx) })
-	}
-	startupScrub.Wait()
 	r.isStarted.Store(true)
 
 	group.Go(func() { r.runPublisher(ctx) })
 	group.Go(func() { r.runScrubber(ctx) })
 	headerLimiter := rate.NewLimiter(headersPerSecond, 1)
 	for _, s := range r.shards {
+		group.Go(func() { s.runAssessment(ctx) })
+		group.Go(func() { s.verifyChecksums(ctx) })
 		group.Go(func() { s.runHeaderScrubber(ctx, headerLimiter) })
 		group.Go(func() { s.runRestorer(ctx) })
 	}

@@ -53,7 +53,7 @@ func (m *Machine) ReportNodeStatus(isReservation bool) NodeStatus {
 	node, _ := topology.Find(m.Environment.Nodes(), m.Name)
 	status := NodeStatus{
 		Uptime: now.Sub(m.startTime), Load: m.estimateLoad(), Delay: m.computeDelayQuantile(0.5),
-		AcceptsShard: node.State == topology.StateReady && !node.Draining && m.canStartMove() && !m.hasSlowCommits(),
+		AcceptsShard: node.State.IsServing() && !node.Draining && m.canStartMove() && !m.hasSlowCommits(),
 		IsSlow:       now.Before(m.slowEndTime), HasWrongClock: !m.wrongClockTime.IsZero(),
 	}
 	if !m.lockLeaderTime.IsZero() {
