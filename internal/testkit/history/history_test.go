@@ -98,7 +98,7 @@ func TestStatus403IsValidOnlyForPermanentFreeze(t *testing.T) {
 		"receipt in flight during the freeze": {"shard_frozen: read-only", ClassPrecertificate, 2999 * time.Millisecond, nil},
 		"duplicate after the freeze":          {"shard_frozen: read-only", ClassDuplicate, 4 * time.Second, nil},
 		"new entry after the freeze":          {"shard_frozen: read-only", ClassPrecertificate, 4 * time.Second, []Rule{RuleFreeze}},
-		"another cause":                       {"Forbidden", ClassPrecertificate, 0, []Rule{RuleFinalError}},
+		"another cause":                       {"Forbidden", ClassPrecertificate, 0, []Rule{RuleFinalError, RuleWriteGap}},
 	} {
 		result := &Result{Violations: map[Rule]*Violation{}}
 		key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -117,7 +117,7 @@ func TestStatus403IsValidOnlyForPermanentFreeze(t *testing.T) {
 		s.checkFreeze()
 		s.checkGaps(time.Second)
 		delete(result.Violations, RuleReceiptInTree) // This test has no final tree.
-		if actual := slices.Collect(maps.Keys(result.Violations)); err != nil || !slices.Equal(actual, test.expected) {
+		if actual := slices.Sorted(maps.Keys(result.Violations)); err != nil || !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: the violations are %v with error %v, expected %v", name, actual, err, test.expected)
 		}
 	}
