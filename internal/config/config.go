@@ -47,6 +47,7 @@ type Shared struct {
 	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
 	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
 
+	ClientLimits    ClientLimits    `json:"client_limits,omitzero"`
 	PublicTLS       PublicTLS       `json:"public_tls,omitzero"`
 	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
 	Metadata        Metadata        `json:"metadata,omitzero"`

@@ -30,6 +30,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/roots"
 	"navarretrust.example/tilelog/internal/frontend/submit"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/operator/operatorserver"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/dedup"
@@ -316,6 +317,7 @@ func (n *node) openPublicAPI(c *components) error {
 			GetSettings:   c.writeSets.GetSettings,
 			Tiles:         c.tiles,
 			Clients:       clients,
+			ClientLimit:   traffic.Limit{RequestsPerSecond: n.config.ClientLimits.SubmissionsPerSecond, Exempt: n.config.ClientLimits.Exempt},
 			Congestion:    &c.congestion,
 			Refusals:      c.refusals,
 			Registerer:    n.metrics,

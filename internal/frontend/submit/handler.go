@@ -23,6 +23,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 )
 
@@ -69,6 +70,7 @@ type Options struct {
 	GetSettings func(context.Context, ct.ShardName) (protocol.Settings, error)
 	Tiles       *tiles.Reader
 	Clients     admission.Identifier
+	ClientLimit traffic.Limit
 	// Congestion receives the latencies of new entries.
 	Congestion *admission.Congestion
 	Refusals   *refusal.Writer
@@ -86,6 +88,7 @@ type Handler struct {
 	clients   admission.Identifier
 	refusals  *refusal.Writer
 	metrics   metrics
+	traffic   traffic.Meter
 
 	prober        *tiles.Prober
 	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
@@ -118,6 +121,7 @@ func NewHandler(options Options) *Handler {
 		sequencer:   options.Sequencer,
 		tiles:       options.Tiles,
 		clients:     options.Clients,
+		traffic:     traffic.Meter{Limit: options.ClientLimit},
 		refusals:    options.Refusals,
 		memory:      admission.NewMemory(memoryBytes),
 		congestion:  options.Congestion,
@@ -148,6 +152,7 @@ func IsEndpoint(path string) bool {
 
 // ServeShard answers a request for path, which must satisfy IsEndpoint.
 func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) {
+	client := h.clients.IdentifyClient(request)
 	var err error
 	switch shard := h.shards[name]; {
 	case shard == nil:
@@ -155,18 +160,21 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	case path == getRootsPath:
 		err = h.serveRoots(response, request)
 	default:
-		err = h.serveSubmission(response, request, shard, path == addPreChainPath, timing)
-	}
-	if err == nil {
-		return
+		err = h.serveSubmission(response, request, client, shard, path == addPreChainPath, timing)
 	}
 	if invalid, ok := errors.AsType[*chain.Error](err); ok {
 		err = refusal.Kind{Status: http.StatusBadRequest, Cause: refusal.Cause(invalid.Reason)}.Wrap(err)
 	}
-	h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
+	h.traffic.RecordRequest(client, timing.HeaderTime, name, int(min(max(request.ContentLength, 0), MaxBodyBytes)), err)
+	if err != nil {
+		h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
+	}
 }
 
-func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, shard *shardState, isPrecertificate bool, timing admission.Timing) error {
+// ReportTraffic describes the recent requests.
+func (h *Handler) ReportTraffic() traffic.Report { return h.traffic.BuildReport(time.Now()) }
+
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, client admission.Client, shard *shardState, isPrecertificate bool, timing admission.Timing) error {
 	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
 		return err
 	}
@@ -175,7 +183,9 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	if err := http.NewResponseController(response).SetReadDeadline(bodyDeadline); err != nil {
 		return err
 	}
-	client := h.clients.IdentifyClient(request)
+	if err := h.traffic.AdmitRequest(client, timing.HeaderTime); err != nil {
+		return err
+	}
 	reservation := h.memory.NewReservation(client)
 	defer reservation.Release()
 	certificates, err := readChain(request, bodyDeadline, &reservation)

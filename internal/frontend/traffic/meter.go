@@ -25,7 +25,7 @@ const (
 // Limit is the rate of requests that one node accepts from one client.
 type Limit struct {
 	// RequestsPerSecond is also the largest burst. Zero sets no limit.
-	RequestsPerSecond int
+	RequestsPerSecond uint32
 	Exempt            []netip.Prefix
 }
 
