@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/frontend/public"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 // listDocumentRoutes returns the handlers of the metadata files and cosigned checkpoints.
@@ -21,10 +22,14 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		routes[path.Join("/", directory, name)] = document.NewHandler(c.refusals)
 	}
 	builder := metadata.Builder{
-		Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, ReadTile: c.tiles.ReadUncompressed,
-		ReadHead: func(ctx context.Context, shard ct.ShardName) (ct.TreeHead, bool, error) {
-			description, err := c.writeSets.Describe(ctx, shard)
-			return description.Checkpoint.TreeHead, description.Frozen, err
+		Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
+		ReadHead: func(ctx context.Context, shard ct.ShardName) (ct.TreeHead, bool) {
+			ctx, cancel := context.WithTimeout(ctx, tiles.ProbeTimeout)
+			defer cancel()
+			if description, err := c.writeSets.Describe(ctx, shard); err == nil {
+				return description.Checkpoint.TreeHead, description.Frozen
+			}
+			return c.writeSets.GetCommittedHead(shard)
 		},
 	}
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}

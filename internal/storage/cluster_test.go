@@ -354,8 +354,8 @@ func (p *stallingPool) Conn(name topology.NodeName, class peer.Class) grpc.Clien
 	return p.Pool.Conn(name, class)
 }
 
-func (p *stallingPool) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (p *stallingPool) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
 	p.stalledCount.Add(1)
 	<-ctx.Done()
-	return nil, ctx.Err()
+	return ctx.Err()
 }

@@ -24,6 +24,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -184,14 +185,19 @@ func (s *Store) Waiting() []string {
 	return s.recovery.Waiting()
 }
 
-// ReadTile returns the full tile of which tile is a prefix: the stored gzip
+// OpenTile reads the full tile of which tile is a prefix: the stored gzip
 // bytes of a data tile, or the hashes of a level 0 or level 1 tile.
-func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+func (s *Store) OpenTile(shard ct.ShardName, tile ct.Tile) paged.Reader {
 	logID, err := s.findLogID(shard)
 	if err != nil {
-		return nil, err
+		return func(context.Context) ([]byte, bool, error) { return nil, false, err }
 	}
-	return s.client.ReadTile(ctx, logID, tile)
+	return s.client.OpenTile(logID, tile)
+}
+
+// ReadTile returns all pages of OpenTile.
+func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
+	return s.OpenTile(shard, tile).ReadAll(ctx)
 }
 
 // ReadCachedTile is like ReadTile, but never blocks, and uses the capacity of buffer

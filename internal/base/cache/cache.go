@@ -58,6 +58,13 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func() (V, error)) (V
 	return c.GetOrUpdate(ctx, key, func(V) bool { return true }, func(V) (V, error) { return load() })
 }
 
+// Contains reports whether key has a cached value.
+func (c *Cache[K, V]) Contains(key K) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries.Contains(key)
+}
+
 // GetOrUpdate returns the cached value of key if it satisfies isSufficient.
 // Otherwise it caches and returns the result of update, which receives the cached
 // value or the zero value. One update runs at a time for each key, in its own

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -69,27 +70,55 @@ func (r *Replica) waitUntil(ctx context.Context, check func() (isDone bool, chan
 	}
 }
 
-// getPublishedTail returns the tail if the entries [start, end) are readable.
-func (r *Replica) getPublishedTail(start, end ct.TreeSize) (*tail, error) {
-	switch current := r.getState(); {
-	case start < current.tail.base.Size():
-		return nil, ErrSealed
-	case end > current.published:
-		return nil, ErrUnpublished
-	default:
+// getCommittedTail returns the tail if its entries below end are published, or lead
+// to the root of one of committed.
+func (r *Replica) getCommittedTail(end ct.TreeSize, committed []ct.TreeHead) (*tail, error) {
+	current := r.getState()
+	if end <= current.published || slices.ContainsFunc(committed, func(head ct.TreeHead) bool {
+		return end <= head.Size && current.tail.contains(head.Size) && current.tail.computeFrontier(head.Size).Root() == head.Root
+	}) {
 		return current.tail, nil
 	}
+	return current.tail, ErrUnpublished
+}
+
+// getReadableTail is like getCommittedTail, and also requires the entry at start to be unsealed.
+func (r *Replica) getReadableTail(start, end ct.TreeSize, committed []ct.TreeHead) (*tail, error) {
+	t, err := r.getCommittedTail(end, committed)
+	if start < t.base.Size() {
+		return nil, ErrSealed
+	}
+	return t, err
 }
 
 // ReadEntries returns the serialized published entries [start, end).
 func (r *Replica) ReadEntries(start ct.LeafIndex, end ct.TreeSize) ([]byte, error) {
+	entries, _, err := r.readEntryPage(ct.TreeSize(start), end, math.MaxInt, nil)
+	return entries, err
+}
+
+// readEntryPage returns the entries [start, pageEnd), where pageEnd is at most end.
+func (r *Replica) readEntryPage(start, end ct.TreeSize, pageBytes int, committed []ct.TreeHead) (entries []byte, pageEnd ct.TreeSize, err error) {
 	r.filesMutex.RLock()
 	defer r.filesMutex.RUnlock()
-	t, err := r.getPublishedTail(ct.TreeSize(start), end)
+	t, err := r.getReadableTail(start, end, committed)
 	if err != nil {
-		return nil, err
+		return nil, start, err
 	}
-	return r.readEntries(t, ct.TreeSize(start), end)
+	pageEnd = t.findPageEnd(start, end, pageBytes)
+	entries, err = r.readEntries(t, start, pageEnd)
+	return entries, pageEnd, err
+}
+
+// findPageEnd returns the size at which the entries from start reach pageBytes, but at most limit.
+func (t *tail) findPageEnd(start, limit ct.TreeSize, pageBytes int) ct.TreeSize {
+	end, length := start, 0
+	for entry := range t.iterateEntries(start, limit) {
+		if end, length = end+1, length+int(entry.length); length >= pageBytes {
+			break
+		}
+	}
+	return end
 }
 
 // readEntries reads [start, end) from the WAL and verifies the checksum. A
@@ -108,13 +137,28 @@ func (r *Replica) readEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
 // ReadTile returns an uncompressed published tile. Tiles from ct.SegmentLevel up
 // are never sealed.
 func (r *Replica) ReadTile(tile ct.Tile) ([]byte, error) {
-	if tile.Kind == ct.DataTile {
-		return r.ReadEntries(tile.Start(), tile.End())
+	content, _, err := r.ReadTilePage(tile, 0, math.MaxInt, nil)
+	return content, err
+}
+
+// ReadTilePage is like ReadTile, but of a data tile it returns only about pageBytes: the
+// entries at positions [startOffset, endOffset). It also reads the part of the tail that
+// has the root of one of committed, which the caller must know to be committed trees.
+func (r *Replica) ReadTilePage(tile ct.Tile, startOffset, pageBytes int, committed []ct.TreeHead) (content []byte, endOffset int, err error) {
+	if tile.Kind == ct.HashTile {
+		content, err = r.readHashTile(tile, committed)
+		return content, tile.Width, err
 	}
+	tileStart := ct.TreeSize(tile.Start())
+	content, pageEnd, err := r.readEntryPage(tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, committed)
+	return content, int(pageEnd - tileStart), err
+}
+
+func (r *Replica) readHashTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, error) {
 	if tile.Level >= ct.SegmentLevel {
-		return r.readUpperTile(tile)
+		return r.readUpperTile(tile, committed)
 	}
-	t, err := r.getPublishedTail(ct.TreeSize(tile.Start()), tile.End())
+	t, err := r.getReadableTail(ct.TreeSize(tile.Start()), tile.End(), committed)
 	if err != nil {
 		return nil, err
 	}
@@ -125,13 +169,13 @@ func (r *Replica) ReadTile(tile ct.Tile) ([]byte, error) {
 	return ct.EncodeHashes(t.tileRoots[tileOffset:][:tile.Width]), nil
 }
 
-func (r *Replica) readUpperTile(tile ct.Tile) ([]byte, error) {
-	current := r.getState()
-	if tile.End() > current.published {
-		return nil, ErrUnpublished
+func (r *Replica) readUpperTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, error) {
+	t, err := r.getCommittedTail(tile.End(), committed)
+	if err != nil {
+		return nil, err
 	}
 	var hashes []ct.Hash
-	roots := current.tail.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
+	roots := t.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
 	for group := range slices.Chunk(roots, 1<<(ct.TileHeight*(tile.Level-ct.SegmentLevel))) {
 		hashes = append(hashes, tree.ComputeRoot(group))
 	}

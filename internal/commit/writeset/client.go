@@ -46,9 +46,9 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	options    Options
-	shards     map[ct.ShardName]*shard
-	compressor tileCompressor
+	options Options
+	shards  map[ct.ShardName]*shard
+	tiles   *tileServer
 }
 
 type shard struct {
@@ -68,11 +68,14 @@ type shard struct {
 	// next is the query that callers wait for; it has not started yet.
 	next       *query
 	isQuerying bool
+	// lockHead is that of the last lock record read, if the shard was created.
+	lockHead protocol.Head
 }
 
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
-	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, compressor: newTileCompressor()}
+	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
+	c.tiles = newTileServer(c.shards)
 	sampleSeed := maphash.MakeSeed()
 	for _, log := range options.Logs {
 		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed, settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval}}

@@ -188,7 +188,11 @@ func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error)
 	if err != nil {
 		return protocol.LockRecord{}, err
 	}
-	return protocol.ParseLockRecord(encoded)
+	record, err := protocol.ParseLockRecord(encoded)
+	if record.Head.IsCreated() {
+		s.setLockHead(record.Head)
+	}
+	return record, err
 }
 
 // sampleStorageNodes returns searchWidth random storage nodes, or all without a lock.

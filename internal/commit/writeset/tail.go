@@ -38,37 +38,41 @@ func (s *shard) listReadOrder() (members []topology.NodeName) {
 			add(report.Member)
 		}
 	}
+	if len(writeSet) == 0 {
+		writeSet = s.getLockHead().Membership.Members()
+	}
 	for _, member := range writeSet {
 		add(member)
 	}
 	return members
 }
 
-// readFromAnyMember returns the first response that is not refused as unpublished
-// and satisfies isFinal. If there is none, it locates the write set and tries again.
+// readFromAnyMember returns the first response that satisfies isFinal.
 func (s *shard) readFromAnyMember(
 	ctx context.Context, request *protocolpb.Request, delay time.Duration, isFinal func(*protocolpb.Response) bool,
 ) (*protocolpb.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	request.Shard = string(s.log.Name)
-	readFromMember := func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
-		startedAt := time.Now()
+	return hedgeMembers(ctx, s, delay, func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
 		response, err := s.Transport.Call(ctx, member, request)
-		if request.AcceptsGzip && len(response.GetContent()) > 0 {
-			s.dataTileDelay.RecordLatency(time.Since(startedAt))
-		}
-		if err == nil && (response.Refusal == protocolpb.Refusal_REFUSAL_UNPUBLISHED || !isFinal(response)) {
+		if err == nil && !isFinal(response) {
 			err = fmt.Errorf("write set member %s is behind", member)
 		}
 		return response, err
-	}
+	})
+}
+
+// hedgeMembers returns the first success of readFromMember. If there is none, it locates
+// the write set and tries again.
+func hedgeMembers[Value any](
+	ctx context.Context, s *shard, delay time.Duration, readFromMember func(context.Context, topology.NodeName) (Value, error),
+) (zero Value, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	response, err := hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
 	if err == nil {
 		return response, nil
 	}
 	if result := s.awaitQuery(ctx); errors.Is(result.err, ErrNotCreated) {
-		return nil, result.err
+		return zero, result.err
 	}
 	return hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
 }
@@ -80,9 +84,14 @@ func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint 
 	if err != nil {
 		return nil, err
 	}
+	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
+	// Only absence needs a majority.
+	response, _ := s.readFromAnyMember(ctx, request, hedgeDelay, func(*protocolpb.Response) bool { return true })
+	if content := response.GetContent(); len(content) > 0 && sha256.Sum256(content) == fingerprint {
+		return content, nil
+	}
 	current := s.awaitQuery(ctx)
-	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
-	response, err := s.readFromAnyMember(ctx, request, hedgeDelay, func(response *protocolpb.Response) bool {
+	response, err = s.readFromAnyMember(ctx, request, hedgeDelay, func(response *protocolpb.Response) bool {
 		if len(response.Content) > 0 {
 			return sha256.Sum256(response.Content) == fingerprint
 		}
@@ -108,7 +117,7 @@ func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start 
 		return nil, err
 	}
 	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true, OmittedPrefixes: uint32(filter)}
-	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
+	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
 	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, hedgeDelay
 	if !isKnownToExist {
 		delay += keyWaitTimeout

@@ -3,93 +3,98 @@ package writeset
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"navarretrust.example/tilelog/internal/base/cache"
-	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
-	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// compressedCacheBytes holds the data tiles of about one segment. The node's own readers
-// get the same slices, so their cache and this one share that memory.
-const compressedCacheBytes = 32 << 20
+// TilePage is a whole hash tile, or about segment.PageBytes of whole entries of a data tile.
+type TilePage struct {
+	Content []byte
+	// EndOffset is the position in the tile of the next page's first entry, or the tile's width.
+	EndOffset int
+	// IsCompressed says that Content is a whole, full data tile, as segment.CompressTile returns it.
+	IsCompressed bool
+}
 
-// ReadTile returns an uncompressed tile that is published and not sealed, or any
-// published tile from ct.SegmentLevel up.
+// ReadTile returns an uncompressed tile that is committed and not sealed, or any
+// committed tile from ct.SegmentLevel up.
 func (c *Client) ReadTile(ctx context.Context, name ct.ShardName, tile ct.Tile) ([]byte, error) {
-	content, _, err := c.readTile(ctx, name, tile, false)
-	return content, err
+	return joinPages(ctx, name, tile, c.readPage)
 }
 
-// ReadEncodedTile is like ReadTile, but may return a full data tile as segment.CompressTile does.
-func (c *Client) ReadEncodedTile(ctx context.Context, name ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
-	return c.readTile(ctx, name, tile, tile.Kind == ct.DataTile)
+// ReadMemberTile is like ReadTile, but asks only member.
+func (c *Client) ReadMemberTile(ctx context.Context, member topology.NodeName, name ct.ShardName, tile ct.Tile) ([]byte, error) {
+	return joinPages(ctx, name, tile, func(ctx context.Context, request *writesetpb.PageRequest) (TilePage, error) {
+		return parsePage(c.readMemberPage(ctx, member, request))
+	})
 }
 
-func (c *Client) readTile(ctx context.Context, name ct.ShardName, tile ct.Tile, acceptsGzip bool) (content []byte, isCompressed bool, err error) {
-	s, err := c.findShard(name)
+// ReadTilePage is like ReadTile for the page that begins at entry startOffset of tile.
+func (c *Client) ReadTilePage(ctx context.Context, name ct.ShardName, tile ct.Tile, startOffset int) (TilePage, error) {
+	return c.readPage(ctx, &writesetpb.PageRequest{
+		Shard: string(name), TilePath: tile.Path(), StartOffset: uint32(startOffset), AcceptsGzip: tile.Kind == ct.DataTile,
+	})
+}
+
+func joinPages(
+	ctx context.Context, name ct.ShardName, tile ct.Tile, readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error),
+) ([]byte, error) {
+	offset := 0
+	return paged.Reader(func(ctx context.Context) ([]byte, bool, error) {
+		page, err := readPage(ctx, &writesetpb.PageRequest{Shard: string(name), TilePath: tile.Path(), StartOffset: uint32(offset)})
+		offset = page.EndOffset
+		return page.Content, offset >= tile.Width, err
+	}).ReadAll(ctx)
+}
+
+func (c *Client) readPage(ctx context.Context, request *writesetpb.PageRequest) (TilePage, error) {
+	s, err := c.findShard(ct.ShardName(request.Shard))
 	if err != nil {
-		return nil, false, err
-	}
-	if s.local != nil && acceptsGzip {
-		if content, _ := c.compressor.readTile(ctx, s.local, tile); content != nil {
-			return content, true, nil
-		}
+		return TilePage{}, err
 	}
 	if s.local != nil {
-		if content, err := s.local.ReadTile(tile); err == nil || errors.Is(err, ErrSealed) {
-			return content, false, err
+		if page, err := c.tiles.ReadPage(ctx, request); err == nil {
+			return parsePage(page, nil)
 		}
 	}
 	delay := hedgeDelay
-	if acceptsGzip {
+	if request.AcceptsGzip {
 		delay = s.dataTileDelay.GetDelay()
 	}
-	request := &protocolpb.Request{Operation: &protocolpb.Request_ReadTilePath{ReadTilePath: tile.Path()}, AcceptsGzip: acceptsGzip}
-	response, err := s.readFromAnyMember(ctx, request, delay, func(*protocolpb.Response) bool { return true })
-	if response.GetRefusal() == protocolpb.Refusal_REFUSAL_SEALED {
-		return nil, false, ErrSealed
-	}
-	return response.GetContent(), response.GetIsGzip(), err
-}
-
-// tileCompressor compresses each full data tile of a member once, however many nodes read it.
-// Partial tiles are left to the readers, because few of them ask for the same width.
-type tileCompressor struct {
-	cache *cache.Cache[tileKey, []byte]
-	// slot limits compression to one core.
-	slot *semaphore.Weighted
-}
-
-type tileKey struct {
-	replica *replica.Replica
-	tile    ct.Tile
-}
-
-func newTileCompressor() tileCompressor {
-	return tileCompressor{cache: cache.NewBytes[tileKey](compressedCacheBytes), slot: semaphore.NewWeighted(1)}
-}
-
-// readTile returns nil unless tile is a full data tile within the bounds of local.
-func (c tileCompressor) readTile(ctx context.Context, local *replica.Replica, tile ct.Tile) ([]byte, error) {
-	if tile.Kind != ct.DataTile || tile.Width < ct.TileWidth {
-		return nil, nil
-	}
-	if base, published := local.Bounds(); tile.End() <= base || tile.End() > published {
-		return nil, nil
-	}
-	return c.cache.Get(ctx, tileKey{local, tile}, func() ([]byte, error) {
-		if err := c.slot.Acquire(ctx, 1); err != nil {
-			return nil, err
+	return parsePage(hedgeMembers(ctx, s, delay, func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
+		startedAt := time.Now()
+		page, err := c.readMemberPage(ctx, member, request)
+		if request.AcceptsGzip && len(page.GetContent()) > 0 {
+			s.dataTileDelay.RecordLatency(time.Since(startedAt))
 		}
-		defer c.slot.Release(1)
-		content, err := local.ReadTile(tile)
-		if err != nil {
-			return nil, err
-		}
-		return segment.CompressTile(content), nil
-	})
+		return page, err
+	}))
+}
+
+func (c *Client) readMemberPage(ctx context.Context, member topology.NodeName, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
+	transport := c.options.Transport
+	if transport.Replicas != nil && member == transport.Replicas.Name() {
+		return c.tiles.ReadPage(ctx, request)
+	}
+	page, err := writesetpb.NewTilesClient(transport.Pool.Conn(member, peer.Read)).ReadPage(ctx, request)
+	if err == nil && !page.IsSealed && page.EndOffset <= request.StartOffset {
+		err = errors.New("the page has no entries")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("write set member %s: %w", member, err)
+	}
+	return page, nil
+}
+
+func parsePage(page *writesetpb.Page, err error) (TilePage, error) {
+	if page.GetIsSealed() {
+		return TilePage{}, ErrSealed
+	}
+	return TilePage{Content: page.GetContent(), EndOffset: int(page.GetEndOffset()), IsCompressed: page.GetIsGzip()}, err
 }

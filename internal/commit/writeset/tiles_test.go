@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -32,16 +33,15 @@ func TestMembersCompressFullDataTilesOnRequest(t *testing.T) {
 		{Kind: ct.DataTile, Width: ct.TileWidth - 1}: false,
 		{Kind: ct.HashTile, Width: ct.TileWidth}:     false,
 	} {
-		actual, isCompressed, err := reader.WriteSets.ReadEncodedTile(t.Context(), shard, tile)
+		actual, err := reader.WriteSets.ReadTilePage(t.Context(), shard, tile, 0)
 		require.NoError(t, err)
-		require.Equal(t, expectsCompression, isCompressed, tile.Path())
-		// ReadTile sends the request of a release that cannot decompress.
+		require.Equal(t, expectsCompression, actual.IsCompressed, tile.Path())
 		expected := testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, tile))
 		if expectsCompression {
 			expected = segment.CompressTile(expected)
 		}
-		require.Equal(t, expected, actual, tile.Path())
+		require.Equal(t, expected, actual.Content, tile.Path())
 	}
-	_, _, err := reader.WriteSets.ReadEncodedTile(t.Context(), shard, ct.Tile{Kind: ct.DataTile, Index: 1, Width: ct.TileWidth})
-	require.ErrorContains(t, err, "is behind")
+	_, err := reader.WriteSets.ReadTilePage(t.Context(), shard, ct.Tile{Kind: ct.DataTile, Index: 1, Width: ct.TileWidth}, 0)
+	require.ErrorContains(t, err, replica.ErrUnpublished.Error())
 }

@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -40,7 +41,7 @@ func classifyRequest(request *protocolpb.Request) peer.Class {
 	switch request.Operation.(type) {
 	case *protocolpb.Request_ReadTail:
 		return peer.Repair
-	case *protocolpb.Request_ReadTilePath, *protocolpb.Request_ReadIssuerFingerprint:
+	case *protocolpb.Request_ReadIssuerFingerprint:
 		return peer.Read
 	default:
 		return peer.Commit
@@ -64,28 +65,19 @@ func handleRequest(ctx context.Context, replicas *replica.Set, request *protocol
 
 // RegisterServer serves the local replicas to other nodes.
 func (c *Client) RegisterServer(registrar grpc.ServiceRegistrar) {
-	protocolpb.RegisterReplicaServer(registrar, &server{replicas: c.options.Transport.Replicas, compressor: c.compressor})
+	protocolpb.RegisterReplicaServer(registrar, &server{replicas: c.options.Transport.Replicas})
+	writesetpb.RegisterTilesServer(registrar, c.tiles)
 }
 
 type server struct {
 	protocolpb.UnimplementedReplicaServer
-	replicas   *replica.Set
-	compressor tileCompressor
+	replicas *replica.Set
 }
 
 func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
 	if !request.IsPublishedRead() {
 		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
 			return nil, err
-		}
-	}
-	if local := s.replicas.Get(ct.ShardName(request.Shard)); local != nil && request.AcceptsGzip {
-		tile, err := ct.ParseTilePath(request.GetReadTilePath())
-		if err != nil {
-			return nil, err
-		}
-		if content, err := s.compressor.readTile(ctx, local, tile); content != nil || err != nil {
-			return &protocolpb.Response{Content: content, IsGzip: true}, err
 		}
 	}
 	return handleRequest(ctx, s.replicas, request)

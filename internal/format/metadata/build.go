@@ -26,10 +26,10 @@ type Builder struct {
 	Shards   []config.Shard
 	// Logs is in the order of Shards.
 	Logs []*ct.Log
-	// ReadTile returns an uncompressed tile.
-	ReadTile func(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
-	// ReadHead returns the published head.
-	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool, err error)
+	// ReadEntry returns a serialized entry.
+	ReadEntry func(context.Context, ct.ShardName, ct.LeafIndex) ([]byte, error)
+	// ReadHead returns the newest committed head that is known, or zero.
+	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool)
 }
 
 func formatSubmissionURL(shard config.Shard) string { return "https://" + shard.Origin + "/" }
@@ -70,7 +70,6 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 		IntendedUse:          cmp.Or(b.Settings.IntendedUse, config.ProductionUse),
 		IsTLSOnly:            shard.RequireServerAuth,
 		Interval:             Interval{shard.NotAfterStart.UTC(), shard.NotAfterLimit.UTC()},
-		Status:               Active,
 		Submission:           Endpoint{formatSubmissionURL(shard)},
 		Monitoring:           Endpoint{formatSubmissionURL(shard)},
 		Software:             Software{"tilelog"},
@@ -80,15 +79,13 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 	}
 	log.Description, log.MaxMergeDelay = log.FriendlyName, log.MaxMergeDelaySeconds
 	log.SubmissionURL, log.MonitoringURL = log.Submission.URL, log.Monitoring.URL
-	head, isFrozen, err := b.ReadHead(ctx, shard.Name)
-	if err != nil {
-		return nil, err
-	}
-	if isFrozen {
-		log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
-	}
-	if log.StatusTime, err = b.readStatusTime(ctx, shard.Name, head, isFrozen); err != nil {
-		return nil, err
+	// What is unknown is omitted, so that the static fields need no other node.
+	if head, isFrozen := b.ReadHead(ctx, shard.Name); head != (ct.TreeHead{}) {
+		log.Status = Active
+		if isFrozen {
+			log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
+		}
+		log.StatusTime, _ = b.readStatusTime(ctx, shard.Name, head, isFrozen)
 	}
 	return encodeFile(log)
 }
@@ -99,17 +96,17 @@ func (b Builder) readStatusTime(ctx context.Context, shard ct.ShardName, head ct
 	if head.Size == 0 {
 		return head.Timestamp.Time().UTC().Truncate(24 * time.Hour), nil
 	}
-	var index uint64
+	var index ct.LeafIndex
 	if isFrozen {
-		index = uint64(head.Size) - 1
+		index = ct.LeafIndex(head.Size - 1)
 	}
-	content, err := b.ReadTile(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: index / ct.TileWidth, Width: int(index%ct.TileWidth) + 1})
+	content, err := b.ReadEntry(ctx, shard, index)
 	if err != nil {
 		return time.Time{}, err
 	}
-	leaves, err := ct.ParseLeaves(content)
+	leaf, _, err := ct.CutLeaf(content)
 	if err != nil {
 		return time.Time{}, err
 	}
-	return leaves[len(leaves)-1].Timestamp().Time().UTC(), nil
+	return leaf.Timestamp().Time().UTC(), nil
 }

@@ -19,16 +19,13 @@ import (
 func TestStatusFollowsShard(t *testing.T) {
 	const day = 24 * time.Hour
 	// Entry i is logged i+1 seconds after the epoch.
-	readTile := func(_ context.Context, _ ct.ShardName, tile ct.Tile) (content []byte, _ error) {
-		for index := tile.Start(); index < ct.LeafIndex(tile.End()); index++ {
-			leaf := testutil.Must((&ct.Entry{Certificate: []byte{0}}).Encode())
-			leaf.Assign(index, 1000*ct.Timestamp(index+1))
-			content = append(content, leaf.Bytes()...)
-		}
-		return content, nil
+	readEntry := func(_ context.Context, _ ct.ShardName, index ct.LeafIndex) ([]byte, error) {
+		leaf := testutil.Must((&ct.Entry{Certificate: []byte{0}}).Encode())
+		leaf.Assign(index, 1000*ct.Timestamp(index+1))
+		return leaf.Bytes(), nil
 	}
 	shard, key := config.Shard{Name: "2027h1", Origin: "log.example/2027h1"}, testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	builder := Builder{Shards: []config.Shard{shard}, Logs: []*ct.Log{testutil.Must(ct.NewLog(shard.Name, shard.Origin, &key.PublicKey))}, ReadTile: readTile}
+	builder := Builder{Shards: []config.Shard{shard}, Logs: []*ct.Log{testutil.Must(ct.NewLog(shard.Name, shard.Origin, &key.PublicKey))}, ReadEntry: readEntry}
 	for _, test := range []struct {
 		size         ct.TreeSize
 		status       Status
@@ -36,8 +33,8 @@ func TestStatusFollowsShard(t *testing.T) {
 	}{
 		{0, Active, day}, {0, ReadOnly, day}, {300, Active, time.Second}, {256, ReadOnly, 256 * time.Second}, {257, ReadOnly, 257 * time.Second},
 	} {
-		builder.ReadHead = func(context.Context, ct.ShardName) (ct.TreeHead, bool, error) {
-			return ct.TreeHead{Size: test.size, Timestamp: ct.Timestamp((day + time.Hour).Milliseconds())}, test.status == ReadOnly, nil
+		builder.ReadHead = func(context.Context, ct.ShardName) (ct.TreeHead, bool) {
+			return ct.TreeHead{Size: test.size, Timestamp: ct.Timestamp((day + time.Hour).Milliseconds())}, test.status == ReadOnly
 		}
 		var log Log
 		require.NoError(t, json.Unmarshal(testutil.Must(builder.BuildLog(t.Context(), 0)), &log))

@@ -43,8 +43,8 @@ type Log struct {
 	IntendedUse          string    `json:"intended_use"`
 	IsTLSOnly            bool      `json:"tls_only"`
 	Interval             Interval  `json:"temporal_interval"`
-	Status               Status    `json:"status"`
-	StatusTime           time.Time `json:"status_timestamp"`
+	Status               Status    `json:"status,omitempty"`
+	StatusTime           time.Time `json:"status_timestamp,omitzero"`
 	Submission           Endpoint  `json:"submission_endpoint"`
 	Monitoring           Endpoint  `json:"monitoring_endpoint"`
 	FinalTreeHead        *TreeHead `json:"final_tree_head,omitempty"`

@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -29,10 +31,12 @@ func BenchmarkReceipt(b *testing.B) {
 		body := encodeChain(certificates)
 		b.ReportAllocs()
 		b.SetParallelism(200)
+		slots := newLimiter(nil, math.MaxInt32, 0)
 		b.RunParallel(func(iterations *testing.PB) {
+			connection := slots.addConnection(admission.Client{}, nil)
 			for iterations.Next() {
 				response := deadlineRecorder{httptest.NewRecorder()}
-				f.server.router.ServeHTTP(response, testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))))
+				f.server.router.serveRequest(response, testutil.Must(http.NewRequestWithContext(b.Context(), http.MethodPost, addPreChainPath, strings.NewReader(body))), connection)
 				if response.Code != http.StatusOK {
 					b.Error(response.Body)
 				}

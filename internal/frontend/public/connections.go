@@ -2,58 +2,244 @@ package public
 
 import (
 	"container/list"
-	"net"
-	"net/http"
 	"sync"
+	"time"
 
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
-// maxConnections is twice the number of submissions that can be in flight.
-const maxConnections = 16384
+// journal/connection-limits.md derives these values from the bytes that each slot retains.
+const (
+	maxPlainConnections = 8192
+	maxTLSConnections   = 4096
+	// maxStreams is the number of submissions that can be in flight.
+	maxStreams = 8192
+	// stallTimeout outlasts four consecutive TCP retransmission timeouts.
+	stallTimeout = 5 * time.Second
 
-// connectionTracker bounds the memory and file descriptors of connections. At the
-// limit it closes the one that has been without a request for longest, so idle and
-// stalled connections cannot exclude new clients.
-type connectionTracker struct {
+	// Reads leave a quarter of a pool to submissions, and one peer leaves a quarter to other readers.
+	readPercent, peerReadPercent = 75, 50
+)
+
+var (
+	errEvicted   = refusal.ConnectionLimit.Errorf("too many connections or streams are open")
+	errReadLimit = refusal.ConnectionLimit.Errorf("too many reads are in progress")
+)
+
+// requestKind is that of a slot's current or latest request.
+type requestKind int
+
+const (
+	noRequest requestKind = iota
+	readRequest
+	// submissionRequest includes health checks, on which submissions depend.
+	submissionRequest
+	requestKindCount
+)
+
+// limiter bounds the connections and the HTTP/2 streams of a server, and so their memory
+// and file descriptors. Each occupies a slot in a pool. A slot is protected while the
+// node works on its request, or while its response progresses. Otherwise it waits for
+// the client, and a full pool may evict it by closing its connection.
+type limiter struct {
 	refusals *refusal.Writer
-	limit    int
 
-	mutex sync.Mutex
-	// connections maps to elements of waiting, or to nil while a request is in progress.
-	connections map[net.Conn]*list.Element
-	// waiting lists each net.Conn that has no request in progress, oldest first.
-	waiting list.List
+	// mutex guards both pools and their slots.
+	mutex                sync.Mutex
+	connections, streams pool
 }
 
-func newConnectionTracker(refusals *refusal.Writer, limit int) *connectionTracker {
-	return &connectionTracker{refusals: refusals, limit: limit, connections: map[net.Conn]*list.Element{}}
+type pool struct {
+	limit, count int
+	// readCount is the number of slots that a read protects, and the sum of peerReadCounts.
+	readCount      int
+	peerReadCounts map[admission.Client]int
+	// evictable lists the unprotected *slot values by their latest request, oldest first.
+	evictable [requestKindCount]list.List
 }
 
-func (t *connectionTracker) observeState(connection net.Conn, state http.ConnState) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	switch isTracked := t.removeConnection(connection); {
-	case state == http.StateNew:
-		t.connections[connection] = t.waiting.PushBack(connection)
-		if len(t.connections) > t.limit {
-			oldest := t.waiting.Front().Value.(net.Conn)
-			t.removeConnection(oldest)
-			t.refusals.Count(refusal.OtherEndpoint, refusal.ConnectionLimit.Errorf("%d connections are open", t.limit))
-			go oldest.Close() // Close can block.
+type slot struct {
+	limiter *limiter
+	pool    *pool
+	// parent is the connection of a stream. A stream's protection extends to it.
+	parent *slot
+	peer   admission.Client
+	// evict closes the connection.
+	evict func()
+
+	// protection is the slot's own; protectionCounts includes those of its streams.
+	protection       requestKind
+	protectionCounts [requestKindCount]int
+	latestKind       requestKind
+	// position is nil while the slot is protected, and once isRemoved.
+	position  *list.Element
+	isRemoved bool
+	// stallTimer is set while a download is being sent.
+	stallTimer *time.Timer
+}
+
+func newLimiter(refusals *refusal.Writer, connectionLimit, streamLimit int) *limiter {
+	return &limiter{
+		refusals:    refusals,
+		connections: pool{limit: connectionLimit, peerReadCounts: map[admission.Client]int{}},
+		streams:     pool{limit: streamLimit, peerReadCounts: map[admission.Client]int{}},
+	}
+}
+
+// addConnection returns nil if the pool is full and all its slots are protected.
+func (l *limiter) addConnection(peer admission.Client, evict func()) *slot {
+	return l.addSlot(&slot{limiter: l, pool: &l.connections, peer: peer, evict: evict})
+}
+
+// addStream is like addConnection, for a stream of the connection s.
+func (s *slot) addStream() *slot {
+	return s.limiter.addSlot(&slot{limiter: s.limiter, pool: &s.limiter.streams, parent: s, peer: s.peer, evict: s.evict})
+}
+
+func (l *limiter) addSlot(added *slot) *slot {
+	l.mutex.Lock()
+	var evicted *slot
+	isFull := added.pool.count >= added.pool.limit
+	if isFull {
+		evicted = added.pool.removeEvictable()
+	}
+	if isFull && evicted == nil {
+		added = nil
+	} else {
+		added.pool.count++
+		added.updatePosition(noRequest)
+	}
+	l.mutex.Unlock()
+	if isFull {
+		l.refusals.Count(refusal.OtherEndpoint, errEvicted)
+	}
+	if evicted != nil {
+		evicted.evict()
+	}
+	return added
+}
+
+// removeEvictable takes the oldest slot of the most numerous kind, so that pollers
+// displace neither a CA's idle connections nor those that have yet to send a request.
+func (p *pool) removeEvictable() *slot {
+	longest := &p.evictable[0]
+	for kind := range p.evictable {
+		if p.evictable[kind].Len() > longest.Len() {
+			longest = &p.evictable[kind]
 		}
-	case state == http.StateActive && isTracked:
-		t.connections[connection] = nil
-	case state == http.StateIdle && isTracked:
-		t.connections[connection] = t.waiting.PushBack(connection)
+	}
+	if longest.Len() == 0 {
+		return nil
+	}
+	oldest := longest.Front().Value.(*slot)
+	oldest.removeFromPool()
+	return oldest
+}
+
+func (p *pool) admitsRead(s *slot) bool {
+	return s.protectionCounts[readRequest] > 0 ||
+		p.readCount < p.limit*readPercent/100 && p.peerReadCounts[s.peer] < p.limit*peerReadPercent/100
+}
+
+// release frees the slot. It is idempotent.
+func (s *slot) release() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.removeFromPool()
+	s.clearProtection()
+}
+
+// protect reports false, and leaves the slot evictable, if reads hold their whole share.
+func (s *slot) protect(kind requestKind) bool {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	return s.setProtection(kind)
+}
+
+// startResponse ends the protection of a response that is no download. Sending it
+// takes no time, unless the client has stopped reading.
+func (s *slot) startResponse() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if s.stallTimer == nil {
+		s.clearProtection()
 	}
 }
 
-func (t *connectionTracker) removeConnection(connection net.Conn) (isTracked bool) {
-	position, isTracked := t.connections[connection]
-	delete(t.connections, connection)
-	if position != nil {
-		t.waiting.Remove(position)
+// observeProgress protects a download for stallTimeout.
+func (s *slot) observeProgress() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if s.stallTimer != nil {
+		s.stallTimer.Reset(stallTimeout)
+	} else if s.setProtection(readRequest) {
+		s.stallTimer = time.AfterFunc(stallTimeout, s.unprotect)
 	}
-	return isTracked
+}
+
+func (s *slot) unprotect() {
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	s.clearProtection()
+}
+
+// The remaining methods require the limiter's mutex.
+
+func (s *slot) setProtection(kind requestKind) bool {
+	if s.protection != noRequest {
+		return true
+	}
+	if s.isRemoved || kind == readRequest && (!s.pool.admitsRead(s) || s.parent != nil && !s.parent.pool.admitsRead(s.parent)) {
+		s.addProtections(kind, 0)
+		return false
+	}
+	s.protection = kind
+	s.addProtections(kind, 1)
+	return true
+}
+
+func (s *slot) clearProtection() {
+	if s.stallTimer != nil {
+		s.stallTimer.Stop()
+		s.stallTimer = nil
+	}
+	if s.protection != noRequest {
+		s.addProtections(s.protection, -1)
+		s.protection = noRequest
+	}
+}
+
+func (s *slot) addProtections(kind requestKind, delta int) {
+	previousReads := min(s.protectionCounts[readRequest], 1)
+	s.protectionCounts[kind] += delta
+	if change := min(s.protectionCounts[readRequest], 1) - previousReads; change != 0 {
+		s.pool.readCount += change
+		if s.pool.peerReadCounts[s.peer] += change; s.pool.peerReadCounts[s.peer] == 0 {
+			delete(s.pool.peerReadCounts, s.peer)
+		}
+	}
+	s.updatePosition(kind)
+	if s.parent != nil {
+		s.parent.addProtections(kind, delta)
+	}
+}
+
+func (s *slot) removeFromPool() {
+	if !s.isRemoved {
+		s.isRemoved = true
+		s.pool.count--
+		s.updatePosition(s.latestKind)
+	}
+}
+
+// updatePosition makes an evictable slot the newest of kind, and unlists any other.
+func (s *slot) updatePosition(kind requestKind) {
+	if s.position != nil {
+		s.pool.evictable[s.latestKind].Remove(s.position)
+	}
+	s.latestKind, s.position = kind, nil
+	if !s.isRemoved && s.protectionCounts == [requestKindCount]int{} {
+		s.position = s.pool.evictable[kind].PushBack(s)
+	}
 }

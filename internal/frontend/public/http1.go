@@ -32,13 +32,12 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 		Handler:      s.serveHTTP1,
 		ErrorHandler: s.refuseUnreadable,
 		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
-			switch state {
+			switch client := getSocket(connection); state {
 			case fasthttp.StateNew:
-				s.observeState(connection, http.StateNew)
+				client.acquireSlot(s.limiter)
 			case fasthttp.StateIdle:
-				s.observeState(connection, http.StateIdle)
+				client.slot.unprotect()
 			case fasthttp.StateClosed, fasthttp.StateHijacked:
-				s.observeState(connection, http.StateClosed)
 			case fasthttp.StateActive:
 				// Only one byte has arrived, so the connection stays evictable. fasthttp renews
 				// the deadline too late for 100 Continue. If this fails, so does the next read.
@@ -72,7 +71,6 @@ func limitBody(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
 // serveHTTP1 presents a fasthttp request to the router, with only the fields and
 // headers that the handlers read.
 func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
-	s.observeState(exchange.Conn(), http.StateActive)
 	response, client := acquireResponse(exchange), getSocket(exchange.Conn())
 	client.startDisconnectPolling()
 	defer client.stopDisconnectPolling()
@@ -107,7 +105,8 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	if hops != nil {
 		request.Header = http.Header{fasthttp.HeaderXForwardedFor: hops}
 	}
-	s.router.ServeHTTP(response, request.WithContext(client.clientContext))
+	s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
+	client.slot.startResponse()
 }
 
 // releaseRequest drops the buffers that fasthttp would keep for the connection, which
@@ -188,8 +187,8 @@ func (r *http1Response) WriteHeader(status int) {
 	}
 }
 
-func (r *http1Response) GetSocket() (connection *net.TCPConn, isEncrypted bool) {
-	return getSocket(r.exchange.Conn()).TCPConn, r.exchange.IsTLS()
+func (r *http1Response) GetSocket() (connection read.Socket, isEncrypted bool) {
+	return getSocket(r.exchange.Conn()), r.exchange.IsTLS()
 }
 
 // getHeaderTime must precede SetReadDeadline.

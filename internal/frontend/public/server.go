@@ -9,12 +9,14 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/read"
@@ -25,7 +27,7 @@ import (
 const (
 	// readTimeout covers a TLS handshake, and a request's header.
 	readTimeout = 5 * time.Second
-	// writeTimeout disconnects stalled readers.
+	// writeTimeout is the longest time for which a response may make no progress.
 	writeTimeout = 30 * time.Second
 	// idleTimeout exceeds the 90 s of Go's client, so that the client closes first
 	// and never sends a POST on a closing connection.
@@ -36,7 +38,8 @@ const (
 )
 
 var (
-	anyOrigin = []string{"*"}
+	anyOrigin   = []string{"*"}
+	healthPaths = []string{"/health", "/health/read", "/health/tiles"}
 
 	errNoSubmitRole = refusal.RoleMissing.Errorf("this node does not have the submit role")
 	errNoReadRole   = refusal.RoleMissing.Errorf("this node does not have the read role")
@@ -57,51 +60,40 @@ type Server struct {
 	// TLSConfig, if set before Serve, enables TLS and HTTP/2.
 	TLSConfig *tls.Config
 
-	router      router
-	connections *connectionTracker
-	http1       *fasthttp.Server
-	http2       *http.Server
+	router  router
+	limiter *limiter
+	http1   *fasthttp.Server
+	http2   *http.Server
 }
 
 // NewServer returns a server that is not yet listening. It may serve before SetHandlers.
 func NewServer(refusals *refusal.Writer) *Server {
-	s := &Server{router: router{refusals: refusals, handlersSet: make(chan struct{})}, connections: newConnectionTracker(refusals, maxConnections)}
+	s := &Server{router: router{refusals: refusals, handlersSet: make(chan struct{})}}
 	// Failed TLS handshakes are routine on a public listener.
 	logger := slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
 	s.http1 = s.newHTTP1Server(logger)
-	s.http2 = &http.Server{
-		Handler:        &s.router,
-		ConnState:      s.observeState,
-		ReadTimeout:    readTimeout,
-		WriteTimeout:   writeTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
-		ErrorLog:       logger,
-	}
+	s.http2 = s.newHTTP2Server(logger)
 	return s
 }
 
-func (s *Server) observeState(connection net.Conn, state http.ConnState) {
-	s.connections.observeState(getSocket(connection), state)
-}
-
-// Serve accepts TCP connections until Shutdown, and then returns nil.
+// Serve accepts TCP connections until Shutdown, and then returns nil. They use at most
+// half of the process's file descriptors; commits need the rest.
 func (s *Server) Serve(tcp net.Listener) error {
+	var descriptors unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
+		return err
+	}
+	connectionLimit := uint64(maxPlainConnections)
+	if s.TLSConfig != nil {
+		connectionLimit = maxTLSConnections
+	}
+	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.Cur/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
 	return s.http1.Serve(listener{tcp, s.TLSConfig})
 }
 
-// serveHTTP2 returns once connection is closed.
-func (s *Server) serveHTTP2(connection net.Conn) error {
-	source := &acceptedListener{connection: connection.(tlsConnection).Conn}
-	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
-	if err := s.http2.Serve(source); !source.isAccepted {
-		return err
-	}
-	<-getSocket(connection).clientContext.Done()
-	return nil
-}
+// RefuseSubmissions makes every later submission and /health fail with reason.
+func (s *Server) RefuseSubmissions(reason error) { s.router.submissionRefusal.Store(&reason) }
 
 // Shutdown closes the listener and idle connections, and waits for the others.
 func (s *Server) Shutdown(ctx context.Context) error {
@@ -119,20 +111,36 @@ type router struct {
 	// Closing handlersSet publishes Handlers, and precedes isStarted.
 	handlersSet chan struct{}
 	isStarted   atomic.Bool
+
+	submissionRefusal atomic.Pointer[error]
 }
 
-func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot) {
 	allowAnyOrigin(response)
+	fullPath := request.URL.Path
+	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
+	isSubmission, isHealthCheck := submit.IsEndpoint(path) || fullPath == "/health", slices.Contains(healthPaths, fullPath)
+	switch {
+	case isSubmission && request.Method == http.MethodPost:
+		request.Body = &submissionBody{request.Body, occupied}
+	case isSubmission || isHealthCheck:
+		occupied.protect(submissionRequest)
+	case !occupied.protect(readRequest):
+		r.refusals.Write(response, refusal.OtherEndpoint, errReadLimit)
+		return
+	}
+	if reason := r.submissionRefusal.Load(); reason != nil && isSubmission {
+		r.refusals.Write(response, refusal.OtherEndpoint, *reason)
+		return
+	}
 	timing, err := r.awaitHandlers(getHeaderTime(response))
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
 		return
 	}
-	fullPath := request.URL.Path
-	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
-	isSubmission := submit.IsEndpoint(path) || fullPath == "/health"
 	switch {
-	case request.Method == http.MethodOptions:
+	// OPTIONS is the default method of HAProxy's checks.
+	case request.Method == http.MethodOptions && !isHealthCheck:
 		servePreflight(response)
 	case r.Routes[fullPath] != nil:
 		r.Routes[fullPath].ServeHTTP(response, request)
@@ -144,11 +152,28 @@ func (r *router) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		r.serveHealth(response, request, r.Submit.CheckHealth)
 	case fullPath == "/health/read":
 		r.serveHealth(response, request, r.Read.CheckHealth)
+	case fullPath == "/health/tiles":
+		r.serveHealth(response, request, func(context.Context) error { return nil })
 	case isSubmission:
 		r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
 		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
+}
+
+// submissionBody protects its slot only once all of it has arrived, so that clients
+// that send slowly cannot fill a pool.
+type submissionBody struct {
+	io.ReadCloser
+	occupied *slot
+}
+
+func (b *submissionBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err == io.EOF {
+		b.occupied.protect(submissionRequest)
+	}
+	return count, err
 }
 
 func allowAnyOrigin(response http.ResponseWriter) {

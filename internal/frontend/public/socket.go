@@ -4,15 +4,21 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
 const (
 	lingerDuration    = 1500 * time.Millisecond
 	maxDiscardedBytes = 4 << 20
+	// maxUnsentBytes takes an ordinary data tile at once. Without it, the kernel queues up
+	// to 4 MiB for a stalled client, and hides a slow client's progress.
+	maxUnsentBytes = 256 << 10
 	// disconnectPollInterval exceeds the duration of a healthy request, which
 	// therefore costs no poll.
 	disconnectPollInterval = 400 * time.Millisecond
@@ -24,6 +30,8 @@ var processStart = time.Now()
 type socket struct {
 	*net.TCPConn
 	remoteAddress string
+	// slot is nil if the connection was refused.
+	slot *slot
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
 	readDeadline atomic.Int64
 	// hasUnreadInput delays Close, whose reset could destroy the last response.
@@ -58,8 +66,40 @@ func getSocket(connection net.Conn) *socket {
 	return connection.(*socket)
 }
 
+// acquireSlot closes the connection if no slot is available.
+func (s *socket) acquireSlot(slots *limiter) {
+	peer := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
+	if s.slot = slots.addConnection(peer, s.abort); s.slot == nil {
+		s.abort()
+		return
+	}
+	raw, _ := s.SyscallConn() // It fails only for a nil connection.
+	// These fail only for a closed connection.
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	})
+}
+
+// abort returns once the file descriptor is free. It discards unsent bytes, which
+// the kernel would otherwise retain.
+func (s *socket) abort() {
+	s.cancel()
+	// An error means that the connection is already closed.
+	_ = s.SetLinger(0)
+	_ = s.TCPConn.Close()
+}
+
+// ObserveProgress implements read.ProgressObserver.
+func (s *socket) ObserveProgress() {
+	s.slot.observeProgress()
+	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the next write.
+}
+
 func (s *socket) Close() error {
 	s.cancel()
+	if s.slot != nil {
+		defer s.slot.release()
+	}
 	if s.hasUnreadInput.Swap(false) && s.CloseWrite() == nil {
 		// Some clients read the response only after they have sent the whole request.
 		deadline := time.Now().Add(lingerDuration)

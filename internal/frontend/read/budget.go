@@ -3,11 +3,15 @@ package read
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 // journal/overload.md explains these values.
@@ -25,51 +29,102 @@ const (
 	// maxQueueDelay and admission.HoldTimeout add up to less than the shortest timeout of
 	// a known monitor, 10 s.
 	maxQueueDelay = 6 * time.Second
+	// maxResumeDelay bounds each wait of a response that has begun, and so cannot be refused.
+	maxResumeDelay = 30 * time.Second
 
 	bandwidthBurstBytes = 4 << 20
 )
 
-// budget bounds the concurrency of one class of reads, and shares it fairly among
-// clients. A slot covers producing a response and not sending it, so a stalled
-// client holds none.
+// journal/read-memory.md explains these values.
+const (
+	// budgetBytes is the memory of each class.
+	budgetBytes = 64 << 20
+
+	// These are reserved before a page is produced. A response of one page then keeps only its length.
+	issuerWorkingBytes     = 256 << 10
+	tileWorkingBytes       = 2 * segment.PageBytes
+	conversionWorkingBytes = 6 * segment.PageBytes
+	// pagedWorkingBytes covers a page as stored, decompressed and compressed again, and the gzip state.
+	pagedWorkingBytes = 4 * segment.PageBytes
+)
+
+const (
+	resumedPriority admission.Priority = iota
+	newPriority
+)
+
+var (
+	maxDelays = []time.Duration{resumedPriority: maxResumeDelay, newPriority: maxQueueDelay}
+
+	errResponseMemory = refusal.MemoryLimit.Errorf("the node is overloaded: responses in progress hold all the memory of this kind of read")
+)
+
+// budget bounds the concurrency and the memory of one class of reads, and shares them
+// fairly among clients. A slot covers producing a response's first page and not sending
+// it, so a stalled client holds none.
 type budget struct {
-	queue *admission.Queue
-	// maxPause is 0, and the rest nil, for the class that is never slowed.
+	queue  *admission.Queue
+	memory *semaphore.Weighted
+	// memoryWaiterCount makes idle downloads release their memory.
+	memoryWaiterCount atomic.Int64
+	// maxPause is 0 for the class that is never slowed.
 	maxPause   time.Duration
 	bandwidth  *rate.Limiter
 	congestion *admission.Congestion
 }
 
-// newBudgets returns the budgets of recent tiles, of older tiles that are served
-// as stored, and of responses that cost milliseconds of CPU.
-func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) (recent, bulk, conversion *budget) {
+// budgets are separate, so that no class delays another.
+type budgets struct {
+	// bulk has older tiles that are served as stored, conversion the responses that cost
+	// milliseconds of CPU, and large all responses of several pages.
+	recent, bulk, conversion, large *budget
+}
+
+func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) budgets {
 	bandwidth := rate.NewLimiter(rate.Inf, bandwidthBurstBytes)
 	if bulkBytesPerSecond > 0 {
 		bandwidth = rate.NewLimiter(rate.Limit(bulkBytesPerSecond), bandwidthBurstBytes)
 	}
-	return &budget{queue: admission.NewQueue(recentSlots, maxQueueDelay)},
-		&budget{admission.NewQueue(bulkSlots, maxQueueDelay), maxBulkPause, bandwidth, congestion},
-		&budget{admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/4), maxQueueDelay), maxConversionPause, bandwidth, congestion}
+	newBudget := func(slotCount int, maxPause time.Duration) *budget {
+		return &budget{
+			queue: admission.NewQueue(slotCount, maxDelays...), memory: semaphore.NewWeighted(budgetBytes),
+			maxPause: maxPause, bandwidth: bandwidth, congestion: congestion,
+		}
+	}
+	processorSlots := max(1, runtime.GOMAXPROCS(0)/4)
+	return budgets{
+		recent: newBudget(recentSlots, 0), bulk: newBudget(bulkSlots, maxBulkPause),
+		conversion: newBudget(processorSlots, maxConversionPause), large: newBudget(processorSlots, maxConversionPause),
+	}
 }
 
-// runRequest extends q.deadline by the time in the queue. Under overload, every request
-// would otherwise get its slot too late to finish.
-func (b *budget) runRequest(q query, produce func(context.Context) (resource, error)) (result resource, err error) {
-	enqueueTime := time.Now()
-	if err := b.queue.Acquire(q.clientContext, 0, q.client); err != nil {
-		return resource{}, err
+// acquire takes a slot and byteCount bytes of memory, or neither.
+func (b *budget) acquire(q query, priority admission.Priority, byteCount int64) error {
+	deadline := time.Now().Add(maxDelays[priority])
+	if err := b.queue.Acquire(q.clientContext, priority, q.client); err != nil {
+		return err
 	}
-	defer func() {
-		if pause := b.computePause(len(result.body)); pause >= minPause {
-			time.AfterFunc(pause, b.queue.Release)
-		} else {
-			b.queue.Release()
-		}
-	}()
-	// A disconnect must not free the slot while the work that it began continues.
-	ctx, cancel := context.WithDeadline(context.Background(), q.deadline.Add(time.Since(enqueueTime)))
+	if byteCount == 0 || b.memory.TryAcquire(byteCount) {
+		return nil
+	}
+	b.memoryWaiterCount.Add(1)
+	defer b.memoryWaiterCount.Add(-1)
+	ctx, cancel := context.WithDeadline(q.clientContext, deadline)
 	defer cancel()
-	return produce(ctx)
+	if b.memory.Acquire(ctx, byteCount) != nil {
+		b.queue.Release()
+		return errResponseMemory
+	}
+	return nil
+}
+
+// releaseSlot follows the production of length bytes.
+func (b *budget) releaseSlot(length int) {
+	if pause := b.computePause(length); pause >= minPause {
+		time.AfterFunc(pause, b.queue.Release)
+	} else {
+		b.queue.Release()
+	}
 }
 
 // computePause returns how long a slot stays unused after a response of length

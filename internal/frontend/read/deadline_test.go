@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -28,25 +30,22 @@ func waitForTimeout(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (silentPeers) LatestCheckpoint(ct.ShardName) (checkpoint ct.Checkpoint) {
-	checkpoint.Size = ct.TileWidth
-	return checkpoint
-}
+func (silentPeers) GetCommittedSize(ct.ShardName) ct.TreeSize { return ct.TileWidth }
 
 func (silentPeers) ReadCheckpoint(ctx context.Context, _ ct.ShardName) (ct.Checkpoint, error) {
 	return ct.Checkpoint{}, waitForTimeout(ctx)
 }
 
-func (silentPeers) ReadEncodedTile(ctx context.Context, _ ct.ShardName, _ ct.Tile) ([]byte, bool, error) {
-	return nil, false, waitForTimeout(ctx)
+func (silentPeers) ReadTilePage(ctx context.Context, _ ct.ShardName, _ ct.Tile, _ int) (writeset.TilePage, error) {
+	return writeset.TilePage{}, waitForTimeout(ctx)
 }
 
 func (silentPeers) ReadIssuer(ctx context.Context, _ ct.ShardName, _ ct.Fingerprint) ([]byte, error) {
 	return nil, waitForTimeout(ctx)
 }
 
-func (silentPeers) ReadTile(ctx context.Context, _ ct.ShardName, _ ct.Tile) ([]byte, error) {
-	return nil, waitForTimeout(ctx)
+func (silentPeers) OpenTile(ct.ShardName, ct.Tile) paged.Reader {
+	return func(ctx context.Context) ([]byte, bool, error) { return nil, false, waitForTimeout(ctx) }
 }
 
 func (silentPeers) ReadCachedTile(ct.ShardName, ct.Tile, []byte) segment.Extent {

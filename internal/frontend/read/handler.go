@@ -5,24 +5,20 @@ package read
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/http"
-	"strconv"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/names"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 // Options configures a Handler.
@@ -50,10 +46,10 @@ type Handler struct {
 	prober     *tiles.Prober
 	namesTiles *cache.Cache[namesKey, []byte]
 
-	recent, bulk, conversion *budget
-	writes                   pendingWrites
+	budgets
 
 	responses, responseBytes *prometheus.CounterVec
+	suspensions              prometheus.Counter
 }
 
 const namesCacheBytes = 8 << 20
@@ -80,10 +76,10 @@ func NewHandler(options Options) *Handler {
 			Name: "tilelog_read_response_bytes_total", Help: "Body bytes of successful responses of the monitoring API.",
 		}, []string{"endpoint"}),
 	}
-	h.writes.evictions = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tilelog_read_evicted_responses_total", Help: "Stalled responses aborted to bound memory.",
+	h.suspensions = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tilelog_read_evicted_responses_total", Help: "Stalled responses whose memory was given to other requests. They resume if the client does.",
 	})
-	h.recent, h.bulk, h.conversion = newBudgets(options.Congestion, options.BulkBytesPerSecond)
+	h.budgets = newBudgets(options.Congestion, options.BulkBytesPerSecond)
 	for _, log := range options.Logs {
 		h.shards[log.Name] = log
 	}
@@ -104,22 +100,34 @@ type query struct {
 	clientContext context.Context
 	// deadline covers all of the request's waits for other nodes and for disks.
 	deadline time.Time
+	isHead   bool
 }
 
-// resource is a successful response.
+// resource describes a response.
 type resource struct {
-	body []byte
 	// header is shared between responses.
 	header http.Header
-	// buffer, if set, returns to tileBuffers once body has been sent.
-	buffer *[]byte
-	// file, if set, has body at offset.
-	file   syscall.RawConn
-	offset int64
+	// body is set, instead of the remaining fields, for a response that changes. It has at most chunkBytes.
+	body []byte
+
+	// open does no I/O, and each of its readers yields the same bytes.
+	open   func() paged.Reader
+	budget *budget
+	// workingBytes is 0 for a response of at most chunkBytes.
+	workingBytes int64
+	// tile, unless zero, has the same bytes in a segment, and may be in the page cache.
+	tile ct.Tile
 }
 
-// tileBuffers grow to the size of the tiles that are read into them.
-var tileBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// openOnePage returns a resource's open function.
+func openOnePage(produce func(context.Context) ([]byte, error)) func() paged.Reader {
+	return func() paged.Reader {
+		return func(ctx context.Context) ([]byte, bool, error) {
+			content, err := produce(ctx)
+			return content, true, err
+		}
+	}
+}
 
 var (
 	checkpointHeader = newHeader("text/plain; charset=utf-8", noStore, "")
@@ -193,27 +201,16 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), timing.Deadline)
 	defer cancel()
-	result, err := matched.serve(h, ctx, query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request), request.Context(), timing.Deadline})
+	q := query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request), request.Context(), timing.Deadline, request.Method == http.MethodHead}
+	source, err := matched.serve(h, ctx, q)
+	if err == nil {
+		err = h.sendResource(response, q, source, h.responseBytes.WithLabelValues(string(matched.endpoint)))
+	}
 	if err != nil {
 		h.refusals.Write(response, matched.endpoint, classifyError(err))
 		return
 	}
-	length := len(result.body)
-	maps.Copy(response.Header(), result.header)
-	response.Header().Set("Content-Length", strconv.Itoa(length))
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()
-	if request.Method == http.MethodHead {
-		result.releaseBuffer()
-		return
-	}
-	h.responseBytes.WithLabelValues(string(matched.endpoint)).Add(float64(length))
-	h.writes.writeBody(response, segment.Extent{Content: result.body, File: result.file, Offset: result.offset}, result.releaseBuffer)
-}
-
-func (r resource) releaseBuffer() {
-	if r.buffer != nil {
-		tileBuffers.Put(r.buffer)
-	}
 }
 
 func classifyError(err error) error {
@@ -240,25 +237,16 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	header, tileBudget := hashTileHeader, h.bulk
+	result := resource{header: hashTileHeader, budget: h.bulk, tile: tile, open: func() paged.Reader { return h.tiles.OpenTile(q.shard, tile) }}
 	if tile.Kind == ct.DataTile {
-		header = dataTileHeader
+		result.header, result.workingBytes = dataTileHeader, tileWorkingBytes
 	}
 	if h.tiles.IsRecent(q.shard, tile) {
-		tileBudget = h.recent
+		result.budget = h.recent
 	} else if tile.Kind == ct.DataTile && tile.Width < ct.TileWidth {
-		tileBudget = h.conversion
+		result.budget, result.workingBytes = h.conversion, conversionWorkingBytes
 	}
-	return tileBudget.runRequest(q, func(ctx context.Context) (resource, error) {
-		buffer := tileBuffers.Get().(*[]byte)
-		if cached := h.tiles.ReadCachedTile(q.shard, tile, *buffer); cached.Content != nil {
-			*buffer = cached.Content
-			return resource{body: cached.Content, header: header, buffer: buffer, file: cached.File, offset: cached.Offset}, nil
-		}
-		tileBuffers.Put(buffer)
-		content, err := h.tiles.ReadTile(ctx, q.shard, tile)
-		return resource{body: content, header: header}, err
-	})
+	return result, nil
 }
 
 func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
@@ -266,18 +254,26 @@ func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	body, err := h.namesTiles.Get(q.clientContext, namesKey{q.shard, tile}, func() ([]byte, error) {
-		result, err := h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
-			content, err := h.tiles.ReadUncompressed(ctx, q.shard, tile)
-			if err != nil {
-				return resource{}, err
-			}
-			lines, err := names.BuildTile(content)
-			return resource{body: segment.CompressTile(lines)}, err
-		})
-		return result.body, err
+	key := namesKey{q.shard, tile}
+	result := resource{header: namesTileHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: func() paged.Reader {
+		return paged.OpenCached(h.namesTiles, key, func() paged.Reader { return h.openNamesTile(key) })
+	}}
+	if h.namesTiles.Contains(key) {
+		result.budget = h.bulk
+	}
+	return result, nil
+}
+
+func (h *Handler) openNamesTile(key namesKey) paged.Reader {
+	readEntries := h.tiles.OpenUncompressed(key.shard, key.tile, 0)
+	return h.tiles.CompressPages(func(ctx context.Context) ([]byte, bool, error) {
+		entries, isLast, err := readEntries(ctx)
+		if err != nil {
+			return nil, false, err
+		}
+		lines, err := names.BuildTile(entries)
+		return lines, isLast, err
 	})
-	return resource{body: body, header: namesTileHeader}, err
 }
 
 // resolveTile parses path and refuses a tile that provably does not exist.
@@ -294,8 +290,7 @@ func (h *Handler) getIssuer(_ context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, refusal.MalformedRequest.Wrap(err)
 	}
-	return h.recent.runRequest(q, func(ctx context.Context) (resource, error) {
-		der, err := h.tiles.ReadIssuer(ctx, q.shard, fingerprint)
-		return resource{body: der, header: issuerHeader}, err
-	})
+	return resource{header: issuerHeader, budget: h.recent, workingBytes: issuerWorkingBytes, open: openOnePage(func(ctx context.Context) ([]byte, error) {
+		return h.tiles.ReadIssuer(ctx, q.shard, fingerprint)
+	})}, nil
 }

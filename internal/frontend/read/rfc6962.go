@@ -18,6 +18,9 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
+// maxEntriesBytes ends a get-entries response early. It is twice that of an ordinary tile, before base64.
+const maxEntriesBytes = 3 << 20
+
 // The response bodies of RFC 6962, section 4.
 type (
 	sthResponse struct {
@@ -52,7 +55,8 @@ func (h *Handler) getSTH(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	return encodeJSON(sthResponse{checkpoint.Size, checkpoint.Timestamp, checkpoint.Root[:], signature})
+	body, err := encodeJSON(sthResponse{checkpoint.Size, checkpoint.Timestamp, checkpoint.Root[:], signature})
+	return resource{header: jsonHeader, body: body}, err
 }
 
 // extractSignature returns the digitally-signed value in the log's note signature.
@@ -72,19 +76,19 @@ func (h *Handler) getSTHConsistency(_ context.Context, q query) (resource, error
 	if err != nil {
 		return resource{}, err
 	}
-	return h.bulk.runRequest(q, func(ctx context.Context) (resource, error) {
+	return resource{header: jsonHeader, budget: h.bulk, open: openOnePage(func(ctx context.Context) ([]byte, error) {
 		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(second))
 		if err != nil {
-			return resource{}, classifyRangeError(err)
+			return nil, classifyRangeError(err)
 		}
 		var proof tlog.TreeProof
 		if first > 0 {
 			if proof, err = tlog.ProveTree(second, first, hashes); err != nil {
-				return resource{}, err
+				return nil, err
 			}
 		}
 		return encodeJSON(consistencyResponse{sliceHashes(proof)})
-	})
+	})}, nil
 }
 
 // getEntries returns entries up to the end of the tile that holds start, as RFC
@@ -104,13 +108,13 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 			return resource{}, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)
 		}
 	}
-	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
+	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: openOnePage(func(ctx context.Context) ([]byte, error) {
 		entries, err := h.readEntries(ctx, q.shard, start, end)
 		if err != nil {
-			return resource{}, err
+			return nil, err
 		}
 		return encodeJSON(entriesResponse{entries})
-	})
+	})}, nil
 }
 
 func (h *Handler) getEntryAndProof(_ context.Context, q query) (resource, error) {
@@ -121,48 +125,50 @@ func (h *Handler) getEntryAndProof(_ context.Context, q query) (resource, error)
 	if index == size {
 		return resource{}, refusal.MalformedRequest.Errorf("leaf_index %d must be less than tree_size %d", index, size)
 	}
-	return h.conversion.runRequest(q, func(ctx context.Context) (resource, error) {
+	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: openOnePage(func(ctx context.Context) ([]byte, error) {
 		hashes, err := h.tiles.OpenTree(ctx, q.shard, ct.TreeSize(size))
 		if err != nil {
-			return resource{}, classifyRangeError(err)
+			return nil, classifyRangeError(err)
 		}
 		proof, err := tlog.ProveRecord(size, index, hashes)
 		if err != nil {
-			return resource{}, err
+			return nil, err
 		}
 		entries, err := h.readEntries(ctx, q.shard, index, index)
 		if err != nil {
-			return resource{}, err
+			return nil, err
 		}
 		return encodeJSON(entryAndProofResponse{entries[0].LeafInput, entries[0].ExtraData, sliceHashes(proof)})
-	})
+	})}, nil
 }
 
-// readEntries requires first and last to be published and in the same tile.
-func (h *Handler) readEntries(ctx context.Context, shard ct.ShardName, first, last int64) ([]leafEntry, error) {
-	leaves, err := h.readLeaves(ctx, shard, ct.Tile{Kind: ct.DataTile, Index: uint64(last / ct.TileWidth), Width: int(last%ct.TileWidth) + 1})
-	if err != nil {
-		return nil, err
-	}
-	leaves = leaves[first%ct.TileWidth:]
-	entries := make([]leafEntry, len(leaves))
-	for i, leaf := range leaves {
-		entry := leaf.Entry()
-		entries[i].LeafInput = leaf.EncodeMerkleTreeLeaf()
-		if entries[i].ExtraData, err = h.encodeExtraData(ctx, shard, entry); err != nil {
-			// A logged entry's issuer exists, so even tiles.ErrNotFound is transient.
-			return nil, refusal.Unavailable.Errorf("entry %d: %w", leaf.Index(), err)
+// readEntries requires first and last to be committed and in the same tile. It returns
+// at least one entry, and stops at maxEntriesBytes.
+func (h *Handler) readEntries(ctx context.Context, shard ct.ShardName, first, last int64) (entries []leafEntry, err error) {
+	tile := ct.Tile{Kind: ct.DataTile, Index: uint64(last / ct.TileWidth), Width: int(last%ct.TileWidth) + 1}
+	readPage, byteCount := h.tiles.OpenUncompressed(shard, tile, int(first%ct.TileWidth)), 0
+	for isLast := false; !isLast; {
+		var page []byte
+		if page, isLast, err = readPage(ctx); err != nil {
+			return nil, err
+		}
+		leaves, err := ct.ParseLeaves(page)
+		if err != nil {
+			return nil, err
+		}
+		for _, leaf := range leaves {
+			entry := leafEntry{LeafInput: leaf.EncodeMerkleTreeLeaf()}
+			if entry.ExtraData, err = h.encodeExtraData(ctx, shard, leaf.Entry()); err != nil {
+				// A logged entry's issuer exists, so even tiles.ErrNotFound is transient.
+				return nil, refusal.Unavailable.Errorf("entry %d: %w", leaf.Index(), err)
+			}
+			entries, byteCount = append(entries, entry), byteCount+len(entry.LeafInput)+len(entry.ExtraData)
+			if byteCount >= maxEntriesBytes {
+				return entries, nil
+			}
 		}
 	}
 	return entries, nil
-}
-
-func (h *Handler) readLeaves(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]ct.Leaf, error) {
-	content, err := h.tiles.ReadUncompressed(ctx, shard, tile)
-	if err != nil {
-		return nil, err
-	}
-	return ct.ParseLeaves(content)
 }
 
 // encodeExtraData returns a PrecertChainEntry, or the certificate_chain of an
@@ -223,10 +229,10 @@ func sliceHashes(hashes []ct.Hash) [][]byte {
 	return sliced
 }
 
-func encodeJSON[T sthResponse | consistencyResponse | entriesResponse | entryAndProofResponse](value T) (resource, error) {
+func encodeJSON[T sthResponse | consistencyResponse | entriesResponse | entryAndProofResponse](value T) ([]byte, error) {
 	body, err := json.Marshal(&value)
 	if err != nil {
-		return resource{}, fmt.Errorf("encode response: %w", err)
+		return nil, fmt.Errorf("encode response: %w", err)
 	}
-	return resource{body: body, header: jsonHeader}, nil
+	return body, nil
 }

@@ -103,7 +103,7 @@ func (r *Reader) fetchEdge(ctx context.Context, shard ct.ShardName, previous *ed
 		case previous != nil && ct.GetPartialTile(previous.size, level) == tile:
 			next.partialTiles[level] = previous.partialTiles[level]
 		default:
-			if next.partialTiles[level], err = r.ReadUncompressed(ctx, shard, tile); err != nil {
+			if next.partialTiles[level], err = r.OpenUncompressed(shard, tile, 0).ReadAll(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -143,7 +143,7 @@ func (r *Reader) readAuthenticatedTile(ctx context.Context, shard ct.ShardName, 
 		if err != nil {
 			return nil, err
 		}
-		content, err := r.ReadUncompressed(ctx, shard, tile)
+		content, err := r.OpenUncompressed(shard, tile, 0).ReadAll(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -44,14 +45,14 @@ var (
 // WriteSet is the part of *writeset.Client that a Reader uses.
 type WriteSet interface {
 	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
-	LatestCheckpoint(ct.ShardName) ct.Checkpoint
-	ReadEncodedTile(context.Context, ct.ShardName, ct.Tile) (content []byte, isCompressed bool, err error)
+	GetCommittedSize(ct.ShardName) ct.TreeSize
+	ReadTilePage(ctx context.Context, shard ct.ShardName, tile ct.Tile, startOffset int) (writeset.TilePage, error)
 	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
 }
 
 // Segments is the part of *storage.Store that a Reader uses.
 type Segments interface {
-	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
+	OpenTile(ct.ShardName, ct.Tile) paged.Reader
 	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent
 }
 
@@ -128,9 +129,9 @@ func (r *Reader) ReadCheckpoint(ctx context.Context, shard ct.ShardName) (ct.Che
 	return checkpoint, nil
 }
 
-// GetKnownSize returns a lower bound of the published tree size, without I/O.
+// GetKnownSize returns a lower bound of the committed tree size, without I/O.
 func (r *Reader) GetKnownSize(shard ct.ShardName) ct.TreeSize {
-	return r.writeSet.LatestCheckpoint(shard).Size
+	return r.writeSet.GetCommittedSize(shard)
 }
 
 // IsRecent reports whether tile covers any of the last ct.SegmentSize entries.
@@ -154,34 +155,7 @@ func newSizeError(required, current ct.TreeSize) error {
 	return fmt.Errorf("%w: the request requires tree size %d, and the tree size is %d", ErrNotFound, required, current)
 }
 
-// ReadTile returns a published tile as it is served: data tiles are gzip. It never
-// returns ErrNotFound; see CheckExistence.
-func (r *Reader) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
-	served := r.sealed
-	if r.IsRecent(shard, tile) {
-		served = r.recent
-		if tile.Width < ct.TileWidth {
-			served = r.partial
-		}
-	}
-	return served.Get(ctx, tileKey{shard, tile}, func() ([]byte, error) {
-		content, isCompressed, err := r.fetchTile(ctx, shard, tile)
-		if err == nil && isCompressed && tile.Width < ct.TileWidth {
-			content, err = extractPrefix(tile, content)
-			isCompressed = false
-		}
-		if err != nil || isCompressed || tile.Kind == ct.HashTile {
-			return content, err
-		}
-		if err := r.compressors.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer r.compressors.Release(1)
-		return segment.CompressTile(content), nil
-	})
-}
-
-// ReadCachedTile is like ReadTile for a full sealed tile that is in this node's page
+// ReadCachedTile is like ReadTile for a full sealed tile of one page that is in this node's page
 // cache, and otherwise returns zero. It never blocks. The content belongs to the
 // caller, and uses the capacity of buffer if it suffices.
 func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
@@ -189,63 +163,6 @@ func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte)
 		return segment.Extent{}
 	}
 	return r.segments.ReadCachedTile(shard, tile, buffer)
-}
-
-// ReadUncompressed returns the uncompressed content of a published tile,
-// bypassing the caches.
-func (r *Reader) ReadUncompressed(ctx context.Context, shard ct.ShardName, tile ct.Tile) ([]byte, error) {
-	content, isCompressed, err := r.fetchTile(ctx, shard, tile)
-	if err != nil || !isCompressed {
-		return content, err
-	}
-	return extractPrefix(tile, content)
-}
-
-// extractPrefix returns the content of tile, given the gzip bytes of its full tile.
-func extractPrefix(tile ct.Tile, compressed []byte) ([]byte, error) {
-	content, err := segment.DecompressTile(compressed)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
-	}
-	return ct.TruncateTile(tile, content)
-}
-
-// fetchTile returns the uncompressed tile at its exact width, or the gzip
-// bytes of the full data tile.
-func (r *Reader) fetchTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
-	content, isCompressed, err = r.fetchFromSources(ctx, shard, tile)
-	if err != nil {
-		return nil, false, fmt.Errorf("%s: %w", tile.Path(), err)
-	}
-	if isCompressed {
-		return content, true, nil
-	}
-	content, err = ct.TruncateTile(tile, content)
-	return content, false, err
-}
-
-// fetchFromSources tries both sources, the likelier one first. The write set
-// trims a segment only after it is sealed, so sealing never hides a tile.
-func (r *Reader) fetchFromSources(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
-	sealedSize := &r.shards[shard].sealedSize
-	segmentEnd := uint64(tile.Start().Segment().End())
-	isSealable := tile.Level < ct.SegmentLevel
-	var segmentErr error
-	if isSealable && segmentEnd <= sealedSize.Load() {
-		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
-			return content, tile.Kind == ct.DataTile, nil
-		}
-	}
-	if content, isCompressed, err = r.writeSet.ReadEncodedTile(ctx, shard, tile); err == nil || !isSealable {
-		return content, isCompressed, err
-	}
-	if segmentErr == nil {
-		if content, segmentErr = r.segments.ReadTile(ctx, shard, tile.Full()); segmentErr == nil {
-			sealedSize.Store(max(segmentEnd, sealedSize.Load()))
-			return content, tile.Kind == ct.DataTile, nil
-		}
-	}
-	return nil, false, fmt.Errorf("write set: %w; segments: %w", err, segmentErr)
 }
 
 // ReadIssuer returns the DER certificate with the given fingerprint.

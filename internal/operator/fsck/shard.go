@@ -107,7 +107,11 @@ func (c *shardChecker) checkWriteSet(ctx context.Context) error {
 // member itself compares the entries' checksum, which covers the unhashed fields.
 func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName) error {
 	for fingerprint := range c.issuers {
-		der, err := c.readFromMember(ctx, member, &protocolpb.Request{Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}})
+		der, err := retryMemberRead(ctx, func(ctx context.Context) ([]byte, error) {
+			request := &protocolpb.Request{Shard: string(c.Log.Name), Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
+			response, err := writeset.Transport{Pool: c.cluster.Pool}.Call(ctx, member, request)
+			return response.GetContent(), err
+		})
 		if err != nil {
 			return err
 		}
@@ -116,7 +120,13 @@ func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName
 		}
 	}
 	source := func(ctx context.Context, path string) ([]byte, error) {
-		return c.readFromMember(ctx, member, &protocolpb.Request{Operation: &protocolpb.Request_ReadTilePath{ReadTilePath: path}})
+		tile, err := ct.ParseTilePath(path)
+		if err != nil {
+			return nil, err
+		}
+		return retryMemberRead(ctx, func(ctx context.Context) ([]byte, error) {
+			return c.cluster.WriteSets.ReadMemberTile(ctx, member, c.Log.Name, tile)
+		})
 	}
 	for _, level := range []int{ct.SegmentLevel, 0} {
 		for count := ct.CountTiles(c.tree.Size, level); count > 0; count-- {
@@ -134,18 +144,16 @@ func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName
 	return nil
 }
 
-func (c *shardChecker) readFromMember(ctx context.Context, member topology.NodeName, request *protocolpb.Request) ([]byte, error) {
-	request.Shard = string(c.Log.Name)
+// retryMemberRead gives a member time to reach the checkpoint.
+func retryMemberRead(ctx context.Context, read func(context.Context) ([]byte, error)) ([]byte, error) {
 	return backoff.Retry(ctx, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 		defer cancel()
-		response, err := writeset.Transport{Pool: c.cluster.Pool}.Call(ctx, member, request)
-		if response.GetRefusal() == protocolpb.Refusal_REFUSAL_SEALED {
-			err = backoff.Permanent(writeset.ErrSealed)
-		} else if response.GetRefusal() != protocolpb.Refusal_REFUSAL_NONE {
-			err = errors.New("it is behind the checkpoint")
+		content, err := read(ctx)
+		if errors.Is(err, writeset.ErrSealed) {
+			err = backoff.Permanent(err)
 		}
-		return response.GetContent(), err
+		return content, err
 	}, backoff.WithMaxElapsedTime(memberTimeout))
 }
 

@@ -54,6 +54,7 @@ type Options struct {
 type Server struct {
 	storagepb.UnimplementedSegmentsServer
 	options Options
+	pages   segment.PageReader
 
 	sendLimiter, receiveLimiter, verifyLimiter *rate.Limiter
 	verifySlots                                *semaphore.Weighted
@@ -67,6 +68,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	return &Server{
 		options:        options,
+		pages:          segment.NewPageReader(),
 		sendLimiter:    NewLimiter(options.RepairBytesPerSecond),
 		receiveLimiter: NewLimiter(options.RepairBytesPerSecond),
 		verifyLimiter:  NewLimiter(verifyRateFactor * options.RepairBytesPerSecond),
@@ -81,25 +83,22 @@ func newChunkWriter(stream chunkStream) io.Writer {
 	return storagepb.ChunkWriter(func(chunk []byte) error { return stream.Send(&storagepb.Chunk{Content: chunk}) })
 }
 
-// ReadTile implements the Segments service.
-func (s *Server) ReadTile(request *storagepb.ReadTileRequest, stream chunkStream) error {
+// ReadTilePage implements the Segments service.
+func (s *Server) ReadTilePage(_ context.Context, request *storagepb.ReadTileRequest) (*storagepb.TilePage, error) {
 	id, err := request.GetSegment().Parse()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	tile := ct.Tile{Level: int(request.GetLevel()), Index: request.GetIndex(), Width: ct.TileWidth}
 	if request.GetIsData() {
 		tile.Kind, tile.Level = ct.DataTile, 0
 	}
-	var content []byte
+	var page segment.Page
 	err = s.options.Disk.Read(id, func(reader *segment.Reader) error {
-		content, err = reader.ReadTile(tile)
+		page, err = s.pages.ReadPage(reader, tile, int(request.GetPageIndex()))
 		return err
 	})
-	if err == nil {
-		_, err = newChunkWriter(stream).Write(content)
-	}
-	return convertError(err)
+	return &storagepb.TilePage{Content: page.Content, IsLast: page.IsLast, TileChecksum: page.TileChecksum}, convertError(err)
 }
 
 // ReadKeys implements the Segments service.

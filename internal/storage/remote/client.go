@@ -53,6 +53,7 @@ type Client struct {
 	options      Options
 	locations    *lru.Cache[segment.ID, location]
 	latencies    *latencyTracker
+	pages        segment.PageReader
 	hedgeLimiter *rate.Limiter
 
 	mutex sync.Mutex
@@ -66,7 +67,7 @@ func NewClient(options Options) *Client {
 	// lru.New fails only for a size below 1.
 	locations, _ := lru.New[segment.ID, location](maxCachedGroups)
 	return &Client{
-		options: options, locations: locations, latencies: newLatencyTracker(),
+		options: options, locations: locations, latencies: newLatencyTracker(), pages: segment.NewPageReader(),
 		hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgesPerSecond),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -26,33 +27,41 @@ const (
 	readTimeout     = 10 * time.Second
 )
 
-// ReadTile returns the full tile of which tile is a prefix: the stored gzip
-// bytes of a data tile, or the hashes of a level 0 or level 1 tile.
+// ReadTile returns all pages of OpenTile.
 func (c *Client) ReadTile(ctx context.Context, logID ct.LogID, tile ct.Tile) ([]byte, error) {
+	return c.OpenTile(logID, tile).ReadAll(ctx)
+}
+
+// OpenTile reads the full tile of which tile is a prefix: the stored gzip bytes of a data
+// tile, or the hashes of a level 0 or level 1 tile. Each page may come from another copy.
+func (c *Client) OpenTile(logID ct.LogID, tile ct.Tile) paged.Reader {
+	pageIndex, tileChecksum := 0, uint32(0)
+	return func(ctx context.Context) ([]byte, bool, error) {
+		page, err := c.readPage(ctx, logID, tile, pageIndex)
+		switch {
+		case err != nil:
+			return nil, false, err
+		case pageIndex > 0 && page.TileChecksum != tileChecksum:
+			return nil, false, fmt.Errorf("the copies of %s have checksums %08x and %08x", tile.Path(), tileChecksum, page.TileChecksum)
+		case pageIndex >= segment.MaxTileBytes/segment.PageBytes:
+			return nil, false, fmt.Errorf("%s exceeds %d bytes", tile.Path(), segment.MaxTileBytes)
+		}
+		pageIndex, tileChecksum = pageIndex+1, page.TileChecksum
+		return page.Content, page.IsLast, nil
+	}
+}
+
+func (c *Client) readPage(ctx context.Context, logID ct.LogID, tile ct.Tile, pageIndex int) (segment.Page, error) {
 	if tile.Level >= ct.SegmentLevel {
-		return nil, fmt.Errorf("segments contain no tiles of level %d", tile.Level)
+		return segment.Page{}, fmt.Errorf("segments contain no tiles of level %d", tile.Level)
 	}
 	id := segment.ID{Log: logID, Index: tile.Start().Segment()}
-	readLocal := func(reader *segment.Reader) ([]byte, error) { return reader.ReadTile(tile) }
-	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) (content []byte, err error) {
-		stream, err := node.ReadTile(ctx, &storagepb.ReadTileRequest{
-			Segment: storagepb.EncodeID(id), IsData: tile.Kind == ct.DataTile, Level: uint32(tile.Level), Index: tile.Index,
+	readLocal := func(reader *segment.Reader) (segment.Page, error) { return c.pages.ReadPage(reader, tile, pageIndex) }
+	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) (segment.Page, error) {
+		page, err := node.ReadTilePage(ctx, &storagepb.ReadTileRequest{
+			Segment: storagepb.EncodeID(id), IsData: tile.Kind == ct.DataTile, Level: uint32(tile.Level), Index: tile.Index, PageIndex: uint32(pageIndex),
 		})
-		if err != nil {
-			return nil, err
-		}
-		err = receiveChunks(stream, func(chunk []byte) error {
-			switch {
-			case content == nil:
-				content = chunk
-			case len(content)+len(chunk) <= segment.MaxTileBytes:
-				content = append(content, chunk...)
-			default:
-				return fmt.Errorf("%s exceeds %d bytes", tile.Path(), segment.MaxTileBytes)
-			}
-			return nil
-		})
-		return content, err
+		return segment.Page{Content: page.GetContent(), IsLast: page.GetIsLast(), TileChecksum: page.GetTileChecksum()}, err
 	})
 }
 

@@ -27,7 +27,7 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 	}
 
 	gzipCodec := codecs.Get().(*codec)
-	defer codecs.Put(gzipCodec)
+	defer gzipCodec.release()
 	entries := newSummary(id)
 	for position := range tileCount {
 		content, err := readTile(id.GetDataTile(position))

@@ -42,8 +42,11 @@ func (r *Reader) Size() int64 { return r.offsets[blockCount] }
 // ReadTile returns the full tile of which tile is a prefix: the gzip bytes of a
 // data tile, or the hashes of a level 0 or level 1 tile.
 func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
-	extent, err := r.ReadExtent(tile, nil)
-	return extent.Content, err
+	block, err := r.id.findBlock(tile)
+	if err != nil {
+		return nil, err
+	}
+	return r.readBlock(block, nil)
 }
 
 // Extent is a verified tile and its position in a segment file.
@@ -54,11 +57,14 @@ type Extent struct {
 	File syscall.RawConn
 }
 
-// ReadExtent is like ReadTile, and uses the capacity of buffer if it suffices.
+// ReadExtent is like ReadTile for a tile of one page, and uses the capacity of buffer if it suffices.
 func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
 	block, err := r.id.findBlock(tile)
 	if err != nil {
 		return Extent{}, err
+	}
+	if length := r.getBlockLength(block); length > PageBytes {
+		return Extent{}, fmt.Errorf("%s has %d bytes, and a page has %d", tile.Path(), length, PageBytes)
 	}
 	content, err := r.readBlock(block, buffer)
 	return Extent{Content: content, Offset: r.offsets[block]}, err
@@ -85,7 +91,7 @@ func (r *Reader) WriteTo(output io.Writer) (int64, error) {
 // receives each uncompressed data tile, valid only during the call.
 func (r *Reader) VerifyEntries(visitTile func(ct.Tile, []byte) error) error {
 	gzipCodec := codecs.Get().(*codec)
-	defer codecs.Put(gzipCodec)
+	defer gzipCodec.release()
 	entries := newSummary(r.id)
 	var stored []byte
 	var err error
@@ -134,16 +140,34 @@ func (r *Reader) VerifyRoot(expected ct.Hash) error {
 
 // readBlock reads a block into buffer, which it grows as needed.
 func (r *Reader) readBlock(block int, buffer []byte) ([]byte, error) {
-	length := int(r.offsets[block+1] - r.offsets[block])
+	length := int(r.getBlockLength(block))
 	content := slices.Grow(buffer[:0], length)[:length]
-	if readLength, err := r.file.ReadAt(content, r.offsets[block]); readLength < length {
-		if errors.Is(err, io.EOF) {
-			return nil, r.id.newCorruptionError("block %d is truncated to %d of %d bytes", block, readLength, length)
-		}
+	if err := r.readRange(block, 0, content); err != nil {
 		return nil, err
 	}
-	if computeChecksum(content) != r.checksums[block] {
-		return nil, r.id.newCorruptionError("checksum mismatch in block %d", block)
+	if err := r.verifyChecksum(block, computeChecksum(content)); err != nil {
+		return nil, err
 	}
 	return content, nil
+}
+
+func (r *Reader) getBlockLength(block int) int64 { return r.offsets[block+1] - r.offsets[block] }
+
+// readRange fills content from offset start of block, without verifying it.
+func (r *Reader) readRange(block int, start int64, content []byte) error {
+	switch readLength, err := r.file.ReadAt(content, r.offsets[block]+start); {
+	case readLength == len(content):
+		return nil
+	case errors.Is(err, io.EOF):
+		return r.id.newCorruptionError("block %d is truncated to %d of %d bytes", block, start+int64(readLength), r.getBlockLength(block))
+	default:
+		return err
+	}
+}
+
+func (r *Reader) verifyChecksum(block int, actual uint32) error {
+	if actual != r.checksums[block] {
+		return r.id.newCorruptionError("checksum mismatch in block %d", block)
+	}
+	return nil
 }

@@ -255,6 +255,7 @@ type ReadTileRequest struct {
 	IsData        bool                   `protobuf:"varint,2,opt,name=is_data,json=isData,proto3" json:"is_data,omitempty"`
 	Level         uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
 	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	PageIndex     uint32                 `protobuf:"varint,5,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +318,74 @@ func (x *ReadTileRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ReadTileRequest) GetPageIndex() uint32 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
+// TilePage is a segment.Page.
+type TilePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	TileChecksum  uint32                 `protobuf:"fixed32,3,opt,name=tile_checksum,json=tileChecksum,proto3" json:"tile_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TilePage) Reset() {
+	*x = TilePage{}
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TilePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TilePage) ProtoMessage() {}
+
+func (x *TilePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TilePage.ProtoReflect.Descriptor instead.
+func (*TilePage) Descriptor() ([]byte, []int) {
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TilePage) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *TilePage) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *TilePage) GetTileChecksum() uint32 {
+	if x != nil {
+		return x.TileChecksum
+	}
+	return 0
+}
+
 type ReadKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segment       *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -328,7 +397,7 @@ type ReadKeysRequest struct {
 
 func (x *ReadKeysRequest) Reset() {
 	*x = ReadKeysRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[5]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +409,7 @@ func (x *ReadKeysRequest) String() string {
 func (*ReadKeysRequest) ProtoMessage() {}
 
 func (x *ReadKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[5]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +422,7 @@ func (x *ReadKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeysRequest.ProtoReflect.Descriptor instead.
 func (*ReadKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadKeysRequest) GetSegment() *SegmentID {
@@ -389,7 +458,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[6]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +470,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[6]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +483,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TransferRequest) GetSegment() *SegmentID {
@@ -449,7 +518,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[7]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +530,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[7]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +543,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VerifyRequest) GetSegment() *SegmentID {
@@ -502,7 +571,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[8]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +583,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[8]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +596,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{8}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UploadRequest) GetSegment() *SegmentID {
@@ -554,7 +623,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +635,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +648,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{9}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveRequest) GetSegment() *SegmentID {
@@ -612,7 +681,7 @@ type CopyStatus struct {
 
 func (x *CopyStatus) Reset() {
 	*x = CopyStatus{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +693,7 @@ func (x *CopyStatus) String() string {
 func (*CopyStatus) ProtoMessage() {}
 
 func (x *CopyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +706,7 @@ func (x *CopyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStatus.ProtoReflect.Descriptor instead.
 func (*CopyStatus) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CopyStatus) GetRoot() []byte {
@@ -681,7 +750,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +762,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +775,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Inventory) GetVersion() uint32 {
@@ -739,7 +808,7 @@ type Locations struct {
 
 func (x *Locations) Reset() {
 	*x = Locations{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +820,7 @@ func (x *Locations) String() string {
 func (*Locations) ProtoMessage() {}
 
 func (x *Locations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +833,7 @@ func (x *Locations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locations.ProtoReflect.Descriptor instead.
 func (*Locations) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Locations) GetInventories() map[string]*Inventory {
@@ -785,7 +854,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +866,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +879,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Redundancy) GetSegmentsByCopyCount() []uint64 {
@@ -832,7 +901,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +913,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +926,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SurveyResult) GetDeficient() *Inventory {
@@ -887,12 +956,18 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"LogRequest\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\"!\n" +
 	"\x05Chunk\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\x8f\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xae\x01\n" +
 	"\x0fReadTileRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x17\n" +
 	"\ais_data\x18\x02 \x01(\bR\x06isData\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x8e\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x05 \x01(\rR\tpageIndex\"b\n" +
+	"\bTilePage\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12#\n" +
+	"\rtile_checksum\x18\x03 \x01(\aR\ftileChecksum\"\x8e\x01\n" +
 	"\x0fReadKeysRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +
@@ -936,9 +1011,9 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\bPriority\x12\x17\n" +
 	"\x13PRIORITY_BACKGROUND\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x14\n" +
-	"\x10PRIORITY_SEALING\x10\x022\x83\x06\n" +
-	"\bSegments\x12L\n" +
-	"\bReadTile\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x19.tilelog.storage.v1.Chunk0\x01\x12J\n" +
+	"\x10PRIORITY_SEALING\x10\x022\x88\x06\n" +
+	"\bSegments\x12Q\n" +
+	"\fReadTilePage\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x1c.tilelog.storage.v1.TilePage\x12J\n" +
 	"\bReadKeys\x12#.tilelog.storage.v1.ReadKeysRequest\x1a\x19.tilelog.storage.v1.Chunk\x12L\n" +
 	"\bReadFile\x12#.tilelog.storage.v1.TransferRequest\x1a\x19.tilelog.storage.v1.Chunk0\x01\x12E\n" +
 	"\x04Stat\x12\x1d.tilelog.storage.v1.SegmentID\x1a\x1e.tilelog.storage.v1.CopyStatus\x12K\n" +
@@ -966,7 +1041,7 @@ func file_internal_storage_storagepb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(Priority)(0),           // 0: tilelog.storage.v1.Priority
 	(*Empty)(nil),           // 1: tilelog.storage.v1.Empty
@@ -974,17 +1049,18 @@ var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(*LogRequest)(nil),      // 3: tilelog.storage.v1.LogRequest
 	(*Chunk)(nil),           // 4: tilelog.storage.v1.Chunk
 	(*ReadTileRequest)(nil), // 5: tilelog.storage.v1.ReadTileRequest
-	(*ReadKeysRequest)(nil), // 6: tilelog.storage.v1.ReadKeysRequest
-	(*TransferRequest)(nil), // 7: tilelog.storage.v1.TransferRequest
-	(*VerifyRequest)(nil),   // 8: tilelog.storage.v1.VerifyRequest
-	(*UploadRequest)(nil),   // 9: tilelog.storage.v1.UploadRequest
-	(*RemoveRequest)(nil),   // 10: tilelog.storage.v1.RemoveRequest
-	(*CopyStatus)(nil),      // 11: tilelog.storage.v1.CopyStatus
-	(*Inventory)(nil),       // 12: tilelog.storage.v1.Inventory
-	(*Locations)(nil),       // 13: tilelog.storage.v1.Locations
-	(*Redundancy)(nil),      // 14: tilelog.storage.v1.Redundancy
-	(*SurveyResult)(nil),    // 15: tilelog.storage.v1.SurveyResult
-	nil,                     // 16: tilelog.storage.v1.Locations.InventoriesEntry
+	(*TilePage)(nil),        // 6: tilelog.storage.v1.TilePage
+	(*ReadKeysRequest)(nil), // 7: tilelog.storage.v1.ReadKeysRequest
+	(*TransferRequest)(nil), // 8: tilelog.storage.v1.TransferRequest
+	(*VerifyRequest)(nil),   // 9: tilelog.storage.v1.VerifyRequest
+	(*UploadRequest)(nil),   // 10: tilelog.storage.v1.UploadRequest
+	(*RemoveRequest)(nil),   // 11: tilelog.storage.v1.RemoveRequest
+	(*CopyStatus)(nil),      // 12: tilelog.storage.v1.CopyStatus
+	(*Inventory)(nil),       // 13: tilelog.storage.v1.Inventory
+	(*Locations)(nil),       // 14: tilelog.storage.v1.Locations
+	(*Redundancy)(nil),      // 15: tilelog.storage.v1.Redundancy
+	(*SurveyResult)(nil),    // 16: tilelog.storage.v1.SurveyResult
+	nil,                     // 17: tilelog.storage.v1.Locations.InventoriesEntry
 }
 var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 0: tilelog.storage.v1.ReadTileRequest.segment:type_name -> tilelog.storage.v1.SegmentID
@@ -994,35 +1070,35 @@ var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 4: tilelog.storage.v1.VerifyRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	2,  // 5: tilelog.storage.v1.UploadRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	2,  // 6: tilelog.storage.v1.RemoveRequest.segment:type_name -> tilelog.storage.v1.SegmentID
-	16, // 7: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
-	12, // 8: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
-	12, // 9: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
-	5,  // 10: tilelog.storage.v1.Segments.ReadTile:input_type -> tilelog.storage.v1.ReadTileRequest
-	6,  // 11: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
-	7,  // 12: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
+	17, // 7: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
+	13, // 8: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
+	13, // 9: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
+	5,  // 10: tilelog.storage.v1.Segments.ReadTilePage:input_type -> tilelog.storage.v1.ReadTileRequest
+	7,  // 11: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
+	8,  // 12: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
 	2,  // 13: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
-	8,  // 14: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
-	7,  // 15: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
-	9,  // 16: tilelog.storage.v1.Segments.Upload:input_type -> tilelog.storage.v1.UploadRequest
-	10, // 17: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
+	9,  // 14: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
+	8,  // 15: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
+	10, // 16: tilelog.storage.v1.Segments.Upload:input_type -> tilelog.storage.v1.UploadRequest
+	11, // 17: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
 	3,  // 18: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
 	3,  // 19: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
 	2,  // 20: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
 	3,  // 21: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
 	3,  // 22: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
-	4,  // 23: tilelog.storage.v1.Segments.ReadTile:output_type -> tilelog.storage.v1.Chunk
+	6,  // 23: tilelog.storage.v1.Segments.ReadTilePage:output_type -> tilelog.storage.v1.TilePage
 	4,  // 24: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
 	4,  // 25: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
-	11, // 26: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 27: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 28: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 29: tilelog.storage.v1.Segments.Upload:output_type -> tilelog.storage.v1.CopyStatus
+	12, // 26: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
+	12, // 27: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
+	12, // 28: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
+	12, // 29: tilelog.storage.v1.Segments.Upload:output_type -> tilelog.storage.v1.CopyStatus
 	1,  // 30: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
-	12, // 31: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
+	13, // 31: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
 	1,  // 32: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
-	13, // 33: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
-	14, // 34: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
-	15, // 35: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
+	14, // 33: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
+	15, // 34: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
+	16, // 35: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
 	23, // [23:36] is the sub-list for method output_type
 	10, // [10:23] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1041,7 +1117,7 @@ func file_internal_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_storagepb_storage_proto_rawDesc), len(file_internal_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

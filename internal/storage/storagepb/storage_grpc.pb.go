@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Segments_ReadTile_FullMethodName      = "/tilelog.storage.v1.Segments/ReadTile"
+	Segments_ReadTilePage_FullMethodName  = "/tilelog.storage.v1.Segments/ReadTilePage"
 	Segments_ReadKeys_FullMethodName      = "/tilelog.storage.v1.Segments/ReadKeys"
 	Segments_ReadFile_FullMethodName      = "/tilelog.storage.v1.Segments/ReadFile"
 	Segments_Stat_FullMethodName          = "/tilelog.storage.v1.Segments/Stat"
@@ -38,7 +38,7 @@ const (
 // Segments gives access to the copies on one storage node. A missing copy is
 // NOT_FOUND, a damaged one DATA_LOSS, and a nearly full disk RESOURCE_EXHAUSTED.
 type SegmentsClient interface {
-	ReadTile(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
+	ReadTilePage(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (*TilePage, error)
 	// ReadKeys returns records of key (32 bytes), index (8) and timestamp (8).
 	ReadKeys(ctx context.Context, in *ReadKeysRequest, opts ...grpc.CallOption) (*Chunk, error)
 	ReadFile(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
@@ -65,24 +65,15 @@ func NewSegmentsClient(cc grpc.ClientConnInterface) SegmentsClient {
 	return &segmentsClient{cc}
 }
 
-func (c *segmentsClient) ReadTile(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
+func (c *segmentsClient) ReadTilePage(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (*TilePage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[0], Segments_ReadTile_FullMethodName, cOpts...)
+	out := new(TilePage)
+	err := c.cc.Invoke(ctx, Segments_ReadTilePage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ReadTileRequest, Chunk]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
+	return out, nil
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_ReadTileClient = grpc.ServerStreamingClient[Chunk]
 
 func (c *segmentsClient) ReadKeys(ctx context.Context, in *ReadKeysRequest, opts ...grpc.CallOption) (*Chunk, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -96,7 +87,7 @@ func (c *segmentsClient) ReadKeys(ctx context.Context, in *ReadKeysRequest, opts
 
 func (c *segmentsClient) ReadFile(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[1], Segments_ReadFile_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[0], Segments_ReadFile_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +136,7 @@ func (c *segmentsClient) Fetch(ctx context.Context, in *TransferRequest, opts ..
 
 func (c *segmentsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadRequest, CopyStatus], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[2], Segments_Upload_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[1], Segments_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +184,7 @@ func (c *segmentsClient) DeleteLog(ctx context.Context, in *LogRequest, opts ...
 // Segments gives access to the copies on one storage node. A missing copy is
 // NOT_FOUND, a damaged one DATA_LOSS, and a nearly full disk RESOURCE_EXHAUSTED.
 type SegmentsServer interface {
-	ReadTile(*ReadTileRequest, grpc.ServerStreamingServer[Chunk]) error
+	ReadTilePage(context.Context, *ReadTileRequest) (*TilePage, error)
 	// ReadKeys returns records of key (32 bytes), index (8) and timestamp (8).
 	ReadKeys(context.Context, *ReadKeysRequest) (*Chunk, error)
 	ReadFile(*TransferRequest, grpc.ServerStreamingServer[Chunk]) error
@@ -220,8 +211,8 @@ type SegmentsServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSegmentsServer struct{}
 
-func (UnimplementedSegmentsServer) ReadTile(*ReadTileRequest, grpc.ServerStreamingServer[Chunk]) error {
-	return status.Error(codes.Unimplemented, "method ReadTile not implemented")
+func (UnimplementedSegmentsServer) ReadTilePage(context.Context, *ReadTileRequest) (*TilePage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadTilePage not implemented")
 }
 func (UnimplementedSegmentsServer) ReadKeys(context.Context, *ReadKeysRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadKeys not implemented")
@@ -271,16 +262,23 @@ func RegisterSegmentsServer(s grpc.ServiceRegistrar, srv SegmentsServer) {
 	s.RegisterService(&Segments_ServiceDesc, srv)
 }
 
-func _Segments_ReadTile_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ReadTileRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
+func _Segments_ReadTilePage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadTileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
 	}
-	return srv.(SegmentsServer).ReadTile(m, &grpc.GenericServerStream[ReadTileRequest, Chunk]{ServerStream: stream})
+	if interceptor == nil {
+		return srv.(SegmentsServer).ReadTilePage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Segments_ReadTilePage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SegmentsServer).ReadTilePage(ctx, req.(*ReadTileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_ReadTileServer = grpc.ServerStreamingServer[Chunk]
 
 func _Segments_ReadKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadKeysRequest)
@@ -434,6 +432,10 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*SegmentsServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "ReadTilePage",
+			Handler:    _Segments_ReadTilePage_Handler,
+		},
+		{
 			MethodName: "ReadKeys",
 			Handler:    _Segments_ReadKeys_Handler,
 		},
@@ -463,11 +465,6 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "ReadTile",
-			Handler:       _Segments_ReadTile_Handler,
-			ServerStreams: true,
-		},
 		{
 			StreamName:    "ReadFile",
 			Handler:       _Segments_ReadFile_Handler,

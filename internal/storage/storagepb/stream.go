@@ -2,7 +2,7 @@ package storagepb
 
 import "slices"
 
-// MaxChunkBytes exceeds an ordinary data tile, which thus takes one message.
+// MaxChunkBytes bounds each message of a file transfer.
 const MaxChunkBytes = 1 << 20
 
 // ChunkWriter is an io.Writer that passes its input to a stream's send function,

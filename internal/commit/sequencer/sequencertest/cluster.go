@@ -79,7 +79,7 @@ func (c *Cluster) startNode(node *peertest.Peer) {
 	})
 	require.NoError(c.t, err)
 	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
-	writeset.NewClient(writeset.Options{Transport: transport}).RegisterServer(node.Server)
+	writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}}).RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
 		Name: node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
 		Settings:  map[ct.ShardName]protocol.Settings{c.Signer.Name: {WriteSetSize: len(c.nodes)}},

@@ -8,6 +8,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"sync"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
@@ -166,7 +168,10 @@ func (l *Log) ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, erro
 	return checkpoint, nil
 }
 
-// LatestCheckpoint implements tiles.WriteSet.
+// GetCommittedSize implements tiles.WriteSet.
+func (l *Log) GetCommittedSize(shard ct.ShardName) ct.TreeSize { return l.LatestCheckpoint(shard).Size }
+
+// LatestCheckpoint returns the checkpoint that a node knows without I/O.
 func (l *Log) LatestCheckpoint(ct.ShardName) (checkpoint ct.Checkpoint) {
 	if !l.IsLatestUnknown.Load() {
 		checkpoint, _ = l.getState()
@@ -187,13 +192,21 @@ func (l *Log) ReadIssuer(_ context.Context, _ ct.ShardName, fingerprint ct.Finge
 	return nil, writeset.ErrNotFound
 }
 
-// ReadEncodedTile implements tiles.WriteSet. It compresses every second full data tile.
-func (l *Log) ReadEncodedTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) (content []byte, isCompressed bool, err error) {
-	content, err = l.ReadTile(ctx, shard, tile)
-	if err == nil && tile.Kind == ct.DataTile && tile.Width == ct.TileWidth && tile.Index%2 == 0 {
-		return segment.CompressTile(content), true, nil
+// ReadTilePage implements tiles.WriteSet. It compresses every second full data tile.
+func (l *Log) ReadTilePage(ctx context.Context, shard ct.ShardName, tile ct.Tile, startOffset int) (writeset.TilePage, error) {
+	content, err := l.ReadTile(ctx, shard, tile)
+	if err != nil || tile.Kind == ct.HashTile {
+		return writeset.TilePage{Content: content, EndOffset: tile.Width}, err
 	}
-	return content, false, err
+	leaves, err := ct.ParseLeaves(content)
+	page := writeset.TilePage{EndOffset: startOffset}
+	for ; page.EndOffset < len(leaves) && len(page.Content) < segment.PageBytes; page.EndOffset++ {
+		page.Content = append(page.Content, leaves[page.EndOffset].Bytes()...)
+	}
+	if page.EndOffset-startOffset == ct.TileWidth && tile.Index%2 == 0 {
+		page.Content, page.IsCompressed = segment.CompressTile(page.Content), true
+	}
+	return page, err
 }
 
 // ReadTile returns an uncompressed tile that is published and not sealed.
@@ -219,7 +232,16 @@ func (l *Log) serveTile(tile ct.Tile) []byte {
 
 type segments struct{ log *Log }
 
-func (s segments) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]byte, error) {
+func (s segments) OpenTile(_ ct.ShardName, tile ct.Tile) paged.Reader {
+	content, err := s.readTile(tile)
+	return func(context.Context) ([]byte, bool, error) {
+		page := content[:min(len(content), segment.PageBytes)]
+		content = content[len(page):]
+		return page, len(content) == 0, err
+	}
+}
+
+func (s segments) readTile(tile ct.Tile) ([]byte, error) {
 	if _, sealedSize := s.log.getState(); tile.End() > sealedSize || s.log.AreSegmentsDown.Load() {
 		return nil, errInjected
 	}
@@ -231,11 +253,24 @@ func (s segments) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]b
 }
 
 // ReadCachedTile has every other tile, so that tests cover both ways to read one.
-func (s segments) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
+func (s segments) ReadCachedTile(_ ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
 	if tile.Index%2 == 1 {
-		if content, err := s.ReadTile(context.Background(), shard, tile); err == nil {
+		if content, err := s.readTile(tile); err == nil && len(content) <= segment.PageBytes {
 			return segment.Extent{Content: append(buffer[:0], content...)}
 		}
 	}
 	return segment.Extent{}
+}
+
+// AppendRandomEntries appends entryCount entries of about entryBytes, which gzip halves.
+func (l *Log) AppendRandomEntries(entryCount, entryBytes int) {
+	leaves := make([]ct.Leaf, entryCount)
+	for index := range leaves {
+		random := make([]byte, entryBytes/2)
+		_, _ = rand.Read(random)
+		var err error
+		leaves[index], err = (&ct.Entry{Certificate: hex.AppendEncode(nil, random)}).Encode()
+		l.checkError(err)
+	}
+	l.AppendLeaves(leaves, nil)
 }

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
 
@@ -23,8 +25,12 @@ type deferredWriter struct {
 	isEncrypted bool
 }
 
-func (w deferredWriter) GetSocket() (*net.TCPConn, bool) {
-	return w.exchange.Conn().(*net.TCPConn), w.isEncrypted
+type unlimitedSocket struct{ *net.TCPConn }
+
+func (unlimitedSocket) ObserveProgress() {}
+
+func (w deferredWriter) GetSocket() (Socket, bool) {
+	return unlimitedSocket{w.exchange.Conn().(*net.TCPConn)}, w.isEncrypted
 }
 
 func (w deferredWriter) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
@@ -33,7 +39,7 @@ func (w deferredWriter) DeferBody(body io.ReadCloser, length int, isHeaderFlushe
 }
 
 func TestExtentIsSentCompletely(t *testing.T) {
-	released := make(chan struct{}, 1)
+	class := newBudgets(nil, 0).recent
 	const offset = 12345
 	// The largest extent exceeds the socket buffer, so sendfile takes only a part.
 	content := make([]byte, 16<<20)
@@ -52,10 +58,14 @@ func TestExtentIsSentCompletely(t *testing.T) {
 			_ = fasthttp.Serve(listener, func(exchange *fasthttp.RequestCtx) {
 				length, _ := strconv.Atoi(string(exchange.URI().QueryString()))
 				extent := segment.Extent{Content: content[offset:][:length], File: descriptor, Offset: offset}
-				new(pendingWrites).writeBody(deferredWriter{exchange: exchange, isEncrypted: isEncrypted}, extent, func() { released <- struct{}{} })
+				_ = class.memory.Acquire(t.Context(), budgetBytes)
+				body := &download{resource: resource{budget: class}, position: position{reservedBytes: budgetBytes}}
+				body.setPage(extent, true)
+				response := deferredWriter{httptest.NewRecorder(), exchange, isEncrypted}
+				sendDownload(response, &transfer{download: body, sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "sent"})})
 			})
 		}()
-		for i, length := range []int{8192, minSendfileBytes, 170_000, 15 << 20, 170_000} {
+		for i, length := range []int{8192, chunkBytes + 1, 170_000, 15 << 20, 170_000} {
 			if i == 4 {
 				require.NoError(t, file.Close())
 			}
@@ -65,7 +75,8 @@ func TestExtentIsSentCompletely(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			require.True(t, bytes.Equal(content[offset:][:length], body), "isEncrypted %t: response %d of %d bytes differs", isEncrypted, i, length)
-			<-released
+			require.NoError(t, class.memory.Acquire(t.Context(), budgetBytes))
+			class.memory.Release(budgetBytes)
 		}
 	}
 }
