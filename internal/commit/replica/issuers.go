@@ -1,41 +1,47 @@
 package replica
 
-import (
-	"sync"
+import "navarretrust.example/tilelog/internal/format/ct"
 
-	"navarretrust.example/tilelog/internal/format/ct"
-)
-
-// issuerSet holds every issuer of a shard, sealed entries included. It only
-// grows, and keeps insertion order so that it can be copied page by page.
-type issuerSet struct {
-	mutex         sync.RWMutex
-	byFingerprint map[ct.Fingerprint][]byte
-	ordered       [][]byte
+// issuerList is a list of distinct issuers.
+type issuerList struct {
+	issuers  []ct.Issuer
+	isListed map[ct.Fingerprint]bool
 }
 
-func (s *issuerSet) add(certificates [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (l *issuerList) add(issuer ct.Issuer) {
+	if l.isListed == nil {
+		l.isListed = map[ct.Fingerprint]bool{}
+	}
+	l.issuers, l.isListed[issuer.Fingerprint] = append(l.issuers, issuer), true
+}
+
+func (l *issuerList) encode() (certificates [][]byte) {
+	for _, issuer := range l.issuers {
+		certificates = append(certificates, issuer.DER)
+	}
+	return certificates
+}
+
+// selectNewIssuers returns the certificates that the member lacks.
+func (r *Replica) selectNewIssuers(certificates [][]byte) (selected issuerList, err error) {
 	for _, der := range certificates {
-		if fingerprint := ct.NewIssuer(der).Fingerprint; s.byFingerprint[fingerprint] == nil {
-			if s.byFingerprint == nil {
-				s.byFingerprint = map[ct.Fingerprint][]byte{}
-			}
-			s.byFingerprint[fingerprint], s.ordered = der, append(s.ordered, der)
+		issuer := ct.NewIssuer(der)
+		isStored, err := r.issuers.Contains(issuer.Fingerprint)
+		if err != nil {
+			return issuerList{}, err
+		}
+		if !isStored && !selected.isListed[issuer.Fingerprint] {
+			selected.add(issuer)
 		}
 	}
+	return selected, nil
 }
 
-// get returns the issuer's DER encoding, or nil.
-func (s *issuerSet) get(fingerprint ct.Fingerprint) []byte {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.byFingerprint[fingerprint]
-}
-
-func (s *issuerSet) list() [][]byte {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.ordered
+// readIssuer returns the issuer's DER encoding, or nil if the member lacks it.
+func (r *Replica) readIssuer(fingerprint ct.Fingerprint) ([]byte, error) {
+	der, err := r.issuers.Read(fingerprint)
+	if err != nil {
+		return nil, r.reportDiskFault(err)
+	}
+	return der, nil
 }

@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,119 +12,20 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// damagedSuffix names the directory to which an unusable WAL is moved.
-const damagedSuffix = ".damaged"
-
 var errClosed = errors.New("replica is closed")
 
-// openReplica replays the shard's WAL and starts a new file.
-func openReplica(options *Options, log *ct.Log, suspect bool) (*Replica, error) {
-	directory := options.FS.PathJoin(options.Directory, string(log.Name))
-	files, err := wal.Open(options.FS, directory)
-	if err != nil {
-		return nil, err
-	}
-	defer files.CloseRemovedFiles()
-	r := &Replica{
-		options: options, log: log, wal: files, issuers: &issuerSet{}, complaints: map[complaint]time.Time{},
-		publication: make(chan struct{}), acceptance: make(chan struct{}),
-	}
-	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
-	records, err := files.Replay()
-	if len(records) > 0 {
-		if err != nil {
-			options.Logger.Warn("discarding the WAL after a damaged record", "shard", log.Name, "error", err)
-			suspect = true
-		}
-		err = r.replayRecords(records)
-	}
-	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch) {
-		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
-		if err := errors.Join(files.Close(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
-			return nil, err
-		}
-		return openReplica(options, log, true)
-	}
-	if err == nil {
-		// After a failed fsync the last record is readable but not durable, so
-		// its entries are written again.
-		var last wal.Position
-		if len(records) > 0 {
-			last = records[len(records)-1].Position
-		}
-		r.state.suspect = r.state.suspect || suspect
-		err = r.writeSnapshot(r.state.tail, findFirstEntryFrom(r.state.tail, last))
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), files.Close())
-	}
-	return r, nil
-}
-
-func (r *Replica) replayRecords(records []wal.Record) error {
-	for _, stored := range records {
-		record := &protocolpb.WALRecord{}
-		if err := proto.Unmarshal(stored.Metadata, record); err != nil {
-			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
-		}
-		if record.Snapshot != nil {
-			if err := r.stageSnapshot(record); err != nil {
-				return err
-			}
-			record.Chunk, record.ExtendsStaged = &protocolpb.Chunk{Start: uint64(r.staged.end.Size())}, true
-		}
-		if record.Chunk != nil {
-			record.Chunk.Entries = stored.Payload
-		}
-		if err := r.replayRecord(record, stored.Position); err != nil {
-			return err
-		}
-		r.state.suspect = r.state.suspect || record.Snapshot.GetSuspect()
-	}
-	return nil
-}
-
-func (r *Replica) replayRecord(record *protocolpb.WALRecord, position wal.Position) error {
-	return r.applyRecord(record, func(*protocolpb.WALRecord) (wal.Position, error) { return position, nil })
-}
-
-// stageSnapshot restores the promise, and stages the base and the extents.
-func (r *Replica) stageSnapshot(record *protocolpb.WALRecord) error {
-	snapshot := record.Snapshot
-	if !bytes.Equal(snapshot.LogId, r.log.ID[:]) || snapshot.Origin != r.log.Origin {
-		return fmt.Errorf("WAL belongs to log ID %x with origin %q, but shard %s is configured with log ID %x and origin %q",
-			snapshot.LogId, snapshot.Origin, r.log.Name, r.log.ID, r.log.Origin)
-	}
-	for _, part := range []*protocolpb.WALRecord{{Promised: record.Promised}, {Chunk: record.Chunk}} {
-		if err := r.replayRecord(part, wal.Position{}); err != nil {
-			return err
-		}
-	}
-	for _, extent := range snapshot.Extents {
-		entries, err := r.readExtents(extent)
-		if err != nil {
-			return err
-		}
-		chunk := &protocolpb.Chunk{Start: uint64(r.staged.end.Size()), Entries: entries}
-		if err := r.replayRecord(&protocolpb.WALRecord{Chunk: chunk, ExtendsStaged: true}, getPosition(extent)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func getPosition(extent *protocolpb.Snapshot_Extent) wal.Position {
+func getPosition(extent *protocolpb.Extent) wal.Position {
 	return wal.Position{File: wal.FileNumber(extent.File), Offset: extent.Offset}
 }
 
-func sumLengths(extents []*protocolpb.Snapshot_Extent) (length int) {
+func sumLengths(extents []*protocolpb.Extent) (length int) {
 	for _, extent := range extents {
 		length += int(extent.Length)
 	}
 	return length
 }
 
-func (r *Replica) readExtents(extents ...*protocolpb.Snapshot_Extent) ([]byte, error) {
+func (r *Replica) readExtents(extents ...*protocolpb.Extent) ([]byte, error) {
 	content := make([]byte, sumLengths(extents))
 	rest := content
 	for _, extent := range extents {
@@ -138,35 +37,21 @@ func (r *Replica) readExtents(extents ...*protocolpb.Snapshot_Extent) ([]byte, e
 	return content, nil
 }
 
-func (r *Replica) appendRecord(record *protocolpb.WALRecord) (wal.Position, error) {
-	return r.writeRecord(record, r.wal.Append)
-}
-
-// writeRecord stores the chunk's entries as the payload, and the rest of the
-// record as metadata.
-func (r *Replica) writeRecord(record *protocolpb.WALRecord, write func(wal.Record) (wal.Position, error)) (wal.Position, error) {
-	if r.failure != nil {
-		return wal.Position{}, r.failure
-	}
-	chunk := record.Chunk
-	if chunk != nil {
-		record.Chunk = &protocolpb.Chunk{Base: chunk.Base, Start: chunk.Start, Issuers: chunk.Issuers}
-	}
+// writeRecord returns the position of entries.
+func (r *Replica) writeRecord(record *protocolpb.WALRecord, entries []byte, write func(wal.Record) (wal.Position, error)) (wal.Position, error) {
 	metadata, err := proto.Marshal(record)
-	record.Chunk = chunk
-	if err != nil {
+	if err = cmp.Or(r.failure, err); err != nil {
 		return wal.Position{}, err
 	}
-	position, err := write(wal.Record{Metadata: metadata, Payload: chunk.GetEntries()})
-	if err != nil {
-		r.failure = r.reportDiskFault(err)
-	}
-	return position, r.failure
+	return write(wal.Record{Metadata: metadata, Payload: entries})
 }
 
-func (r *Replica) reportDiskFault(err error) error {
-	err = fmt.Errorf("WAL of shard %s: %w", r.log.Name, err)
-	r.options.Fail(err)
+// checkWrite passes on the result of an operation under writeMutex. Anything but a
+// refusal is a disk fault, after which nothing is written.
+func (r *Replica) checkWrite(err error) error {
+	if err != nil && !errors.Is(err, errMismatch) && r.failure == nil {
+		r.failure = r.reportDiskFault(err)
+	}
 	return err
 }
 
@@ -198,17 +83,28 @@ func (r *Replica) rotateFile(next *tail) error {
 // entries from copyStart on by value, earlier ones by position. It then removes
 // the files that nothing refers to.
 func (r *Replica) writeSnapshot(next *tail, copyStart ct.TreeSize) error {
+	if r.failure != nil {
+		return r.failure
+	}
 	entries, err := r.readEntries(next, copyStart, next.end.Size())
+	if err != nil {
+		return err
+	}
+	issuers, err := r.issuers.Flush()
 	if err != nil {
 		return err
 	}
 	current, extents := r.getState(), next.listExtents(next.base.Size(), copyStart)
 	position, err := r.writeRecord(&protocolpb.WALRecord{
-		Snapshot: &protocolpb.Snapshot{LogId: r.log.ID[:], Origin: r.log.Origin, Suspect: current.suspect, Extents: extents},
+		Snapshot: &protocolpb.Snapshot{
+			LogId: r.log.ID[:], Origin: r.log.Origin, Suspect: current.suspect,
+			IssuerLength: issuers.Length, IssuerCount: issuers.Count, IssuerSalt: issuers.Salt,
+		},
+		Extents:  extents,
 		Promised: current.promised.Encode(),
-		Chunk:    &protocolpb.Chunk{Base: next.encodeBase(), Start: uint64(next.base.Size()), Entries: entries, Issuers: r.issuers.list()},
+		Chunk:    &protocolpb.Chunk{Base: next.encodeBase(), Start: uint64(next.base.Size())},
 		Head:     current.head.Encoded,
-	}, r.wal.StartFile)
+	}, entries, r.wal.StartFile)
 	if err != nil {
 		return err
 	}
@@ -220,13 +116,15 @@ func (r *Replica) writeSnapshot(next *tail, copyStart ct.TreeSize) error {
 		}
 		relocated.setPositions(copyStart, position)
 	}
-	r.staged = nil
+	if r.staged != nil {
+		extents = append(extents, r.staged.listExtents(r.staged.base.Size(), r.staged.end.Size())...)
+	}
 	r.updateState(func(s *state) { s.tail = &relocated })
 
 	r.filesMutex.Lock()
 	defer r.filesMutex.Unlock()
 	err = r.wal.RemoveFiles(func(number wal.FileNumber) bool {
-		return slices.ContainsFunc(extents, func(extent *protocolpb.Snapshot_Extent) bool { return extent.File == uint64(number) })
+		return slices.ContainsFunc(extents, func(extent *protocolpb.Extent) bool { return extent.File == uint64(number) })
 	})
 	if err != nil {
 		return r.reportDiskFault(err)
@@ -245,7 +143,8 @@ func (r *Replica) Trim(size ct.TreeSize) error {
 	if size <= current.tail.base.Size() {
 		return nil
 	}
-	return r.rotateFile(current.tail.trim(size))
+	r.staged = nil
+	return r.checkWrite(r.rotateFile(current.tail.trim(size)))
 }
 
 func (r *Replica) close() error {
@@ -255,5 +154,12 @@ func (r *Replica) close() error {
 	defer r.filesMutex.Unlock()
 	r.failure = errClosed
 	r.updateState(func(s *state) { s.tail, s.published, s.recovered = &tail{}, 0, false })
-	return r.wal.Close()
+	return r.closeFiles()
+}
+
+func (r *Replica) closeFiles() error {
+	if r.issuers == nil {
+		return r.wal.Close()
+	}
+	return errors.Join(r.wal.Close(), r.issuers.Close())
 }

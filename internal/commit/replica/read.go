@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
-	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
@@ -208,52 +207,4 @@ func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int, includesUnpubli
 		records = append(records, entry.KeyRecord)
 	}
 	return start, records
-}
-
-// readTail returns the next chunk that a sequencer copies to a lagging member.
-func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
-	r.filesMutex.RLock()
-	defer r.filesMutex.RUnlock()
-	t, start, limit := r.getState().tail, ct.TreeSize(request.Start), ct.TreeSize(request.End)
-	if start > limit || limit > t.end.Size() {
-		return nil, fmt.Errorf("%w: cannot read [%d, %d) from %d entries", errMismatch, start, limit, t.end.Size())
-	}
-	chunk, length := &protocolpb.Chunk{Start: request.Start}, 0
-	if start < t.base.Size() {
-		// The receiver skips sealed entries, so it needs their issuers first.
-		issuers := r.issuers.list()
-		for _, der := range issuers[min(request.IssuerOffset, uint64(len(issuers))):] {
-			if length >= r.options.MaxChunkBytes {
-				return chunk, nil
-			}
-			chunk.Issuers, length = append(chunk.Issuers, der), length+len(der)
-		}
-		chunk.Base, chunk.Start = t.encodeBase(), uint64(t.base.Size())
-		return chunk, nil
-	}
-	end := start
-	for entry := range t.iterateEntries(start, limit) {
-		if end, length = end+1, length+int(entry.length); length >= r.options.MaxChunkBytes {
-			break
-		}
-	}
-	var err error
-	if chunk.Entries, err = r.readEntries(t, start, end); err != nil {
-		return nil, err
-	}
-	chunk.Issuers, err = r.listIssuersOf(chunk.Entries)
-	return chunk, err
-}
-
-func (r *Replica) listIssuersOf(entries []byte) (issuers [][]byte, err error) {
-	leaves, err := ct.ParseLeaves(entries)
-	isListed := map[ct.Fingerprint]bool{}
-	for _, leaf := range leaves {
-		for fingerprint := range leaf.Fingerprints() {
-			if !isListed[fingerprint] {
-				isListed[fingerprint], issuers = true, append(issuers, r.issuers.get(fingerprint))
-			}
-		}
-	}
-	return issuers, err
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,7 @@ func TestNearlyIdleShardKeepsFewFiles(t *testing.T) {
 	}
 	f.reopen()
 	names, err := f.options.FS.List("/wal/shard")
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") })
 	if err != nil || len(names) > 2 || f.replica.Head().TreeHead != f.head.TreeHead {
 		t.Errorf("files %v, head %v, error %v", names, f.replica.Head().TreeHead, err)
 	}
@@ -120,6 +122,9 @@ func TestNearlyIdleShardKeepsFewFiles(t *testing.T) {
 
 func TestOpenRefusesAnotherLogsWAL(t *testing.T) {
 	f := newFixture(t, 0)
+	f.options.Logs = newFixture(t, 0).options.Logs
+	f.reopen() // A WAL without a head belongs to no log.
+	f.appendEntries(0)
 	f.options.Logs = newFixture(t, 0).options.Logs
 	if _, err := Open(f.options); err == nil || !strings.Contains(err.Error(), "belongs to log ID") {
 		t.Errorf("error %v, expected one that names the log ID", err)

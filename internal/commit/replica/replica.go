@@ -6,12 +6,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/issuerstore"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
@@ -28,14 +29,15 @@ var (
 type Replica struct {
 	options *Options
 	log     *ct.Log
-	issuers *issuerSet
+	issuers *issuerstore.Store
 
 	// writeMutex serializes WAL writes and guards staged and failure.
 	writeMutex sync.Mutex
 	wal        *wal.Log
-	// staged is a tail under construction, or nil. It replaces the accepted tail
-	// only together with its head, so an interrupted copy loses nothing.
-	staged *tail
+	// staged is nil unless a copy is in progress.
+	staged *staging
+	// issuerCursor says which issuers of another member have been copied.
+	issuerCursor *protocolpb.IssuerCursor
 	// failure is the first write error. No write follows it.
 	failure error
 
@@ -106,27 +108,33 @@ func (s *state) getCommittedSize() ct.TreeSize {
 	return max(s.head.CommittedSize, s.published, s.tail.base.Size())
 }
 
-// fence durably promises to refuse epochs below the request's.
-func (r *Replica) fence(request *protocolpb.Fence) error {
+// fence durably promises to refuse epochs below the request's. It returns where
+// an earlier epoch's copy can resume.
+func (r *Replica) fence(request *protocolpb.Fence) (*protocolpb.CopyProgress, error) {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	epoch, promised := protocol.ParseEpoch(request.Epoch), r.getState().promised
 	if !promised.Admits(epoch) {
-		return errEpoch
+		return nil, errEpoch
 	}
 	if epoch != promised {
-		if err := r.applyRecord(&protocolpb.WALRecord{Promised: request.Epoch}, r.appendRecord); err != nil {
-			return err
+		if _, err := r.writeRecord(&protocolpb.WALRecord{Promised: request.Epoch}, nil, r.wal.Append); err != nil {
+			return nil, r.checkWrite(err)
 		}
+		r.staged = r.staged.keepCommitted()
 	}
 	r.updateState(func(s *state) {
-		s.lastHeartbeat = r.options.MonotonicClock()
+		s.promised, s.lastHeartbeat = epoch, r.options.MonotonicClock()
 		s.bindings = s.bindings.Merge(protocol.ParseBindings(request.Bindings))
 		if s.bindings.Supersedes(protocol.Binding{Member: r.options.Name, BootID: r.options.BootID, Counter: s.head.Epoch.Counter}) {
 			s.recovered = false
 		}
 	})
-	return nil
+	progress := &protocolpb.CopyProgress{IssuerCursor: r.issuerCursor}
+	if r.staged != nil {
+		progress.StagedSize = uint64(r.staged.end.Size())
+	}
+	return progress, nil
 }
 
 // append stages a chunk and, if the request has a head, accepts the staged tail.
@@ -146,100 +154,60 @@ func (r *Replica) append(request *protocolpb.Append) error {
 	if head.Exists() && head.Epoch == current.head.Epoch && !head.IsAfter(current.head) {
 		return nil // A retransmission: the accepted tail already extends head.
 	}
-	record := &protocolpb.WALRecord{
-		Chunk: request.Chunk, Head: request.Head,
-		ExtendsStaged: r.staged != nil && r.staged.end.Size() == ct.TreeSize(request.Chunk.GetStart()),
-	}
-	if err := r.applyRecord(record, r.appendRecord); err != nil {
-		r.staged = nil
+	if err := r.checkWrite(r.storeChunk(request.Chunk, head)); err != nil {
 		return err
 	}
-	if !head.Exists() {
-		return nil
+	if head.Exists() {
+		r.updateState(func(s *state) {
+			if !s.recovered || head.Timestamp < s.recoveryTimestamp {
+				s.recovered, s.recoveryTimestamp = true, head.Timestamp
+			}
+			close(r.acceptance)
+			r.acceptance = make(chan struct{})
+		})
 	}
-	r.updateState(func(s *state) {
-		if !s.recovered || head.Timestamp < s.recoveryTimestamp {
-			s.recovered, s.recoveryTimestamp = true, head.Timestamp
-		}
-		close(r.acceptance)
-		r.acceptance = make(chan struct{})
-	})
 	if r.wal.End().Offset < r.options.MaxFileBytes {
 		return nil
 	}
 	defer r.wal.CloseRemovedFiles()
-	return r.rotateFile(r.getState().tail)
+	return r.checkWrite(r.rotateFile(r.getState().tail))
 }
 
-// storeFunc makes a record durable and returns the position of its entries.
-type storeFunc func(*protocolpb.WALRecord) (wal.Position, error)
-
-// applyRecord verifies a record, stores it, and only then changes the state. Live
-// requests and replay share it. The caller holds writeMutex.
-func (r *Replica) applyRecord(record *protocolpb.WALRecord, store storeFunc) error {
-	if record.Chunk == nil {
-		if _, err := store(record); err != nil || record.Promised == nil {
-			return err
-		}
-		r.staged = nil
-		r.updateState(func(s *state) { s.promised = protocol.ParseEpoch(record.Promised) })
-		return nil
-	}
-	next, head, err := r.buildTail(record)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMismatch, err)
-	}
-	position, err := store(record)
+// storeChunk verifies chunk and head, which may not exist, makes them durable, and
+// only then changes the state. The caller holds writeMutex.
+func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head) error {
+	start := ct.TreeSize(chunk.GetStart())
+	next, err := r.beginChunk(chunk.GetBase(), start)
 	if err != nil {
 		return err
 	}
-	next.setPositions(ct.TreeSize(record.Chunk.Start), position)
-	r.issuers.add(record.Chunk.Issuers)
-	r.staged = next
+	r.staged = nil // Extending next may overwrite it.
+	added, err := r.selectNewIssuers(chunk.GetIssuers())
+	if err == nil {
+		err = r.extendStaging(next, chunk.GetEntries(), added)
+	}
+	// Replay skips the entries of a record without a head: the one with the head refers to them.
+	record := &protocolpb.WALRecord{Issuers: added.encode(), Head: head.Encoded}
+	if err == nil && head.Exists() {
+		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, next.listExtents(next.start, start)
+		err = r.checkHead(next.tail, head)
+	}
+	if err != nil {
+		return err
+	}
+	position, err := r.writeRecord(record, chunk.GetEntries(), r.wal.Append)
+	if err != nil {
+		return err
+	}
+	next.setPositions(start, position)
+	r.issuers.Add(added.issuers)
+	r.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), r.issuerCursor)
 	if head.Exists() {
-		r.staged = nil
-		r.updateState(func(s *state) { s.head, s.tail, s.suspect = head, next, false })
+		r.updateState(func(s *state) { s.head, s.tail, s.suspect = head, next.tail, false })
+	} else {
+		r.staged, next.committedSize = next, max(next.committedSize, ct.TreeSize(chunk.GetCommittedSize()))
 	}
 	return nil
-}
-
-// buildTail returns the tail after the record's chunk, verified against the
-// record's head if it has one.
-func (r *Replica) buildTail(record *protocolpb.WALRecord) (next *tail, head protocol.Head, err error) {
-	current, chunk := r.getState(), record.Chunk
-	start := ct.TreeSize(chunk.Start)
-	switch {
-	case chunk.Base != nil:
-		if next, err = newTail(r.options.TileHeight, chunk.Base); err != nil {
-			return nil, head, err
-		}
-	case record.ExtendsStaged:
-		next = r.staged
-	case current.tail.contains(start):
-		next = current.tail.truncate(start)
-	}
-	if next == nil || next.end.Size() != start {
-		return nil, head, fmt.Errorf("start %d is outside [%d, %d]", start, current.tail.base.Size(), current.tail.end.Size())
-	}
-	var attached issuerSet
-	attached.add(chunk.Issuers)
-	next, err = next.extend(chunk.Entries, func(fingerprint ct.Fingerprint) bool {
-		return r.issuers.get(fingerprint) != nil || attached.get(fingerprint) != nil
-	})
-	if err != nil {
-		return nil, head, err
-	}
-	if head, err = protocol.ParseHead(record.Head); err != nil || !head.Exists() {
-		return next, head, err
-	}
-	if !next.matches(head) {
-		return nil, head, fmt.Errorf("entries up to %d do not give the root and checksum of the head of size %d", next.end.Size(), head.Size)
-	}
-	committed := current.getCommittedSize()
-	if head.Size < committed || next.contains(committed) && next.getChecksum(committed) != current.tail.getChecksum(committed) {
-		return nil, head, fmt.Errorf("head of size %d would rewrite the %d committed entries", head.Size, committed)
-	}
-	return next, head, nil
 }
 
 // publish retains checkpoint if it is the newest. The member need not hold its

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// maxConcurrentReplays bounds the memory of Open: each replay holds one WAL file.
+// maxConcurrentReplays bounds the memory of Open: each replay holds one WAL record.
 const maxConcurrentReplays = 4
 
 // Options configures a Set.
@@ -52,8 +53,9 @@ type Options struct {
 // Set holds a node's replica of every configured shard. A replica is empty until
 // the node joins that shard's write set.
 type Set struct {
-	options  Options
-	replicas map[ct.ShardName]*Replica
+	options    Options
+	replicas   map[ct.ShardName]*Replica
+	isVerified atomic.Bool
 }
 
 // Open replays the WAL of every shard. All replicas start unrecovered.
@@ -140,7 +142,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 	}
 	switch operation := request.Operation.(type) {
 	case *protocolpb.Request_Fence:
-		err = replica.fence(operation.Fence)
+		response.CopyProgress, err = replica.fence(operation.Fence)
 		response.Content = addReport((*state).encodeReport).tail.end.Encode()
 	case *protocolpb.Request_Append:
 		err = replica.append(operation.Append)
@@ -166,7 +168,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		addReport((*state).encodeProgress)
 		var fingerprint ct.Fingerprint
 		copy(fingerprint[:], operation.ReadIssuerFingerprint)
-		response.Content = replica.issuers.get(fingerprint)
+		response.Content, err = replica.readIssuer(fingerprint)
 	case *protocolpb.Request_ReadKeys:
 		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit), operation.ReadKeys.IncludesUnpublished)
 		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))

@@ -152,12 +152,12 @@ func (t *tail) setPositions(start ct.TreeSize, position wal.Position) {
 }
 
 // listExtents returns the WAL ranges that hold the entries [start, end).
-func (t *tail) listExtents(start, end ct.TreeSize) (extents []*protocolpb.Snapshot_Extent) {
+func (t *tail) listExtents(start, end ct.TreeSize) (extents []*protocolpb.Extent) {
 	var next wal.Position
 	for entry := range t.iterateEntries(start, end) {
 		if entry.position != next {
 			next = entry.position
-			extents = append(extents, &protocolpb.Snapshot_Extent{File: uint64(next.File), Offset: next.Offset})
+			extents = append(extents, &protocolpb.Extent{File: uint64(next.File), Offset: next.Offset})
 		}
 		extents[len(extents)-1].Length += entry.length
 		next.Offset += int64(entry.length)

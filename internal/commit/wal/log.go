@@ -92,9 +92,10 @@ func (l *Log) openReader(number FileNumber) error {
 	return nil
 }
 
-// Replay returns the records of the newest file. With ErrCorrupt it returns those
-// before the damage. The last record may be readable without being durable.
-func (l *Log) Replay() ([]Record, error) {
+// Replay visits the records of the newest file, whose bytes are valid only during the
+// call. damage wraps ErrCorrupt if records were skipped that may have been durable.
+// The last record may be readable without being durable.
+func (l *Log) Replay(visit func(Record) error) (damage, err error) {
 	file := l.readers[l.end.File]
 	if file == nil {
 		return nil, nil
@@ -103,15 +104,10 @@ func (l *Log) Replay() ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, info.Size())
-	if err := l.ReadAt(content, Position{File: l.end.File}); err != nil {
-		return nil, err
+	if damage, err = scanFile(l.end.File, io.NewSectionReader(file, 0, info.Size()), visit); damage != nil {
+		damage = fmt.Errorf("%s: %w", l.formatPath(l.end.File), damage)
 	}
-	records, err := parseFile(l.end.File, content)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", l.formatPath(l.end.File), err)
-	}
-	return records, err
+	return damage, err
 }
 
 // End returns the position after the last record written.

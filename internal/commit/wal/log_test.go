@@ -2,7 +2,9 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 )
@@ -13,6 +15,15 @@ func encodeFile(payloads ...string) []byte {
 		content = appendRecord(content, Record{Metadata: []byte("metadata"), Payload: []byte(payload)})
 	}
 	return content
+}
+
+func parseFile(number FileNumber, content []byte) (records []Record, err error) {
+	damage, err := scanFile(number, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), func(record Record) error {
+		record.Payload = bytes.Clone(record.Payload)
+		records = append(records, record)
+		return nil
+	})
+	return records, cmp.Or(err, damage)
 }
 
 func TestTornAppendIsNotCorruption(t *testing.T) {
@@ -45,9 +56,9 @@ func TestFlippedBitNeverYieldsOtherContent(t *testing.T) {
 }
 
 func TestNewerFormatIsRefusedByName(t *testing.T) {
-	_, err := parseFile(1, appendRecord(nil, Record{Metadata: []byte(fileMagic), Payload: []byte{2}}))
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 2") {
-		t.Errorf("error %v, expected a refusal of version 2", err)
+	_, err := parseFile(1, appendRecord(nil, Record{Metadata: []byte(fileMagic), Payload: []byte{3}}))
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
+		t.Errorf("error %v, expected a refusal of version 3", err)
 	}
 }
 

@@ -1,9 +1,12 @@
 package wal
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"slices"
 )
 
 // A file is a sequence of records, each framed as
@@ -15,9 +18,10 @@ import (
 const (
 	frameLength   = 12
 	fileMagic     = "tilelog WAL"
-	formatVersion = 1
+	formatVersion = 2
 	// maxAppendBytes exceeds any one append, so no torn append leaves more.
-	maxAppendBytes = 8 << 20
+	maxAppendBytes  = 8 << 20
+	readBufferBytes = 256 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -39,47 +43,68 @@ func appendRecord(buffer []byte, record Record) []byte {
 	return buffer
 }
 
-// cutRecord parses the first record of data. If only its checksum is wrong, rest
-// still starts after it.
-func cutRecord(data []byte) (record Record, rest []byte, isValid bool) {
-	if len(data) < frameLength {
-		return Record{}, nil, false
-	}
-	payloadStart := frameLength + int64(binary.BigEndian.Uint32(data[4:]))
-	end := payloadStart + int64(binary.BigEndian.Uint32(data[8:]))
-	if end > int64(len(data)) {
-		return Record{}, nil, false
-	}
-	record = Record{Metadata: data[frameLength:payloadStart], Payload: data[payloadStart:end]}
-	return record, data[end:], binary.BigEndian.Uint32(data) == crc32.Checksum(data[4:end], castagnoli)
-}
-
 func encodeFileHeader() []byte {
 	return appendRecord(nil, Record{Metadata: []byte(fileMagic), Payload: []byte{formatVersion}})
 }
 
-// parseFile returns the records before the first invalid one. An invalid last
-// record is a torn append, which was never acknowledged; any other damage also
-// gives ErrCorrupt.
-func parseFile(number FileNumber, content []byte) (records []Record, err error) {
-	header, rest, isValid := cutRecord(content)
+// scanner reads a file with one record in memory at a time.
+type scanner struct {
+	reader   *bufio.Reader
+	position Position
+	size     int64
+	buffer   []byte
+	err      error
+}
+
+// readRecord returns the next record. If only its checksum is wrong, the scanner
+// still advances past it.
+func (s *scanner) readRecord() (record Record, isValid bool) {
+	var frame [frameLength]byte
+	if !s.fillBuffer(frame[:]) {
+		return Record{}, false
+	}
+	metadataLength, payloadLength := int64(binary.BigEndian.Uint32(frame[4:])), int64(binary.BigEndian.Uint32(frame[8:]))
+	length := metadataLength + payloadLength
+	if length > s.size-s.position.Offset {
+		s.position.Offset = s.size
+		return Record{}, false
+	}
+	s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
+	record = Record{Metadata: s.buffer[:metadataLength], Payload: s.buffer[metadataLength:], Position: Position{s.position.File, s.position.Offset + metadataLength}}
+	return record, s.fillBuffer(s.buffer) && binary.BigEndian.Uint32(frame[:]) == crc32.Update(crc32.Checksum(frame[4:], castagnoli), castagnoli, s.buffer)
+}
+
+func (s *scanner) fillBuffer(buffer []byte) bool {
+	if s.err != nil || int64(len(buffer)) > s.size-s.position.Offset {
+		return false
+	}
+	s.position.Offset += int64(len(buffer))
+	_, s.err = io.ReadFull(s.reader, buffer)
+	return s.err == nil
+}
+
+// scanFile visits the records before the first invalid one. An invalid last
+// record is a torn append, which was never acknowledged; any other is damage.
+func scanFile(number FileNumber, content *io.SectionReader, visit func(Record) error) (damage, err error) {
+	s := scanner{reader: bufio.NewReaderSize(content, int(min(content.Size(), readBufferBytes))), position: Position{File: number}, size: content.Size()}
+	header, isValid := s.readRecord()
 	if !isValid || string(header.Metadata) != fileMagic || len(header.Payload) == 0 {
-		return nil, fmt.Errorf("%w: invalid file header", ErrCorrupt)
+		return fmt.Errorf("%w: invalid file header", ErrCorrupt), s.err
 	}
-	if header.Payload[0] != formatVersion {
-		return nil, fmt.Errorf("WAL format version %d, but this release reads version %d", header.Payload[0], formatVersion)
+	if header.Payload[0] > formatVersion {
+		return nil, fmt.Errorf("WAL format version %d, but this release reads up to version %d", header.Payload[0], formatVersion)
 	}
-	discardedLength := len(rest)
-	for ; ; discardedLength = len(rest) {
-		var record Record
-		if record, rest, isValid = cutRecord(rest); !isValid {
-			break
+	for count := 0; ; count++ {
+		remainingLength := s.size - s.position.Offset
+		record, isValid := s.readRecord()
+		if !isValid {
+			if _, hasSuccessor := s.readRecord(); hasSuccessor || count == 0 || remainingLength > maxAppendBytes {
+				damage = fmt.Errorf("%w: record %d is invalid", ErrCorrupt, count)
+			}
+			return damage, s.err
 		}
-		record.Position = Position{File: number, Offset: int64(len(content) - len(rest) - len(record.Payload))}
-		records = append(records, record)
+		if err := visit(record); err != nil {
+			return nil, err
+		}
 	}
-	if _, _, hasSuccessor := cutRecord(rest); hasSuccessor || len(records) == 0 || discardedLength > maxAppendBytes {
-		return records, fmt.Errorf("%w: record %d is invalid", ErrCorrupt, len(records))
-	}
-	return records, nil
 }

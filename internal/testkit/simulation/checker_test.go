@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -137,7 +138,11 @@ func (c *checker) checkReplica(p *process) {
 	for _, leaf := range c.entries[p.checkedSize:published] {
 		for fingerprint := range leaf.Fingerprints() {
 			read := &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}
-			if testutil.Must(p.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: read})).Content == nil {
+			response, err := p.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: read})
+			if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errDiskFault) {
+				return // As above, the member restarts.
+			}
+			if testutil.Must(response, err).Content == nil {
 				c.world.failf("%s lacks the issuer of entry %d", p.name, leaf.Index())
 			}
 		}

@@ -30,6 +30,11 @@ func (f faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return faultyFile{file, f.host}, err
 }
 
+func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(name, category, options...)
+	return faultyFile{file, f.host}, err
+}
+
 func (f faultyFile) isFaultDue() bool {
 	isDue := f.host.writesUntilFault == 1
 	f.host.writesUntilFault = max(0, f.host.writesUntilFault-1)
@@ -41,6 +46,13 @@ func (f faultyFile) Write(data []byte) (int, error) {
 		return testutil.Must(f.File.Write(data[:f.host.world.random.IntN(len(data))])), errDiskFault
 	}
 	return f.File.Write(data)
+}
+
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.isFaultDue() {
+		return testutil.Must(f.File.WriteAt(data[:f.host.world.random.IntN(len(data))], offset)), errDiskFault
+	}
+	return f.File.WriteAt(data, offset)
 }
 
 func (f faultyFile) SyncData() error {

@@ -23,7 +23,7 @@ const (
 type batch struct {
 	start   ct.TreeSize
 	entries []byte
-	// issuers are those that no earlier batch of the term carries.
+	// issuers includes those of entries that no earlier batch of the term carries.
 	issuers  [][]byte
 	head     protocol.Head
 	requests []*request
@@ -84,10 +84,10 @@ func (t *term) canPipelineBatch() bool {
 // the batch is retried until it commits or the term ends.
 func (t *term) cutBatch() {
 	b := &batch{start: t.head.Size, length: batchOverheadBytes, cutTime: t.env.Now()}
-	entriesLength := 0
-	for t.window != nil && len(t.queue) > 0 && entriesLength < t.machine.Limits.BatchBytes {
+	requestsLength, entriesLength := 0, 0
+	for t.window != nil && len(t.queue) > 0 && requestsLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
-		b.requests, entriesLength = append(b.requests, r), entriesLength+r.length
+		b.requests, requestsLength, entriesLength = append(b.requests, r), requestsLength+r.length+r.issuersLength, entriesLength+r.length
 		t.lifecycle = max(t.lifecycle, r.lifecycle)
 	}
 	b.entries, b.length = make([]byte, 0, entriesLength), b.length+entriesLength
@@ -100,7 +100,7 @@ func (t *term) cutBatch() {
 		for i, submission := range r.submissions {
 			r.results[i] = t.sequenceSubmission(b, submission, r.issuers, timestamp)
 		}
-		r.submissions = nil
+		r.submissions, r.issuers = nil, nil
 	}
 	membership := t.selectMembership()
 	t.head = protocol.Head{
@@ -120,7 +120,7 @@ func (t *term) cutBatch() {
 
 // sequenceSubmission adds the submission to b unless the log already holds its
 // key. The index covers entries below the watermark, and the window the rest.
-func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[ct.Fingerprint][]byte, timestamp ct.Timestamp) Result {
+func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[ct.Fingerprint]*cachedIssuer, timestamp ct.Timestamp) Result {
 	if submission.Watermark < t.window.start {
 		return Result{Outcome: StaleWatermark}
 	}
@@ -143,9 +143,9 @@ func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[c
 	t.frontier.Append(0, leaf.Hash())
 	t.window.add(submission.Key, result)
 	for fingerprint := range leaf.Fingerprints() {
-		if !t.sentIssuers[fingerprint] {
-			t.sentIssuers[fingerprint] = true
-			b.issuers, b.length = append(b.issuers, issuers[fingerprint]), b.length+len(issuers[fingerprint])
+		if issuer := issuers[fingerprint]; issuer.sentEpoch != t.epoch {
+			issuer.sentEpoch = t.epoch
+			b.issuers, b.length = append(b.issuers, issuer.der), b.length+len(issuer.der)
 		}
 	}
 	return result

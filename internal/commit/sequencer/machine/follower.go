@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,12 +30,13 @@ type follower struct {
 	// verifiedSize is the prefix of the term's log that it is known to hold, and
 	// nextSize the end of what it has staged beyond that.
 	verifiedSize, nextSize ct.TreeSize
-	// source supplies the entries that it lacks; copiedIssuerCount is an offset
-	// into the issuers of that source.
-	source            *follower
-	copiedIssuerCount uint64
-	hasHadSource      bool
-	copiedChunkCount  int
+	// stagedSize is the end of what it reported to have staged, until a copy resumes there.
+	stagedSize ct.TreeSize
+	// source supplies the entries that it lacks, and the issuers after issuerCursor.
+	source           *follower
+	issuerCursor     *protocolpb.IssuerCursor
+	hasHadSource     bool
+	copiedChunkCount int
 	// pendingRead is the unanswered call to source, or nil. Only one per chunk is abandoned,
 	// because on a slow link each read may delay its source's polls.
 	pendingRead      *protocolpb.ReadTail
@@ -153,6 +155,7 @@ func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
 		t.observe(report.Promised, report.Head)
 		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, t.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
+			f.stagedSize, f.issuerCursor = ct.TreeSize(response.CopyProgress.GetStagedSize()), response.CopyProgress.GetIssuerCursor()
 			if f.mismatchCount == 0 && t.adopted.Exists() && report.Head.TreeHead == t.adopted.TreeHead && report.Head.Checksum == t.adopted.Checksum {
 				f.verifiedSize, f.nextSize = t.adopted.Size, t.adopted.Size // It answered after the quorum, and needs no copy.
 			}
@@ -185,6 +188,9 @@ func (t *term) replicate(f *follower) {
 	if !f.isBound {
 		t.sendFence(f, func(_ protocol.Report, err error) { t.finishCall(&f.replicationCount, err) })
 		return
+	}
+	if f.stagedSize <= t.adopted.Size {
+		f.nextSize, f.stagedSize = max(f.nextSize, f.stagedSize), 0
 	}
 	index := len(t.batches)
 	for index > 0 && t.batches[index-1].start >= f.nextSize && t.batches[index-1].head.Timestamp > f.acceptedTimestamp {
@@ -303,10 +309,14 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			t.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
 			return
 		}
-		f.source, f.copiedIssuerCount = sources[t.env.Random()%uint64(len(sources))], 0
+		f.source = sources[t.env.Random()%uint64(len(sources))]
 		// The local member saves a round trip. Later choices are random, in case it is faulty.
 		if local := t.findFollower(t.machine.Name); !f.hasHadSource && slices.Contains(sources, local) {
 			f.source = local
+		}
+		hasCursor := func(source *follower) bool { return uint64(source.bootID) == f.issuerCursor.GetBootId() }
+		if index := slices.IndexFunc(sources, hasCursor); !f.hasHadSource && index >= 0 {
+			f.source = sources[index]
 		}
 		f.hasHadSource = true
 	}
@@ -315,7 +325,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		end = f.source.verifiedSize
 	}
 	f.isCopying = true
-	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerOffset: f.copiedIssuerCount}
+	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor}
 	f.pendingRead = read
 	startTime := t.env.Now()
 	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
@@ -337,9 +347,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			return
 		}
 		t.sendAppend(f, chunk, protocol.Head{}, func() {
-			if chunk.GetBase() == nil && len(leaves) == 0 {
-				f.copiedIssuerCount += uint64(len(chunk.GetIssuers()))
-			}
+			f.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)
 			f.nextSize = start + ct.TreeSize(len(leaves))
 			f.copiedChunkCount++
 			t.machine.pauseCopies(f.name, startTime)

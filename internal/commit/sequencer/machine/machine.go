@@ -80,7 +80,7 @@ func New(options Options) *Machine {
 	for index, signer := range options.Signers {
 		m.shards = append(m.shards, &shard{
 			machine: m, env: options.Environment, signer: signer, index: index,
-			logger: options.Logger.With("shard", signer.Name), issuers: map[ct.Fingerprint][]byte{},
+			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(),
 		})
 	}
 	m.Environment.After(0, m.tick)

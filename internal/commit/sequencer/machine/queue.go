@@ -9,11 +9,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	// queueTimeout is how long a submission may wait for a batch.
-	queueTimeout        = 1500 * time.Millisecond
-	maxIssuerCacheBytes = 16 << 20
-)
+// queueTimeout is how long a submission may wait for a batch.
+const queueTimeout = 1500 * time.Millisecond
 
 var (
 	// ErrOverloaded refuses submissions while the queue is full.
@@ -68,11 +65,11 @@ type Result struct {
 type request struct {
 	submissions []Submission
 	// issuers holds every issuer that the submissions refer to.
-	issuers  map[ct.Fingerprint][]byte
-	length   int
-	deadline time.Time
-	results  []Result
-	done     func([]Result, error)
+	issuers               map[ct.Fingerprint]*cachedIssuer
+	length, issuersLength int
+	deadline              time.Time
+	results               []Result
+	done                  func([]Result, error)
 	// lifecycle is the least that the request's batch has, in whichever term it is cut.
 	lifecycle protocol.Lifecycle
 }
@@ -88,17 +85,14 @@ func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []
 			done(nil, nil)
 			return nil
 		}
-		s.cacheIssuers(issuers)
-		r := &request{submissions: submissions, issuers: map[ct.Fingerprint][]byte{}, done: done}
+		r := &request{submissions: submissions, done: done}
 		for _, submission := range submissions {
 			r.length += len(submission.Leaf.Bytes())
-			for fingerprint := range submission.Leaf.Fingerprints() {
-				if r.issuers[fingerprint] = s.issuers[fingerprint]; r.issuers[fingerprint] == nil {
-					return ErrUnknownIssuer
-				}
-			}
 		}
-		if s.queueBytes+r.length > m.Limits.QueueBytes {
+		if err := s.issuers.attachIssuers(r, issuers); err != nil {
+			return err
+		}
+		if s.queueBytes+s.queuedIssuerBytes+r.length+r.issuersLength > m.Limits.QueueBytes {
 			return ErrOverloaded
 		}
 		s.enqueue(r)
@@ -106,28 +100,17 @@ func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []
 	})
 }
 
-func (s *shard) cacheIssuers(issuers []ct.Issuer) {
-	if s.issuerBytes > maxIssuerCacheBytes {
-		clear(s.issuers)
-		s.issuerBytes = 0
-	}
-	for _, issuer := range issuers {
-		if s.issuers[issuer.Fingerprint] == nil {
-			s.issuers[issuer.Fingerprint] = issuer.DER
-			s.issuerBytes += len(issuer.DER)
-		}
-	}
-}
-
 func (s *shard) enqueue(r *request) {
 	r.deadline = s.env.Now().Add(queueTimeout)
 	s.queue, s.queueBytes = append(s.queue, r), s.queueBytes+r.length
+	s.queuedIssuerBytes += r.issuersLength
 }
 
 func (s *shard) dequeue() *request {
 	r := s.queue[0]
 	s.queue[0] = nil
 	s.queue, s.queueBytes = s.queue[1:], s.queueBytes-r.length
+	s.queuedIssuerBytes -= r.issuersLength
 	return r
 }
 

@@ -37,8 +37,8 @@ type shard struct {
 	queue      []*request
 	queueBytes int
 	// issuers caches certificates, so that submit nodes need not send them each time.
-	issuers     map[ct.Fingerprint][]byte
-	issuerBytes int
+	issuers           *issuerCache
+	queuedIssuerBytes int
 
 	// rateSamples are recent heads, oldest first.
 	rateSamples []ct.TreeHead

@@ -81,8 +81,6 @@ type term struct {
 	hasBatchTimer                   bool
 	// swapStartTime is when the pending compare-and-swap was first sent, or zero.
 	swapStartTime time.Time
-	// sentIssuers are part of an earlier batch of this term.
-	sentIssuers map[ct.Fingerprint]bool
 	// window is nil until it is loaded or inherited.
 	window              *window
 	hasPrefetchedWindow bool
@@ -102,7 +100,7 @@ type term struct {
 }
 
 func newTerm(s *shard, cause Cause, onTakeover func(error)) *term {
-	t := &term{shard: s, cause: cause, startTime: s.env.Now(), onTakeover: onTakeover, sentIssuers: map[ct.Fingerprint]bool{}}
+	t := &term{shard: s, cause: cause, startTime: s.env.Now(), onTakeover: onTakeover}
 	t.resumeTakeover, t.stopTakeover = iter.Pull(func(yield func(struct{}) bool) {
 		t.yield = yield
 		if err := t.takeOver(); err != nil {

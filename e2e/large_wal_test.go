@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+var walScale = flag.Int("wal-scale", 1, "factor for the issuer counts and the tail's length in large_wal_test.go")
+
+// appendSizedEntries adds exactly entryCount recorded precertificates to the first shard.
+func (cluster fixture) appendSizedEntries(entryCount, connectionCount int, sizes load.SizeOptions) {
+	options := harness.NewLoadOptions(0)
+	options.Target, options.Shards = cluster.Target, []string{cluster.Target.Logs[0].Name}
+	options.SizeOptions, options.PrecertificateShare, options.DuplicateShare = sizes, 1, 0
+	options.Connections, options.TailingMonitors = connectionCount, 0
+	options.CorpusFile = filepath.Join(cluster.Directory, "corpus")
+	require.NoError(cluster.t, load.WriteCorpus(cluster.t.Context(), options, entryCount))
+	defer os.Remove(options.CorpusFile)
+	startTime := time.Now()
+	report, err := cluster.RunLoad(cluster.t.Context(), options)
+	require.NoError(cluster.t, err)
+	require.EqualValues(cluster.t, entryCount, report.Receipts)
+	cluster.logStep("%d entries in %v", entryCount, time.Since(startTime))
+}
+
+func (cluster fixture) restartWithEmptyDisk(node *harness.Node) {
+	cluster.killNodes(node)
+	require.NoError(cluster.t, disk.Wipe(node.DataDirectory))
+	cluster.startNodes(node)
+}
+
+func (cluster fixture) requirePeakMemoryBelowGibibyte() {
+	for _, node := range cluster.Nodes {
+		peakBytes := testutil.Must(node.Process().ReadUsage()).PeakResidentBytes
+		cluster.logStep("%s has used up to %d MiB", node, peakBytes>>20)
+		require.Less(cluster.t, peakBytes, uint64(1<<30))
+	}
+}
+
+// countWrittenBytes includes what the node has written to sockets.
+func countWrittenBytes(node *harness.Node) int {
+	return int(testutil.Must(testutil.Must(procfs.NewProc(node.Process().PID())).IO()).WChar)
+}
+
+func TestDistinctIssuersAreStoredOnceAndCopied(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name                        string
+		entryCount, connectionCount int
+		sizes                       load.SizeOptions
+	}{
+		{"large", 400, 8, load.SizeOptions{NewIssuerShare: 1, IssuerPaddingBytes: 180_000}},
+		// From a scale of 10, a segment is sealed, and a new member receives issuers without their entries.
+		{"ordinary", 6600, 512, load.SizeOptions{NewIssuerShare: 0.8, IssuerPaddingBytes: 800}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cluster := startIdleCluster(t, harness.Options{})
+			cluster.appendSizedEntries(*walScale*test.entryCount, test.connectionCount, test.sizes)
+			cluster.waitForAdminText("/metrics", "\ntilelog_segments_unsealed 0\n", cluster.Nodes...)
+			sequencer, second, third := cluster.findRoles()
+			initialBytes := countWrittenBytes(second)
+			for range 20 {
+				cluster.logChain(sequencer, cluster.issueChain())
+			}
+			// The limit leaves room for the transfer of a segment.
+			require.Less(t, countWrittenBytes(second)-initialBytes, 128<<20, "appends must not write the stored issuers again")
+
+			cluster.restartWithEmptyDisk(third)
+			cluster.waitUntilReady(cluster.Nodes...)
+			cluster.requirePeakMemoryBelowGibibyte()
+			// The history is verified against disks that have only copied the issuers.
+			for _, node := range cluster.Exclude(third) {
+				cluster.restartWithEmptyDisk(node)
+				cluster.waitUntilReady(cluster.Nodes...)
+			}
+			cluster.restartNodes(cluster.Nodes...)
+			cluster.requireService()
+		})
+	}
+}
+
+func TestCatchUpResumesAfterEachTakeover(t *testing.T) {
+	const paddingBytes, maxFileBytes = 60_000, 80 << 20
+	cluster := startIdleCluster(t, harness.Options{})
+	entryCount := *walScale * 1280
+	cluster.appendSizedEntries(entryCount, 16, load.SizeOptions{LargeLeafShare: 1, LeafPaddingBytes: paddingBytes})
+	sequencer, second, third := cluster.findRoles()
+	cluster.restartWithEmptyDisk(third)
+	moveCount := 0
+	for deadline := time.Now().Add(time.Duration(*walScale) * harness.RecoveryTimeout); ; moveCount++ {
+		if status, _ := third.ReadStatus(t.Context()); status.GetState(third) == "ready" {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "%s is not ready after %d takeovers", third, moveCount)
+		require.NoError(t, cluster.MoveShard(t.Context(), second))
+		sequencer, second = second, sequencer
+	}
+	tailBytes := entryCount * 2 * paddingBytes // An entry holds the precertificate and its TBSCertificate.
+	cluster.logStep("%s has written %d MiB for a tail of %d MiB, during %d takeovers", third, countWrittenBytes(third)>>20, tailBytes>>20, moveCount)
+	require.Less(t, countWrittenBytes(third), tailBytes*3/2)
+	require.NoError(t, filepath.Walk(filepath.Join(third.DataDirectory, "wal"), func(path string, info os.FileInfo, _ error) error {
+		require.True(t, info == nil || info.Size() < maxFileBytes, "%s exceeds %d bytes", path, maxFileBytes)
+		return nil
+	}))
+	cluster.requirePeakMemoryBelowGibibyte()
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitForWrites(cluster.Nodes...)
+	cluster.requirePeakMemoryBelowGibibyte()
+	cluster.requireService()
+}

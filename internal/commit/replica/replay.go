@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/commit/issuerstore"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// damagedSuffix names the directory to which an unusable WAL is moved.
+const damagedSuffix = ".damaged"
+
+func (r *Replica) joinPath(name string) string {
+	return filepath.Join(r.options.Directory, string(r.log.Name), name)
+}
+
+// openReplica replays the shard's WAL and starts a new file.
+func openReplica(options *Options, log *ct.Log, suspect bool) (r *Replica, err error) {
+	r = &Replica{
+		options: options, log: log, complaints: map[complaint]time.Time{},
+		publication: make(chan struct{}), acceptance: make(chan struct{}),
+	}
+	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
+	directory := r.joinPath("")
+	if r.wal, err = wal.Open(options.FS, directory); err != nil {
+		return nil, err
+	}
+	defer r.wal.CloseRemovedFiles()
+	switch err = r.restoreState(suspect); {
+	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
+		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
+		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
+			return nil, err
+		}
+		return openReplica(options, log, true)
+	case err != nil:
+		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), r.closeFiles())
+	}
+	return r, nil
+}
+
+func (r *Replica) restoreState(suspect bool) error {
+	var snapshot *protocolpb.Snapshot
+	var last wal.Position
+	damage, err := r.wal.Replay(func(stored wal.Record) error {
+		record := &protocolpb.WALRecord{}
+		if err := proto.Unmarshal(stored.Metadata, record); err != nil {
+			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+		}
+		if last = stored.Position; r.issuers == nil {
+			snapshot = record.Snapshot
+			if err := r.openIssuers(snapshot); err != nil {
+				return err
+			}
+		}
+		return r.replayRecord(record, stored)
+	})
+	if err == nil && r.issuers == nil {
+		err = cmp.Or(damage, r.openIssuers(nil))
+	}
+	if err = cmp.Or(err, r.checkIdentity(snapshot)); err != nil {
+		return err
+	}
+	if damage != nil {
+		r.options.Logger.Warn("discarding the WAL after a damaged record", "shard", r.log.Name, "error", damage)
+	}
+	if _, err := r.options.FS.Stat(r.joinPath(verificationFileName)); err == nil {
+		if err := cmp.Or(r.verifyFiles(context.Background()), r.options.FS.Remove(r.joinPath(verificationFileName))); err != nil {
+			return err
+		}
+	}
+	r.staged, r.state.suspect = nil, r.state.suspect || suspect || damage != nil
+	// After a failed fsync the last record is readable but not durable, so its entries are written again.
+	return r.writeSnapshot(r.state.tail, findFirstEntryFrom(r.state.tail, last))
+}
+
+func (r *Replica) openIssuers(snapshot *protocolpb.Snapshot) (err error) {
+	r.issuers, err = issuerstore.Open(r.options.FS, r.joinPath(""), issuerstore.State{
+		Length: snapshot.GetIssuerLength(), Count: snapshot.GetIssuerCount(), Salt: cmp.Or(snapshot.GetIssuerSalt(), uint64(r.options.BootID)),
+	})
+	return err
+}
+
+// checkIdentity refuses another log's WAL. One without a head belongs to no log yet.
+func (r *Replica) checkIdentity(snapshot *protocolpb.Snapshot) error {
+	if !r.state.head.Exists() || bytes.Equal(snapshot.GetLogId(), r.log.ID[:]) && snapshot.GetOrigin() == r.log.Origin {
+		return nil
+	}
+	return fmt.Errorf("WAL belongs to log ID %x with origin %q, but shard %s is configured with log ID %x and origin %q",
+		snapshot.GetLogId(), snapshot.GetOrigin(), r.log.Name, r.log.ID, r.log.Origin)
+}
+
+// replayRecord verifies a record like a live request, and applies it.
+func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) error {
+	if record.Promised != nil {
+		r.state.promised = protocol.ParseEpoch(record.Promised)
+	}
+	added, err := r.selectNewIssuers(slices.Concat(record.Issuers, record.Chunk.GetIssuers()))
+	if r.issuers.Add(added.issuers); err != nil || record.Chunk == nil {
+		return err
+	}
+	if !record.ExtendsStaged {
+		r.staged = nil
+	}
+	if r.staged, err = r.beginChunk(record.Chunk.Base, ct.TreeSize(record.Chunk.Start)); err != nil {
+		return err
+	}
+	for _, extent := range slices.Concat(record.Snapshot.GetExtents(), record.Extents) {
+		entries, err := r.readExtents(extent)
+		if err == nil {
+			err = r.replayEntries(entries, getPosition(extent))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	head, err := protocol.ParseHead(record.Head)
+	if err = cmp.Or(r.replayEntries(stored.Payload, stored.Position), err); err == nil && head.Exists() {
+		err = r.checkHead(r.staged.tail, head)
+		r.state.head, r.state.tail, r.state.suspect = head, r.staged.tail, false
+	}
+	r.state.suspect = r.state.suspect || record.Snapshot.GetSuspect()
+	return err
+}
+
+func (r *Replica) replayEntries(entries []byte, position wal.Position) error {
+	start := r.staged.end.Size()
+	err := r.extendStaging(r.staged, entries, issuerList{})
+	r.staged.setPositions(start, position)
+	return err
+}
