@@ -176,18 +176,19 @@ func (n *node) openWriteSets(c *components) error {
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
 		c.sequencer = sequencer.NewService(sequencer.Options{
-			Name:           n.config.Name,
-			Signers:        n.keys.Signers,
-			Settings:       n.listSettings(),
-			Lock:           c.lock.WithHedging(),
-			Transport:      transport,
-			Nodes:          c.registry.ListJoinedNodes,
-			WallClock:      n.options.Now,
-			IsLockLeader:   c.isLockLeader,
-			FetchEvidence:  c.fetchEvidence,
-			NotifyTakeover: c.notifyTakeover,
-			Registerer:     n.metrics,
-			Logger:         slog.Default(),
+			Name:            n.config.Name,
+			Signers:         n.keys.Signers,
+			Settings:        n.listSettings(),
+			Lock:            c.lock.WithHedging(),
+			Transport:       transport,
+			Nodes:           c.registry.ListJoinedNodes,
+			WallClock:       n.options.Now,
+			IsLockLeader:    c.isLockLeader,
+			FetchEvidence:   c.fetchEvidence,
+			ClaimGeneration: c.claimGeneration,
+			NotifyTakeover:  c.notifyTakeover,
+			Registerer:      n.metrics,
+			Logger:          slog.Default(),
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -34,11 +35,16 @@ func (n *node) openEvidence(c *components) (err error) {
 	return nil
 }
 
-func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (ct.TreeHead, error) {
+func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (machine.Evidence, error) {
 	if c.evidence == nil {
-		return ct.TreeHead{}, nil
+		return machine.Evidence{}, nil
 	}
-	return c.evidence.FetchEvidence(ctx, shard)
+	head, err := c.evidence.FetchEvidence(ctx, shard)
+	return machine.Evidence{Head: head}, err
+}
+
+func (c *components) claimGeneration(context.Context, ct.ShardName, protocol.Generation) error {
+	return nil
 }
 
 func (c *components) notifyTakeover(shard ct.ShardName) {

@@ -120,6 +120,6 @@ func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) adm
 	if err != nil {
 		status.Error, description.Checkpoint = err.Error(), c.writeSets.LatestCheckpoint(name)
 	}
-	status.TreeSize, status.Timestamp = description.Checkpoint.Size, description.Checkpoint.Timestamp
+	status.TreeSize, status.Timestamp = description.Checkpoint.Size, description.GetCommitTimestamp()
 	return status
 }

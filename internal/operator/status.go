@@ -125,7 +125,7 @@ func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
 			} else if description.Frozen {
 				status.State = ShardFrozen
 			}
-			status.TreeSize, status.CheckpointTime = description.Checkpoint.Size, convertTimestamp(description.Checkpoint.Timestamp)
+			status.TreeSize, status.CheckpointTime = description.Checkpoint.Size, convertTimestamp(description.GetCommitTimestamp())
 		}
 		return status
 	})

@@ -39,6 +39,10 @@ type Head struct {
 	Membership    Membership
 	Lifecycle     Lifecycle
 	Settings      Settings
+	Generation    Generation
+	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
+	// it signs none. The tree was imported without proof that the log had ended there.
+	PinnedCheckpoint ct.Checkpoint
 	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
 	// the last head of Epoch that it had fsynced, or zero. It may be empty.
 	AcceptedTimestamps []ct.Timestamp
@@ -68,6 +72,8 @@ func ParseHead(encoded []byte) (Head, error) {
 			Next:    convertStrings[topology.NodeName](message.NextWriteSet),
 		},
 		Lifecycle:          Lifecycle(message.Lifecycle),
+		Generation:         parseGeneration(message.Generation),
+		PinnedCheckpoint:   ParseCheckpoint(message.PinnedCheckpoint),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
 		Settings:           parseSettings(message.Settings),
 		Encoded:            encoded,
@@ -76,11 +82,16 @@ func ParseHead(encoded []byte) (Head, error) {
 
 // Authenticate returns the head with Encoded computed from the other fields.
 func (h Head) Authenticate(signer *ct.Signer) Head {
+	var pinned *protocolpb.Checkpoint
+	if h.IsPinned() {
+		pinned = EncodeCheckpoint(h.PinnedCheckpoint)
+	}
 	h.Encoded = encodeEnvelope(signer, headDomain, &protocolpb.Head{
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
+		Generation: h.Generation.encode(), PinnedCheckpoint: pinned,
 	})
 	return h
 }
@@ -95,6 +106,18 @@ func (h Head) Exists() bool { return h.Encoded != nil }
 
 // IsCreated reports whether the head exists and is more than an import's reservation.
 func (h Head) IsCreated() bool { return h.Exists() && h.Lifecycle != Importing }
+
+// IsPinned reports whether the head has a PinnedCheckpoint.
+func (h Head) IsPinned() bool { return h.PinnedCheckpoint.Note != nil }
+
+// SignCheckpoint returns what a sequencer publishes once the head is committed. For a
+// pinned head it has no note, and only tells the members of the commit.
+func (h Head) SignCheckpoint(signer *ct.Signer) (ct.Checkpoint, error) {
+	if h.IsPinned() {
+		return ct.Checkpoint{TreeHead: h.TreeHead}, nil
+	}
+	return signer.SignCheckpoint(h.TreeHead)
+}
 
 // IsAfter orders heads by epoch and then by timestamp, which increases with every
 // batch. Any head is after no head.

@@ -29,7 +29,17 @@ func (r *Replica) Bounds() (base, published ct.TreeSize) {
 
 // Checkpoint returns the newest checkpoint published to this boot of the member.
 // Others may have newer ones.
-func (r *Replica) Checkpoint() ct.Checkpoint { return r.getState().checkpoint }
+func (r *Replica) Checkpoint() ct.Checkpoint {
+	current := r.getState()
+	return current.getServedCheckpoint()
+}
+
+func (s *state) getServedCheckpoint() ct.Checkpoint {
+	if s.head.IsPinned() && s.checkpoint.Timestamp != 0 {
+		return s.head.PinnedCheckpoint
+	}
+	return s.checkpoint
+}
 
 // Head returns the accepted head, committed or not.
 func (r *Replica) Head() protocol.Head { return r.getState().head }

@@ -234,7 +234,7 @@ func (s *state) encodeProgress(now time.Time) *protocolpb.Report {
 
 func (s *state) encodeReport(now time.Time) *protocolpb.Report {
 	report := s.encodeProgress(now)
-	report.Readable, report.Bindings, report.Checkpoint = s.isReadable(), s.bindings.Encode(), protocol.EncodeCheckpoint(s.checkpoint)
+	report.Readable, report.Bindings, report.Checkpoint = s.isReadable(), s.bindings.Encode(), protocol.EncodeCheckpoint(s.getServedCheckpoint())
 	return report
 }
 

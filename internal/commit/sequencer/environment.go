@@ -83,11 +83,20 @@ func (e environment) QueryNodeStatus(node topology.NodeName, isReservation bool,
 	})
 }
 
-func (e environment) FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error)) {
-	startOperation(e, timeout, callback, func(ctx context.Context) (ct.TreeHead, error) {
+func (e environment) FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(machine.Evidence, error)) {
+	startOperation(e, timeout, callback, func(ctx context.Context) (machine.Evidence, error) {
 		if e.options.FetchEvidence == nil {
-			return ct.TreeHead{}, nil
+			return machine.Evidence{}, nil
 		}
 		return e.options.FetchEvidence(ctx, shard)
+	})
+}
+
+func (e environment) ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error)) {
+	startOperation(e, timeout, func(_ struct{}, err error) { callback(err) }, func(ctx context.Context) (struct{}, error) {
+		if e.options.ClaimGeneration == nil {
+			return struct{}{}, nil
+		}
+		return struct{}{}, e.options.ClaimGeneration(ctx, shard, generation)
 	})
 }

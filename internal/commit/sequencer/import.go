@@ -29,8 +29,9 @@ func (c *Client) ReserveImport(ctx context.Context, shard ct.ShardName) error {
 }
 
 // CheckImport is a dry run of Import for the source's checkpoint signedNote.
-func (c *Client) CheckImport(ctx context.Context, shard ct.ShardName, signedNote []byte) error {
-	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_CheckImport{CheckImport: signedNote}})
+func (c *Client) CheckImport(ctx context.Context, shard ct.ShardName, signedNote []byte, isPinned bool) error {
+	action := &sequencerpb.Command_CheckImport{CheckImport: signedNote}
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action, PinsCheckpoint: isPinned})
 }
 
 // ImportedTree is the caller's side of machine.ImportedTree.
@@ -38,6 +39,7 @@ type ImportedTree struct {
 	Head       ct.TreeHead
 	SignedNote []byte
 	IsFrozen   bool
+	IsPinned   bool
 	// WriteChunks passes every chunk to send. It is called once per attempt.
 	WriteChunks func(send func(*protocolpb.Chunk) error) error
 }
@@ -53,7 +55,7 @@ func (c *Client) Import(ctx context.Context, shard ct.ShardName, imported Import
 			return &commandError{node: node, status: status.Convert(err)}
 		}
 		final := protocol.EncodeCheckpoint(ct.Checkpoint{TreeHead: imported.Head, Note: imported.SignedNote})
-		if err = stream.Send(&sequencerpb.ImportRequest{Shard: string(shard), Final: final, IsFrozen: imported.IsFrozen}); err == nil {
+		if err = stream.Send(&sequencerpb.ImportRequest{Shard: string(shard), Final: final, IsFrozen: imported.IsFrozen, PinsCheckpoint: imported.IsPinned}); err == nil {
 			err = imported.WriteChunks(func(chunk *protocolpb.Chunk) error { return stream.Send(&sequencerpb.ImportRequest{Chunk: chunk}) })
 		}
 		// Send returns io.EOF once the node has answered; CloseAndRecv has the answer.
@@ -76,7 +78,7 @@ func (s *server) Import(stream grpc.ClientStreamingServer[sequencerpb.ImportRequ
 		return err
 	}
 	final := protocol.ParseCheckpoint(first.Final)
-	imported := &machine.ImportedTree{Head: final.TreeHead, SignedNote: final.Note, IsFrozen: first.IsFrozen}
+	imported := &machine.ImportedTree{Head: final.TreeHead, SignedNote: final.Note, IsFrozen: first.IsFrozen, IsPinned: first.PinsCheckpoint}
 	imported.ReadChunk = func(callback func(*protocolpb.Chunk, error)) {
 		go func() {
 			request, err := stream.Recv()

@@ -133,7 +133,7 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 	case *sequencerpb.Command_ReserveImport_:
 		m.ReserveImport(shard, done)
 	case *sequencerpb.Command_CheckImport:
-		m.CheckImport(shard, action.CheckImport, done)
+		m.CheckImport(shard, action.CheckImport, command.PinsCheckpoint, done)
 	case *sequencerpb.Command_Recover_:
 		m.Recover(shard, action.Recover.Checkpoint, done)
 	case *sequencerpb.Command_Freeze_:

@@ -40,9 +40,9 @@ type Options struct {
 	WallClock func() time.Time
 	// IsLockLeader may be nil.
 	IsLockLeader func() bool
-	// FetchEvidence returns the newest verified tree head known outside the
-	// cluster, or zero. It is nil if no source is configured.
-	FetchEvidence func(context.Context, ct.ShardName) (ct.TreeHead, error)
+	// FetchEvidence and ClaimGeneration implement the methods of machine.Environment. Both may be nil.
+	FetchEvidence   func(context.Context, ct.ShardName) (machine.Evidence, error)
+	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.
 	NotifyTakeover func(ct.ShardName)
 	Registerer     prometheus.Registerer

@@ -106,10 +106,20 @@ type Description struct {
 	// A retired shard is also frozen.
 	Frozen, Retired bool
 	Checkpoint      ct.Checkpoint
+	// Head is unauthenticated. It is no earlier than any head that was durable before the call.
+	Head protocol.Head
+}
+
+// GetCommitTimestamp returns the time of the last commit, which a pinned checkpoint does not show.
+func (d Description) GetCommitTimestamp() ct.Timestamp {
+	if d.Head.IsPinned() {
+		return d.Head.Timestamp
+	}
+	return d.Checkpoint.Timestamp
 }
 
 // Describe queries a majority of the write set. With an error it still returns
-// what the members that answered know, apart from the checkpoint.
+// what the members that answered know, apart from the checkpoint and the head.
 func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, error) {
 	s, err := c.findShard(name)
 	if err != nil {
@@ -132,7 +142,7 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 		}
 	}
 	if result.err == nil {
-		description.Checkpoint = result.checkpoint
+		description.Checkpoint, description.Head = result.checkpoint, result.head
 	}
 	return description, result.err
 }

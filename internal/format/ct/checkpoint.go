@@ -63,10 +63,18 @@ func (l *Log) VerifyCheckpoint(signedNote []byte) (Checkpoint, error) {
 	return Checkpoint{TreeHead: verifier.head, Note: signedNote}, nil
 }
 
-// noteVerifier is a note.Verifier that retains the tree head it verified.
+// RemoveOtherSignatures returns a result of VerifyCheckpoint with only the log's RFC 6962 signature.
+func (l *Log) RemoveOtherSignatures(checkpoint Checkpoint) Checkpoint {
+	verifier := &noteVerifier{log: l}
+	_, _ = note.Open(checkpoint.Note, note.VerifierList(verifier)) // The note is verified.
+	return l.formatCheckpoint(verifier.head, verifier.digitallySigned)
+}
+
+// noteVerifier is a note.Verifier that retains what it verified.
 type noteVerifier struct {
-	log  *Log
-	head TreeHead
+	log             *Log
+	head            TreeHead
+	digitallySigned []byte
 }
 
 func (v *noteVerifier) Name() string    { return v.log.Origin }
@@ -85,5 +93,6 @@ func (v *noteVerifier) Verify(text, signature []byte) bool {
 		return false
 	}
 	v.head = TreeHead{Size: TreeSize(size), Root: root, Timestamp: Timestamp(timestamp)}
+	v.digitallySigned = input
 	return string(text) == v.log.formatNoteText(v.head) && v.log.verifyDigest(v.head.computeDigest(), input)
 }

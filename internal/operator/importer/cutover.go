@@ -109,7 +109,7 @@ func (m *Importer) checkCluster(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("source: %w", err)
 		}
-		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note)
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, false)
 		// createShard waits for an earlier cutover that is about to be committed.
 		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 			return nil

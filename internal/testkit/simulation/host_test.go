@@ -145,7 +145,3 @@ func (p *process) After(delay time.Duration, callback func()) {
 		}
 	})
 }
-
-func (p *process) FetchEvidence(_ ct.ShardName, _ time.Duration, callback func(ct.TreeHead, error)) {
-	p.After(time.Millisecond, func() { callback(p.world.evidence, p.world.evidenceError) })
-}

@@ -183,7 +183,9 @@ func TestImportDryRunChecksPreconditions(t *testing.T) {
 			if injectFault != nil {
 				injectFault(s)
 			}
-			err := s.runCommand(func(done func(error)) { s.hosts[0].process.machine.CheckImport(shardName, s.imported.SignedNote, done) })
+			err := s.runCommand(func(done func(error)) {
+				s.hosts[0].process.machine.CheckImport(shardName, s.imported.SignedNote, false, done)
+			})
 			t.Log(err)
 			s.expect((err == nil) == (injectFault == nil), "an error if and only if a fault was injected")
 			s.expect(slices.Equal(s.lock.value, s.reservation) && s.checker.lastSigned == signed, "an unchanged lock record and no signature")

@@ -58,6 +58,8 @@ type world struct {
 	// evidence and evidenceError answer FetchEvidence.
 	evidence      ct.TreeHead
 	evidenceError error
+	// mirror is nil unless one is configured.
+	mirror *mirror
 	// violation is the first broken promise.
 	violation error
 }

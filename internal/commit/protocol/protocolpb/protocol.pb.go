@@ -144,18 +144,80 @@ func (x *Epoch) GetOwner() string {
 	return ""
 }
 
+type Generation struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Number          uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce           uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	ParentTimestamp uint64                 `protobuf:"varint,3,opt,name=parent_timestamp,json=parentTimestamp,proto3" json:"parent_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Generation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Generation) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Generation) GetParentTimestamp() uint64 {
+	if x != nil {
+		return x.ParentTimestamp
+	}
+	return 0
+}
+
 // Head is stored and sent as: version byte, this message, MAC.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Root          []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	CommittedSize uint64                 `protobuf:"varint,6,opt,name=committed_size,json=committedSize,proto3" json:"committed_size,omitempty"`
-	WriteSet      []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
-	NextWriteSet  []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
-	Lifecycle     uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Epoch            *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Size             uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Root             []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Timestamp        uint64                 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Checksum         uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	CommittedSize    uint64                 `protobuf:"varint,6,opt,name=committed_size,json=committedSize,proto3" json:"committed_size,omitempty"`
+	WriteSet         []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	NextWriteSet     []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
+	Lifecycle        uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Generation       *Generation            `protobuf:"bytes,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	PinnedCheckpoint *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
 	// One for each element of write_set, or none.
 	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
 	Settings           *Settings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -165,7 +227,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[1]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +239,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[1]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +252,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{1}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Head) GetEpoch() *Epoch {
@@ -256,6 +318,20 @@ func (x *Head) GetLifecycle() uint32 {
 	return 0
 }
 
+func (x *Head) GetGeneration() *Generation {
+	if x != nil {
+		return x.Generation
+	}
+	return nil
+}
+
+func (x *Head) GetPinnedCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.PinnedCheckpoint
+	}
+	return nil
+}
+
 func (x *Head) GetAcceptedTimestamps() []uint64 {
 	if x != nil {
 		return x.AcceptedTimestamps
@@ -285,7 +361,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +373,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +386,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetRevision() uint64 {
@@ -376,7 +452,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +464,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +477,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LockRecord) GetEpoch() *Epoch {
@@ -443,7 +519,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +531,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +544,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Binding) GetMember() string {
@@ -504,7 +580,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +592,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +605,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -571,7 +647,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +659,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +672,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Base) GetSegmentRoots() []byte {
@@ -633,7 +709,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +721,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +734,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetBase() *Base {
@@ -714,7 +790,7 @@ type IssuerCursor struct {
 
 func (x *IssuerCursor) Reset() {
 	*x = IssuerCursor{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +802,7 @@ func (x *IssuerCursor) String() string {
 func (*IssuerCursor) ProtoMessage() {}
 
 func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +815,7 @@ func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerCursor.ProtoReflect.Descriptor instead.
 func (*IssuerCursor) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IssuerCursor) GetBootId() uint64 {
@@ -767,7 +843,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +855,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +868,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyProgress) GetStagedSize() uint64 {
@@ -836,7 +912,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +924,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +937,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetShard() string {
@@ -1058,7 +1134,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1146,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1159,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Poll) GetShards() []*Poll_Shard {
@@ -1110,7 +1186,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1198,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1211,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetEpoch() *Epoch {
@@ -1167,7 +1243,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1255,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1268,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Append) GetEpoch() *Epoch {
@@ -1236,7 +1312,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1324,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1337,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1293,7 +1369,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1381,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1394,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 type ReadKeys struct {
@@ -1337,7 +1413,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1425,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1438,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1425,7 +1501,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1513,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1526,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1543,7 +1619,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1631,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1644,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -1661,7 +1737,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1749,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1762,7 @@ func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll_Shard.ProtoReflect.Descriptor instead.
 func (*Poll_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Poll_Shard) GetName() string {
@@ -1718,7 +1794,12 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05Epoch\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\"\x8e\x03\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"e\n" +
+	"\n" +
+	"Generation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x9d\x04\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1728,7 +1809,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0ecommitted_size\x18\x06 \x01(\x04R\rcommittedSize\x12\x1b\n" +
 	"\twrite_set\x18\a \x03(\tR\bwriteSet\x12$\n" +
 	"\x0enext_write_set\x18\b \x03(\tR\fnextWriteSet\x12\x1c\n" +
-	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12/\n" +
+	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12?\n" +
+	"\n" +
+	"generation\x18\x14 \x01(\v2\x1f.tilelog.protocol.v1.GenerationR\n" +
+	"generation\x12L\n" +
+	"\x11pinned_checkpoint\x18\x15 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x10pinnedCheckpoint\x12/\n" +
 	"\x13accepted_timestamps\x18\n" +
 	" \x03(\x04R\x12acceptedTimestamps\x129\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\"\x94\x02\n" +
@@ -1866,68 +1951,71 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
-	(*Head)(nil),         // 2: tilelog.protocol.v1.Head
-	(*Settings)(nil),     // 3: tilelog.protocol.v1.Settings
-	(*LockRecord)(nil),   // 4: tilelog.protocol.v1.LockRecord
-	(*Binding)(nil),      // 5: tilelog.protocol.v1.Binding
-	(*Checkpoint)(nil),   // 6: tilelog.protocol.v1.Checkpoint
-	(*Base)(nil),         // 7: tilelog.protocol.v1.Base
-	(*Chunk)(nil),        // 8: tilelog.protocol.v1.Chunk
-	(*IssuerCursor)(nil), // 9: tilelog.protocol.v1.IssuerCursor
-	(*CopyProgress)(nil), // 10: tilelog.protocol.v1.CopyProgress
-	(*Request)(nil),      // 11: tilelog.protocol.v1.Request
-	(*Poll)(nil),         // 12: tilelog.protocol.v1.Poll
-	(*Fence)(nil),        // 13: tilelog.protocol.v1.Fence
-	(*Append)(nil),       // 14: tilelog.protocol.v1.Append
-	(*ReadTail)(nil),     // 15: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 16: tilelog.protocol.v1.Query
-	(*ReadKeys)(nil),     // 17: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 18: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 19: tilelog.protocol.v1.Report
-	(*Poll_Shard)(nil),   // 20: tilelog.protocol.v1.Poll.Shard
+	(*Generation)(nil),   // 2: tilelog.protocol.v1.Generation
+	(*Head)(nil),         // 3: tilelog.protocol.v1.Head
+	(*Settings)(nil),     // 4: tilelog.protocol.v1.Settings
+	(*LockRecord)(nil),   // 5: tilelog.protocol.v1.LockRecord
+	(*Binding)(nil),      // 6: tilelog.protocol.v1.Binding
+	(*Checkpoint)(nil),   // 7: tilelog.protocol.v1.Checkpoint
+	(*Base)(nil),         // 8: tilelog.protocol.v1.Base
+	(*Chunk)(nil),        // 9: tilelog.protocol.v1.Chunk
+	(*IssuerCursor)(nil), // 10: tilelog.protocol.v1.IssuerCursor
+	(*CopyProgress)(nil), // 11: tilelog.protocol.v1.CopyProgress
+	(*Request)(nil),      // 12: tilelog.protocol.v1.Request
+	(*Poll)(nil),         // 13: tilelog.protocol.v1.Poll
+	(*Fence)(nil),        // 14: tilelog.protocol.v1.Fence
+	(*Append)(nil),       // 15: tilelog.protocol.v1.Append
+	(*ReadTail)(nil),     // 16: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 17: tilelog.protocol.v1.Query
+	(*ReadKeys)(nil),     // 18: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 19: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 20: tilelog.protocol.v1.Report
+	(*Poll_Shard)(nil),   // 21: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
-	3,  // 1: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 2: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 3: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
-	7,  // 4: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
-	9,  // 5: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	9,  // 6: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	12, // 7: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	13, // 8: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	14, // 9: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	15, // 10: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	6,  // 11: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	16, // 12: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	17, // 13: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	20, // 14: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 15: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	5,  // 16: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 17: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 18: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	9,  // 19: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 20: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	19, // 21: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	8,  // 22: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	10, // 23: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	1,  // 24: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	5,  // 25: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	6,  // 26: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	3,  // 27: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 28: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 29: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	11, // 30: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	18, // 31: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	31, // [31:32] is the sub-list for method output_type
-	30, // [30:31] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	2,  // 1: tilelog.protocol.v1.Head.generation:type_name -> tilelog.protocol.v1.Generation
+	7,  // 2: tilelog.protocol.v1.Head.pinned_checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 3: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 4: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 5: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	8,  // 6: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
+	10, // 7: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	10, // 8: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	13, // 9: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	14, // 10: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	15, // 11: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	16, // 12: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	7,  // 13: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
+	17, // 14: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	18, // 15: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	21, // 16: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 17: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 18: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 19: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	9,  // 20: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	10, // 21: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 22: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	20, // 23: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	9,  // 24: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	11, // 25: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	1,  // 26: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 27: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	7,  // 28: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 29: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 30: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 31: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	12, // 32: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	19, // 33: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	33, // [33:34] is the sub-list for method output_type
+	32, // [32:33] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -1935,7 +2023,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 	if File_internal_commit_protocol_protocolpb_protocol_proto != nil {
 		return
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11].OneofWrappers = []any{
 		(*Request_Poll)(nil),
 		(*Request_Fence)(nil),
 		(*Request_Append)(nil),
@@ -1953,7 +2041,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -112,6 +113,8 @@ func (t *term) cutBatch() {
 		Lifecycle:     t.lifecycle,
 		Settings:      t.head.Settings,
 
+		Generation:         cmp.Or(t.claim.proposed, t.head.Generation),
+		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
@@ -158,7 +161,7 @@ func (t *term) commitDurableBatches() {
 		return
 	}
 	for _, b := range slices.Backward(t.batches[t.publishedCount:]) {
-		if b.head.IsAfter(t.record.Head) && t.isDurable(b.head) {
+		if b.head.IsAfter(t.record.Head) && t.isDurable(b.head) && t.claimGeneration(b.head.Generation) {
 			t.swapStartTime = t.env.Now()
 			t.swapRecord(protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head))
 			return
@@ -181,7 +184,7 @@ func (t *term) swapRecord(next protocol.LockRecord) {
 			t.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
 		default:
 			t.record, t.swapStartTime = next, time.Time{}
-			t.checkpoint, t.err = t.signer.SignCheckpoint(next.Head.TreeHead)
+			t.checkpoint, t.err = next.Head.SignCheckpoint(t.signer)
 		}
 		t.shard.advance()
 	})

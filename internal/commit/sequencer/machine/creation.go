@@ -1,9 +1,12 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // prepareGenesisRecord sets t.record.Head for a shard that neither the lock nor storage knows.
@@ -22,5 +25,30 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 			"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
 	}
 	t.record.Head = t.newGenesisHead(writeSet)
+	if t.lifecycle == protocol.Importing {
+		return nil
+	}
+	return t.checkCreation(t.record.Head.TreeHead)
+}
+
+// checkCreation makes the checks of a cold start on tree before anything is written, so
+// that a refusal leaves no lock record or promise that could block a later creation.
+func (t *term) checkCreation(tree ct.TreeHead) error {
+	head := protocol.Head{TreeHead: tree}
+	var reports protocol.Reports
+	for _, member := range t.record.Head.Membership.Current {
+		report, _ := t.getReport(member)
+		reports = append(reports, report)
+	}
+	if required := t.restriction.RequiredHead; !head.Covers(required) {
+		return fmt.Errorf("%w: the key has signed a later checkpoint, of size %d", ErrHalted, required.Size)
+	}
+	evidence, err := t.fetchEvidence()
+	if conflict := cmp.Or(evidence.checkCoveredBy(head), evidence.checkGeneration(head), evidence.checkDirectories(reports)); conflict != nil {
+		return fmt.Errorf("%w: it cannot start at tree size %d: %w", ErrHalted, tree.Size, conflict)
+	}
+	if err != nil {
+		return fmt.Errorf("every witness and the mirror must answer: %w", err)
+	}
 	return nil
 }

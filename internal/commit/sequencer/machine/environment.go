@@ -34,8 +34,10 @@ type Environment interface {
 	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error))
 	// QueryNodeStatus yields the result of Machine.ReportNodeStatus on node.
 	QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(NodeStatus, error))
-	// FetchEvidence yields the newest tree head known outside the cluster, or zero
-	// if there is none. Its root is zero if only the size is known. If a source does
-	// not answer, an error accompanies it: ErrPartialEvidence if another one does.
-	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(ct.TreeHead, error))
+	// FetchEvidence yields what the witnesses and the mirror know. If a source does not
+	// answer, an error accompanies it: ErrPartialEvidence if another one does.
+	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(Evidence, error))
+	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,
+	// and atomic with Generation.CheckSucceeds, whose error it yields.
+	ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error))
 }

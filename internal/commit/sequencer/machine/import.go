@@ -44,6 +44,8 @@ type ImportedTree struct {
 	// SignedNote is a checkpoint of Head or of a prefix that covers the base.
 	SignedNote []byte
 	IsFrozen   bool
+	// IsPinned makes SignedNote, which must be of Head, the shard's only checkpoint. It implies IsFrozen.
+	IsPinned bool
 	// ReadChunk calls back with the next chunk, or with nil after the last. The
 	// first has the base, whose segments must be durable, and together they carry
 	// every issuer of the tree.
@@ -65,8 +67,8 @@ func (m *Machine) ReserveImport(name ct.ShardName, done func(error)) {
 // CheckImport verifies that the lock, the storage nodes, the clocks and the outside
 // evidence would admit an Import of the checkpoint signedNote. It writes neither to
 // the lock nor to storage.
-func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, done func(error)) {
-	m.Import(name, &ImportedTree{SignedNote: signedNote, isDryRun: true}, func(err error) {
+func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, isPinned bool, done func(error)) {
+	m.Import(name, &ImportedTree{SignedNote: signedNote, IsPinned: isPinned, isDryRun: true}, func(err error) {
 		if errors.Is(err, errDryRunPassed) {
 			err = nil
 		}
@@ -83,15 +85,23 @@ func (t *term) finishDryRun() error {
 	if err := t.checkSourceClock(signed.Timestamp, t.record.Head.Membership.Current); err != nil {
 		return err
 	}
-	evidence, err := t.fetchEvidence()
-	if err != nil {
-		return fmt.Errorf("every witness and the mirror must answer: %w", err)
+	if t.imported.IsPinned {
+		return cmp.Or(t.checkPinnedTree(signed), errDryRunPassed)
 	}
-	evidence.Root = cmp.Or(evidence.Root, signed.Root)
-	if !(protocol.Head{TreeHead: signed.TreeHead}).Covers(evidence) {
-		return fmt.Errorf("outside evidence has a checkpoint of size %d that is ahead of the source's, of size %d", evidence.Size, signed.Size)
+	return cmp.Or(t.checkCreation(signed.TreeHead), errDryRunPassed)
+}
+
+// checkPinnedTree refuses a source that has fewer entries than the mirror could supply.
+// Evidence without entries is no obstacle, because the shard will sign no checkpoint.
+func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
+	evidence, _ := t.fetchEvidence()
+	if evidence.Mirror != nil && evidence.Mirror.Complete.Size > signed.Size {
+		return fmt.Errorf("%w: the mirror has %d entries, but the source only %d", ErrInvalidImport, evidence.Mirror.Complete.Size, signed.Size)
 	}
-	return errDryRunPassed
+	if evidence.Head.Size > signed.Size {
+		t.logger.Warn("the imported tree lacks entries that the log has signed", "tree_size", signed.Size, "evidence_size", evidence.Head.Size)
+	}
+	return t.err
 }
 
 func (t *term) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
@@ -153,6 +163,15 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 	}
 	if err := t.checkSourceClock(adopted.Timestamp, genesis.Membership.Current); err != nil {
 		return genesis, err
+	}
+	if t.imported.IsPinned {
+		if signed.Size != adopted.Size {
+			return genesis, fmt.Errorf("%w: the checkpoint to pin has size %d, expected %d", ErrInvalidImport, signed.Size, adopted.Size)
+		}
+		if err := t.checkPinnedTree(signed); err != nil {
+			return genesis, err
+		}
+		adopted.Lifecycle, adopted.PinnedCheckpoint = protocol.Frozen, t.signer.RemoveOtherSignatures(signed)
 	}
 	containsSigned := false
 	for {

@@ -26,7 +26,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 			return t.haltUntilCovered(reports, adopted, checkpoint.TreeHead, fmt.Sprintf("%s holds a checkpoint of size %d that is ahead of every tail", report.Member, checkpoint.Size))
 		}
 	}
-	if required := t.restriction.RequiredHead; !adopted.Covers(required) {
+	if required := t.restriction.RequiredHead; !adopted.Covers(required) && !adopted.IsPinned() {
 		evidence := fmt.Sprintf("an operator or outside evidence has a checkpoint of size %d or more, with timestamp %d, that is ahead of every tail",
 			required.Size, required.Timestamp)
 		if t.record.RequiredHead != required { // The claim of a renewal carries no restriction.
@@ -41,7 +41,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	// No running majority remembers the log, so the disks are all there is.
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
-		return reports.Contains(member) && !report.Suspect && (isNew || report.Head.Exists() && !reports.IsRolledBack(member))
+		return reports.Contains(member) && (isNew || !report.Suspect && report.Head.Exists() && !reports.IsRolledBack(member))
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return newRollbackError(reports, adopted, "a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")

@@ -60,6 +60,7 @@ type term struct {
 	followers []*follower
 	bindings  protocol.Bindings
 	adopted   protocol.Head
+	claim     generationClaim
 
 	// head is that of the newest batch; it exists once a tail is adopted. Each of
 	// head, record.Head, checkpoint and published is at least as new as the next.

@@ -186,9 +186,11 @@ type Command struct {
 	//	*Command_HaltReason
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// For take_over_from: no operator chose the successor, so rebalancing may move the shard again.
-	IsAutomatic   bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
+	// For check_import: as in ImportRequest.
+	PinsCheckpoint bool `protobuf:"varint,20,opt,name=pins_checkpoint,json=pinsCheckpoint,proto3" json:"pins_checkpoint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -319,6 +321,13 @@ func (x *Command) GetHaltReason() string {
 func (x *Command) GetIsAutomatic() bool {
 	if x != nil {
 		return x.IsAutomatic
+	}
+	return false
+}
+
+func (x *Command) GetPinsCheckpoint() bool {
+	if x != nil {
+		return x.PinsCheckpoint
 	}
 	return false
 }
@@ -561,11 +570,13 @@ type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The final tree head. The note is a checkpoint of it or of a prefix.
-	Final         *protocolpb.Checkpoint `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
-	IsFrozen      bool                   `protobuf:"varint,3,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
-	Chunk         *protocolpb.Chunk      `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Final    *protocolpb.Checkpoint `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
+	IsFrozen bool                   `protobuf:"varint,3,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	Chunk    *protocolpb.Chunk      `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The shard serves the note of final, and signs no checkpoint.
+	PinsCheckpoint bool `protobuf:"varint,5,opt,name=pins_checkpoint,json=pinsCheckpoint,proto3" json:"pins_checkpoint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -624,6 +635,13 @@ func (x *ImportRequest) GetChunk() *protocolpb.Chunk {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *ImportRequest) GetPinsCheckpoint() bool {
+	if x != nil {
+		return x.PinsCheckpoint
+	}
+	return false
 }
 
 type Command_Create struct {
@@ -836,7 +854,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
 	"\n" +
-	"_sequencer\"\xa6\x05\n" +
+	"_sequencer\"\xcf\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -850,7 +868,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x12!\n" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
 	"haltReason\x12!\n" +
-	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x1a\b\n" +
+	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x12'\n" +
+	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x1a\b\n" +
 	"\x06Create\x1a\x0f\n" +
 	"\rReserveImport\x1a)\n" +
 	"\aRecover\x12\x1e\n" +
@@ -871,12 +890,13 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\raccepts_shard\x18\x04 \x01(\bR\facceptsShard\x12\x17\n" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12&\n" +
 	"\x0fhas_wrong_clock\x18\x06 \x01(\bR\rhasWrongClock\x126\n" +
-	"\x17lock_leader_nanoseconds\x18\a \x01(\x03R\x15lockLeaderNanoseconds\"\xab\x01\n" +
+	"\x17lock_leader_nanoseconds\x18\a \x01(\x03R\x15lockLeaderNanoseconds\"\xd4\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
 	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
 	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x120\n" +
-	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk2\xe8\x02\n" +
+	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12'\n" +
+	"\x0fpins_checkpoint\x18\x05 \x01(\bR\x0epinsCheckpoint2\xe8\x02\n" +
 	"\tSequencer\x12S\n" +
 	"\x06Submit\x12#.tilelog.sequencer.v1.SubmitRequest\x1a$.tilelog.sequencer.v1.SubmitResponse\x12R\n" +
 	"\n" +
