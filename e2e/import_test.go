@@ -28,6 +28,8 @@ type importFixture struct {
 	fixture
 	shard   string
 	options synthetic.Options
+	// checkpointAge is that of the sources that are generated next.
+	checkpointAge time.Duration
 }
 
 func startImportCluster(t *testing.T) *importFixture {
@@ -46,7 +48,7 @@ func startImportCluster(t *testing.T) *importFixture {
 
 func (cluster *importFixture) generateSource(size ct.TreeSize) *synthetic.Log {
 	options := cluster.options
-	options.Size = size
+	options.Size, options.CheckpointTimestamp = size, ct.NewTimestamp(time.Now().Add(-cluster.checkpointAge))
 	log, err := synthetic.New(cluster.t.Context(), options)
 	require.NoError(cluster.t, err)
 	return log

@@ -25,7 +25,8 @@ func newImportCommand() *cobra.Command {
 		Short: "Move an existing static-ct-api log into the cluster",
 		Long: "Move an existing static-ct-api log into the cluster.\n\n" +
 			"Configure a shard with the log's key and origin, but do not create it. Run `copy` while\n" +
-			"the log serves, then `cutover`. SOURCE is the log's monitoring URL or its directory.",
+			"the log serves, then `cutover`. SOURCE is the log's monitoring URL, its directory,\n" +
+			"or s3://BUCKET/PREFIX.",
 	}
 	command.AddCommand(newImportCopyCommand(), newImportCutoverCommand(), newImportKeyCommand())
 	return command
@@ -34,6 +35,7 @@ func newImportCommand() *cobra.Command {
 // runAsImporter completes a command that takes the arguments SHARD and SOURCE.
 func runAsImporter(command *cobra.Command, run func(context.Context, *importer.Importer) error) *cobra.Command {
 	getWorkerCount := addWorkersFlag(command)
+	openSource := addSourceFlags(command)
 	command.Args = cobra.ExactArgs(2)
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) (err error) {
 		options := importer.Options{
@@ -45,7 +47,7 @@ func runAsImporter(command *cobra.Command, run func(context.Context, *importer.I
 		if options.Log, err = connection.FindLog(ct.ShardName(arguments[0])); err != nil {
 			return err
 		}
-		if options.Source, err = staticlog.Open(arguments[1]); err != nil {
+		if options.Source, err = openSource(arguments[1]); err != nil {
 			return err
 		}
 		migration, err := importer.New(command.Context(), options)
@@ -97,28 +99,36 @@ func newImportCutoverCommand() *cobra.Command {
 	var key fence.Key
 	flags.StringVar(&key.File, "source-key", "", "fence any other stopped log by renaming this key `file`")
 	flags.StringVar(&key.Address, "source-address", "", "with --source-key: `host:port` on which the stopped log listened")
-	flags.StringVar(&key.FinalCheckpointFile, "final-checkpoint", "", "with --source-key: `file` with the checkpoint of all that the log committed")
+	flags.StringVar(&key.FinalCheckpointFile, "final-checkpoint", "", "`file` with the last checkpoint of a stopped log; with --source-key, it must cover all that the log committed")
 	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source is stopped for good")
 	minCheckpointAge := flags.Duration("min-checkpoint-age", fence.DefaultMinCheckpointAge,
 		"with --read-only and no fence: must exceed the source's idle checkpoint interval plus any cache lifetime")
-	command.MarkFlagsRequiredTogether("source-key", "source-address", "final-checkpoint")
+	command.MarkFlagsRequiredTogether("source-key", "source-address")
 	command.MarkFlagsMutuallyExclusive("sunlight-lock", "tesseract-directory", "source-key")
 	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
-		var applyFence fence.Fence
+		cutover := importer.Cutover{IsFrozen: *readOnly}
+		if key.FinalCheckpointFile != "" {
+			var err error
+			if cutover.FinalCheckpoint, err = staticlog.ReadCheckpointFile(key.FinalCheckpointFile, migration.Log); err != nil {
+				return err
+			}
+		}
 		switch {
 		case *sunlightLock != "":
-			applyFence = fence.NewSunlightFence(*sunlightLock)
+			cutover.ApplyFence = fence.NewSunlightFence(*sunlightLock)
 		case *tesseractDirectory != "":
-			applyFence = fence.NewTesseraCTFence(*tesseractDirectory)
+			cutover.ApplyFence = fence.NewTesseraCTFence(*tesseractDirectory)
+		case key.File != "" && key.FinalCheckpointFile == "":
+			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":
-			applyFence = key.Apply
+			cutover.ApplyFence = key.Apply
 		case *readOnly:
 			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
-			applyFence = fence.NewObservationFence(*minCheckpointAge)
+			cutover.ApplyFence, cutover.IsPinned = fence.NewObservationFence(*minCheckpointAge), true
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}
-		outcome, err := migration.CutOver(ctx, applyFence, *readOnly)
+		outcome, err := migration.CutOver(ctx, cutover)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Shard %s took over at tree size %d (%d entries were unpublished) in %v. Send its traffic to the cluster now.\n",
 				migration.Log.Name, outcome.Final.Size, outcome.UnpublishedCount, outcome.Duration.Round(time.Millisecond))

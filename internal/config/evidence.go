@@ -40,11 +40,38 @@ type Mirror struct {
 	// Prefix precedes the shard name in object keys.
 	Prefix string `json:"prefix,omitempty"`
 	// CredentialsFile is an AWS shared credentials file. Only sequencer nodes read it.
-	CredentialsFile string `json:"credentials_file"`
+	CredentialsFile string `json:"credentials_file,omitempty"`
+	// UsesDefaultCredentials replaces CredentialsFile by the sources that AWS tools search.
+	UsesDefaultCredentials bool `json:"default_credentials,omitempty"`
+
+	// scalar is set if the section is no mapping. Only "none" is valid.
+	scalar string
 }
 
+// mirrorFields is Mirror without its YAML methods.
+type mirrorFields Mirror
+
+// MarshalYAML implements yaml.InterfaceMarshaler.
+func (m Mirror) MarshalYAML() (any, error) {
+	if m.scalar != "" {
+		return m.scalar, nil
+	}
+	return mirrorFields(m), nil
+}
+
+// UnmarshalYAML implements yaml.InterfaceUnmarshaler.
+func (m *Mirror) UnmarshalYAML(unmarshal func(any) error) error {
+	if unmarshal(&m.scalar) == nil {
+		return nil
+	}
+	return unmarshal((*mirrorFields)(m))
+}
+
+// DeclinesMirror reports whether the section or its mirror is "none".
+func (e OutsideEvidence) DeclinesMirror() bool { return e.IsNone || e.Mirror.scalar == noEvidence }
+
 // HasMirror reports whether a mirror is configured.
-func (e OutsideEvidence) HasMirror() bool { return e.Mirror != Mirror{} }
+func (e OutsideEvidence) HasMirror() bool { return e.Mirror != Mirror{scalar: e.Mirror.scalar} }
 
 // HasSources reports whether a witness or a mirror is configured.
 func (e OutsideEvidence) HasSources() bool { return e.CountSources() > 0 }
@@ -58,7 +85,9 @@ func (e OutsideEvidence) CountSources() int {
 }
 
 // IsZero reports whether the section is absent: it has no source and does not say "none".
-func (e OutsideEvidence) IsZero() bool { return !e.IsNone && !e.isInvalid && !e.HasSources() }
+func (e OutsideEvidence) IsZero() bool {
+	return !e.IsNone && !e.isInvalid && e.Mirror.scalar == "" && !e.HasSources()
+}
 
 // evidenceFields is OutsideEvidence without its YAML methods.
 type evidenceFields OutsideEvidence
@@ -107,11 +136,12 @@ func (e OutsideEvidence) validate(p *Problems) {
 		p.Require(!names[name], field+".verifier_key", "witness %q is listed twice", name)
 		names[name] = true
 	}
+	const field = "outside_evidence.mirror"
+	p.Require(e.Mirror.scalar == "" || e.DeclinesMirror(), field, `must be "none" or a mapping`)
 	if e.HasMirror() {
-		const field = "outside_evidence.mirror"
 		p.Require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
 		p.requireValue(field+".region", e.Mirror.Region)
 		p.RequireSuccess(field+".bucket", s3utils.CheckValidBucketName(e.Mirror.Bucket))
-		p.requireValue(field+".credentials_file", e.Mirror.CredentialsFile)
+		p.Require((e.Mirror.CredentialsFile == "") == e.Mirror.UsesDefaultCredentials, field+".credentials_file", "is required, or else default_credentials: true, but not both")
 	}
 }

@@ -1,5 +1,5 @@
 // Package evidence keeps witnesses and the mirror up to date, and asks them how far a
-// shard had come when no running node remembers. Commits never wait for it.
+// shard had come when no running node remembers. Only a cold start waits for it.
 package evidence
 
 import (
@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence/mirror"
 	"navarretrust.example/tilelog/internal/evidence/witness"
@@ -21,22 +23,38 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
-// source is one shard's state at a witness or in the mirror.
-type source interface {
-	// ReadHead returns zero if the source has no checkpoint. It may set only the size.
-	ReadHead(context.Context) (ct.TreeHead, error)
-	// Publish succeeds once the source holds the checkpoint's tree. Calls do not overlap.
-	Publish(context.Context, ct.Checkpoint) error
+// publication is a checkpoint, and the head of the sequencer that offers it to the sources.
+type publication struct {
+	checkpoint ct.Checkpoint
+	head       protocol.Head
 }
+
+// publishFunc succeeds once a source holds the checkpoint. Calls do not overlap.
+type publishFunc func(context.Context, publication) error
+
+// mirrorShard is the part of mirror.Shard that a cold start uses.
+type mirrorShard interface {
+	ProbeService(context.Context)
+	ReadEvidence(context.Context) (machine.MirrorEvidence, error)
+	ClaimGeneration(context.Context, protocol.Generation) error
+}
+
+// The mirror has two publishers, so that a long upload does not delay its generation record.
+const (
+	mirrorSource     = "mirror"
+	generationSource = "generation record"
+)
 
 // Options configures a Service.
 type Options struct {
 	Sources config.OutsideEvidence
 	Signers []*ct.Signer
 	Tiles   *tiles.Reader
-	// IsSequencer selects the shards that this node publishes. Two publishers are safe.
-	IsSequencer func(ct.ShardName) bool
-	// HaltShard ends the shard's signing for good, on every node.
+	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
+	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
+	// DescribeShard queries a majority of the write set.
+	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	// HaltShard ends the shard's signing permanently, on every node.
 	HaltShard  func(shard ct.ShardName, reason string)
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -50,8 +68,12 @@ type Service struct {
 }
 
 type shard struct {
-	sources   map[string]source
-	collector witness.Collector
+	signer  *witness.LogSigner
+	sources map[string]publishFunc
+	// sizeReaders has each witness. mirror is nil without a mirror.
+	sizeReaders map[string]func(context.Context) (ct.TreeHead, error)
+	mirror      mirrorShard
+	collector   witness.Collector
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
 	takeovers  chan struct{}
@@ -69,65 +91,110 @@ type shard struct {
 func NewService(options Options) (*Service, error) {
 	s := &Service{options: options, metrics: newMetrics(options.Registerer), shards: map[ct.ShardName]*shard{}}
 	for _, signer := range options.Signers {
-		s.shards[signer.Name] = &shard{sources: map[string]source{}, takeovers: make(chan struct{}, 1)}
-	}
-	for _, configured := range options.Sources.Witnesses {
-		client, err := witness.NewClient(configured)
+		logSigner, err := witness.NewLogSigner(signer)
 		if err != nil {
 			return nil, err
 		}
-		for _, signer := range options.Signers {
-			state := s.shards[signer.Name]
-			state.sources["witness "+client.Name()] = client.OpenShard(signer, options.Tiles, &state.collector)
+		s.shards[signer.Name] = &shard{
+			signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1),
+			sizeReaders: map[string]func(context.Context) (ct.TreeHead, error){},
+		}
+	}
+	for _, configured := range options.Sources.Witnesses {
+		if err := s.addWitness(configured); err != nil {
+			return nil, err
 		}
 	}
 	if options.Sources.HasMirror() {
-		bucket, err := mirror.OpenBucket(options.Sources.Mirror)
-		if err != nil {
-			return nil, err
-		}
-		for _, signer := range options.Signers {
-			s.shards[signer.Name].sources["mirror"] = bucket.OpenShard(signer.Log, options.Tiles)
-		}
-	}
-	for shardName, state := range s.shards {
-		for sourceName, target := range state.sources {
-			state.sources[sourceName] = &conflictDetector{
-				source: target, service: s, shardName: shardName, sourceName: sourceName, errorLogs: rate.Sometimes{Interval: warningInterval},
-			}
-		}
+		return s, s.addMirror(options.Sources.Mirror)
 	}
 	return s, nil
 }
 
-// FetchEvidence waits for every source, or for ctx. It returns the greatest size and
-// timestamp that any source has reported to this process, also with an error. The
-// root is zero if only a witness reported that size. The error names each source
-// that did not answer.
-func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (ct.TreeHead, error) {
-	state := s.shards[name]
-	var errs []error
-	var queries sync.WaitGroup
-	for sourceName, queried := range state.sources {
-		queries.Go(func() {
-			head, err := queried.ReadHead(ctx)
-			state.mutex.Lock()
-			defer state.mutex.Unlock()
-			if err != nil {
-				errs = append(errs, fmt.Errorf("%s: %w", sourceName, err))
-			} else {
-				state.known = mergeHeads(state.known, head)
-			}
+func (s *Service) addWitness(configured config.Witness) error {
+	client, err := witness.NewClient(configured)
+	if err != nil {
+		return err
+	}
+	for _, state := range s.shards {
+		name, target := "witness "+client.Name(), client.OpenShard(state.signer, s.options.Tiles, &state.collector)
+		state.sizeReaders[name] = target.ReadHead
+		s.addSource(state, name, func(ctx context.Context, p publication) error { return target.Publish(ctx, p.checkpoint) })
+	}
+	return nil
+}
+
+func (s *Service) addMirror(configured config.Mirror) error {
+	bucket, err := mirror.OpenBucket(configured)
+	if err != nil {
+		return err
+	}
+	for _, state := range s.shards {
+		target := bucket.OpenShard(state.signer.Signer, s.options.Tiles)
+		state.mirror = target
+		s.addSource(state, generationSource, func(ctx context.Context, p publication) error {
+			return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
 		})
+		s.addSource(state, mirrorSource, func(ctx context.Context, p publication) error {
+			if p.head.IsPinned() {
+				return target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
+			}
+			return target.Publish(ctx, p.head.Generation, p.checkpoint)
+		})
+	}
+	return nil
+}
+
+func (s *Service) addSource(state *shard, name string, publish publishFunc) {
+	detector := &conflictDetector{publishToSource: publish, service: s, shard: state, sourceName: name, errorLogs: rate.Sometimes{Interval: warningInterval}}
+	state.sources[name] = detector.publish
+}
+
+// FetchEvidence waits for every source, or for ctx. The head has the greatest size and
+// timestamp that any source has reported to this process, also with an error. The error
+// names each source that did not answer.
+func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine.Evidence, error) {
+	state := s.shards[name]
+	evidence, answerCount := machine.Evidence{HasMirror: state.mirror != nil}, 0
+	var errs []error
+	addAnswer := func(sourceName string, head ct.TreeHead, err error) {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", sourceName, err))
+		} else {
+			state.known = mergeHeads(state.known, head)
+			answerCount++
+		}
+		evidence.Head = state.known
+	}
+	var queries sync.WaitGroup
+	for sourceName, readSize := range state.sizeReaders {
+		queries.Go(func() {
+			head, err := readSize(ctx)
+			addAnswer(sourceName, head, err)
+		})
+	}
+	if evidence.HasMirror {
+		mirrored, err := state.mirror.ReadEvidence(ctx)
+		if addAnswer(mirrorSource, mergeHeads(mirrored.Signed, mirrored.Complete), err); err == nil {
+			evidence.Mirror = &mirrored
+		}
 	}
 	queries.Wait()
 	err := errors.Join(errs...)
-	if err != nil && len(errs) < len(state.sources) {
+	if err != nil && answerCount > 0 && evidence.HasMirror == (evidence.Mirror != nil) {
 		err = fmt.Errorf("%w: %w", machine.ErrPartialEvidence, err)
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	return state.known, err
+	return evidence, err
+}
+
+// ClaimGeneration implements machine.Environment.ClaimGeneration.
+func (s *Service) ClaimGeneration(ctx context.Context, name ct.ShardName, generation protocol.Generation) error {
+	if target := s.shards[name].mirror; target != nil {
+		return target.ClaimGeneration(ctx, generation)
+	}
+	return nil
 }
 
 func mergeHeads(a, b ct.TreeHead) ct.TreeHead {

@@ -11,12 +11,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 )
 
 type slowSource struct {
+	mirrorShard
 	head  ct.TreeHead
 	delay time.Duration
 }
@@ -30,12 +32,17 @@ func (s slowSource) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 	}
 }
 
-func (s slowSource) Publish(ctx context.Context, _ ct.Checkpoint) error {
+func (s slowSource) publish(ctx context.Context, _ publication) error {
 	_, err := s.ReadHead(ctx)
 	return err
 }
 
-func newTestService(t *testing.T) (*Service, map[string]source) {
+func (s slowSource) ReadEvidence(ctx context.Context) (machine.MirrorEvidence, error) {
+	head, err := s.ReadHead(ctx)
+	return machine.MirrorEvidence{Signed: head}, err
+}
+
+func newTestService(t *testing.T) (*Service, map[string]publishFunc) {
 	log := tilestest.NewLog(t)
 	service, err := NewService(Options{Signers: []*ct.Signer{log.Signer}, Tiles: log.NewReader(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
@@ -44,22 +51,23 @@ func newTestService(t *testing.T) (*Service, map[string]source) {
 
 func TestLaggingSourceHidesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service, sources := newTestService(t)
+		service, _ := newTestService(t)
+		state := service.shards[tilestest.Shard]
 		requireEvidence := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
-			head, err := service.FetchEvidence(ctx, tilestest.Shard)
-			require.Equal(t, ct.TreeHead{Size: 20, Timestamp: 5}, head)
+			evidence, err := service.FetchEvidence(ctx, tilestest.Shard)
+			require.Equal(t, ct.TreeHead{Size: 20, Timestamp: 5}, evidence.Head)
 			return err
 		}
-		sources["mirror"] = slowSource{head: ct.TreeHead{Size: 10, Root: ct.Hash{1}, Timestamp: 5}}
-		sources["witness"] = slowSource{head: ct.TreeHead{Size: 20}, delay: time.Second}
+		state.mirror = slowSource{head: ct.TreeHead{Size: 10, Root: ct.Hash{1}, Timestamp: 5}}
+		state.sizeReaders["witness"] = slowSource{head: ct.TreeHead{Size: 20}, delay: time.Second}.ReadHead
 		require.NoError(t, requireEvidence())
 
-		sources["witness"] = slowSource{delay: time.Hour}
+		state.sizeReaders["witness"] = slowSource{delay: time.Hour}.ReadHead
 		require.ErrorIs(t, requireEvidence(), machine.ErrPartialEvidence)
 
-		sources["mirror"] = sources["witness"]
+		state.mirror = slowSource{delay: time.Hour}
 		err := requireEvidence()
 		require.ErrorContains(t, err, "mirror")
 		require.NotErrorIs(t, err, machine.ErrPartialEvidence)
@@ -70,8 +78,8 @@ func TestStuckSourceLagsAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, sources := newTestService(t)
 		var hasResigned atomic.Bool
-		service.options.IsSequencer = func(ct.ShardName) bool { return !hasResigned.Load() }
-		sources["healthy"], sources["stuck"] = slowSource{delay: 250 * time.Millisecond}, slowSource{delay: time.Hour}
+		service.options.GetServedHead = func(ct.ShardName) (protocol.Head, bool) { return protocol.Head{}, !hasResigned.Load() }
+		sources["healthy"], sources["stuck"] = slowSource{delay: 250 * time.Millisecond}.publish, slowSource{delay: time.Hour}.publish
 		go func() { _ = service.Run(t.Context()) }()
 
 		time.Sleep(21500 * time.Millisecond)
@@ -90,8 +98,8 @@ func TestNewSequencerPublishesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, sources := newTestService(t)
 		var isSequencer atomic.Bool
-		service.options.IsSequencer = func(ct.ShardName) bool { return isSequencer.Load() }
-		sources["mirror"] = slowSource{}
+		service.options.GetServedHead = func(ct.ShardName) (protocol.Head, bool) { return protocol.Head{}, isSequencer.Load() }
+		sources["mirror"] = slowSource{}.publish
 		go func() { _ = service.Run(t.Context()) }()
 
 		time.Sleep(publishInterval * 3 / 2)

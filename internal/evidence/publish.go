@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -54,11 +55,14 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 func (s *Service) Run(ctx context.Context) error {
 	var shards sync.WaitGroup
 	for name, state := range s.shards {
+		if state.mirror != nil {
+			shards.Go(func() { state.mirror.ProbeService(ctx) })
+		}
 		shards.Go(func() {
 			for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
 				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
-				if s.options.IsSequencer(name) {
-					s.publishShard(ctx, name)
+				if head, isSequencer := s.options.GetServedHead(name); isSequencer {
+					s.publishShard(ctx, name, head)
 				}
 			}
 		})
@@ -77,7 +81,7 @@ func (s *Service) NotifyTakeover(name ct.ShardName) {
 
 // publishShard offers all sources the same checkpoints, so that their cosignatures
 // can be merged. A source that is still busy skips a checkpoint, and delays no other.
-func (s *Service) publishShard(ctx context.Context, name ct.ShardName) {
+func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head protocol.Head) {
 	var attempts sync.WaitGroup
 	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 	defer attempts.Wait()
@@ -85,9 +89,12 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName) {
 	defer cancel()
 	var publishers []*publisher
 	for sourceName, target := range s.shards[name].sources {
+		if head.IsPinned() && sourceName != mirrorSource {
+			continue // They may have later checkpoints.
+		}
 		publishers = append(publishers, &publisher{
 			name:     sourceName,
-			source:   target,
+			publish:  target,
 			lag:      s.metrics.lag.WithLabelValues(string(name), sourceName),
 			failures: s.metrics.failures.WithLabelValues(string(name), sourceName),
 			logger:   s.options.Logger.With("shard", name, "source", sourceName),
@@ -98,13 +105,20 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName) {
 	s.shards[name].publishers.Store(&publishers)
 	defer s.shards[name].publishers.Store(nil)
 	ticks := time.Tick(publishInterval)
-	for isActive := true; isActive; isActive = wait.Receive(ctx, ticks) && s.options.IsSequencer(name) {
+	for isSequencer := true; isSequencer; head, isSequencer = s.options.GetServedHead(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
+		if err == nil && !head.IsPinned() {
+			checkpoint, err = s.shards[name].signer.AddSignature(checkpoint)
+		}
+		offered := publication{checkpoint, head}
 		for _, p := range publishers {
 			if p.beginAttempt(err) {
-				attempts.Go(func() { p.runAttempt(ctx, checkpoint, readTime) })
+				attempts.Go(func() { p.runAttempt(ctx, offered, readTime) })
 			}
+		}
+		if !wait.Receive(ctx, ticks) {
+			return
 		}
 	}
 }
@@ -132,7 +146,7 @@ func (s *Service) ListLaggingSources() (descriptions []string) {
 // publisher tracks the attempts for one source.
 type publisher struct {
 	name     string
-	source   source
+	publish  publishFunc
 	lag      prometheus.Gauge
 	failures prometheus.Counter
 	logger   *slog.Logger
@@ -166,10 +180,10 @@ func (p *publisher) beginAttempt(readError error) bool {
 	return true
 }
 
-func (p *publisher) runAttempt(ctx context.Context, checkpoint ct.Checkpoint, readTime time.Time) {
+func (p *publisher) runAttempt(ctx context.Context, offered publication, readTime time.Time) {
 	attemptContext, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	err := p.source.Publish(attemptContext, checkpoint)
+	err := p.publish(attemptContext, offered)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isBusy, p.lastError = false, err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -20,12 +19,18 @@ func (n *node) openEvidence(c *components) (err error) {
 		Sources: n.config.OutsideEvidence,
 		Signers: n.keys.Signers,
 		Tiles:   c.tiles,
-		IsSequencer: func(shard ct.ShardName) bool {
-			return slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.Name == shard && status.IsServing })
+		GetServedHead: func(shard ct.ShardName) (protocol.Head, bool) {
+			for _, status := range c.sequencer.Status() {
+				if status.Name == shard {
+					return status.Head, status.IsServing
+				}
+			}
+			return protocol.Head{}, false
 		},
-		HaltShard:  c.sequencer.HaltShard,
-		Registerer: n.metrics,
-		Logger:     slog.Default(),
+		DescribeShard: c.writeSets.Describe,
+		HaltShard:     c.sequencer.HaltShard,
+		Registerer:    n.metrics,
+		Logger:        slog.Default(),
 	})
 	if err != nil {
 		return fmt.Errorf("outside_evidence: %w", err)
@@ -39,12 +44,14 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (mac
 	if c.evidence == nil {
 		return machine.Evidence{}, nil
 	}
-	head, err := c.evidence.FetchEvidence(ctx, shard)
-	return machine.Evidence{Head: head}, err
+	return c.evidence.FetchEvidence(ctx, shard)
 }
 
-func (c *components) claimGeneration(context.Context, ct.ShardName, protocol.Generation) error {
-	return nil
+func (c *components) claimGeneration(ctx context.Context, shard ct.ShardName, generation protocol.Generation) error {
+	if c.evidence == nil {
+		return nil
+	}
+	return c.evidence.ClaimGeneration(ctx, shard, generation)
 }
 
 func (c *components) notifyTakeover(shard ct.ShardName) {

@@ -40,6 +40,8 @@ func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	p.Require(urlPattern.MatchString(f.URL), "url", "%q is not a URL such as https://ct.example.com", f.URL)
 	p.Require(!f.OutsideEvidence.IsZero(), "outside_evidence",
 		`is required: without witnesses or a mirror, a rollback of every machine cannot be detected; "none" accepts that`)
+	p.Require(len(f.OutsideEvidence.Witnesses) == 0 || f.OutsideEvidence.HasMirror() || f.OutsideEvidence.DeclinesMirror(), "outside_evidence",
+		`needs a mirror: witnesses cannot stop a copy of the running cluster from forking the log; "mirror: none" accepts that`)
 	for i, name := range f.Operators {
 		field := fmt.Sprintf("operators[%d]", i)
 		p.RequireSuccess(field, pki.CheckName(name))

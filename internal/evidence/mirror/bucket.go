@@ -1,7 +1,8 @@
 // Package mirror copies shards to an S3 bucket in the layout of c2sp.org/static-ct-api.
 //
-// Tiles and issuers are immutable, so any number of uploaders may write them in any
-// order. The checkpoint is written last, and only by compare-and-swap.
+// A checkpoint first enters the generation record by compare-and-swap, where each extends
+// the previous one. So all uploaders write tiles of one tree, and may do so in any order.
+// The served checkpoint is written last, also by compare-and-swap.
 package mirror
 
 import (
@@ -10,14 +11,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
+	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/semaphore"
 
+	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
@@ -37,44 +42,52 @@ var (
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
-	client       *minio.Client
-	name, prefix string
+	client, unquotingClient *minio.Client
+	name, prefix            string
+
+	// probeLock guards conditionalClient, which is nil until a probe has succeeded.
+	probeLock         *semaphore.Weighted
+	conditionalClient *minio.Client
 }
 
 // entityTag identifies an object's content. It is empty for an absent object.
 type entityTag string
 
-// OpenBucket checks the credentials file, which every request reads again. It sends no request.
+// OpenBucket sends no request.
 func OpenBucket(options config.Mirror) (*Bucket, error) {
 	endpoint, err := url.Parse(options.Endpoint)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := config.ReadTextFile(options.CredentialsFile); err != nil {
-		return nil, fmt.Errorf("credentials_file of the mirror: %w", err)
-	}
-	keys := credentials.NewFileAWSCredentials(options.CredentialsFile, "default")
-	// The parser's error is left out, because it quotes the file.
-	if value, err := keys.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
-		return nil, fmt.Errorf("%s has no [default] section with aws_access_key_id and aws_secret_access_key", options.CredentialsFile)
+	keys, err := openCredentials(options)
+	if err != nil {
+		return nil, err
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = 2 * workerCount
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport, MaxRetries: maxAttempts,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("endpoint of the mirror: %w", err)
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	newClient := func(transport http.RoundTripper) (*minio.Client, error) {
+		return minio.New(endpoint.Host, &minio.Options{
+			Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport, MaxRetries: maxAttempts,
+		})
 	}
-	return &Bucket{client: client, name: options.Bucket, prefix: strings.Trim(options.Prefix, "/")}, nil
+	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), probeLock: semaphore.NewWeighted(1)}
+	if b.client, err = newClient(transport); err != nil {
+		return nil, fmt.Errorf("S3 endpoint %q: %w", options.Endpoint, err)
+	}
+	b.unquotingClient, err = newClient(unquotingTransport{transport, keys, options.Region})
+	return b, err
 }
 
-func hasErrorCode(err error, code string) bool {
-	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return response.Code == code
+// ReadLogObject is the staticlog.Source of a log whose monitoring prefix is the bucket's prefix.
+func (b *Bucket) ReadLogObject(ctx context.Context, objectPath string) ([]byte, error) {
+	content, _, err := b.readObject(ctx, path.Join(b.prefix, objectPath), segment.MaxTileBytes)
+	if err == nil && content == nil {
+		err = staticlog.ErrNotFound
+	}
+	return content, err
 }
 
 func (b *Bucket) wrapError(method, key string, err error) error {
@@ -85,7 +98,7 @@ func (b *Bucket) wrapError(method, key string, err error) error {
 }
 
 // readObject returns zero values for an absent object.
-func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, entityTag, error) {
+func (b *Bucket) readObject(ctx context.Context, key string, maxBytes int64) ([]byte, entityTag, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
@@ -101,44 +114,21 @@ func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, entityTag,
 		return nil, "", b.wrapError("GET", key, err)
 	}
 	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, maxObjectBytes))
+	content, err := io.ReadAll(http.MaxBytesReader(nil, body, maxBytes))
 	return content, entityTag(info.ETag), b.wrapError("GET", key, err)
 }
 
 func (b *Bucket) writeObject(ctx context.Context, key string, content []byte, options minio.PutObjectOptions) (entityTag, error) {
+	return b.putObject(ctx, b.client, key, content, options)
+}
+
+func (b *Bucket) putObject(ctx context.Context, client *minio.Client, key string, content []byte, options minio.PutObjectOptions) (entityTag, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	// Content-MD5 replaces the chunked signature, which some services record in Content-Encoding.
 	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
-	info, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(content), int64(len(content)), options)
+	info, err := client.PutObject(ctx, b.name, key, bytes.NewReader(content), int64(len(content)), options)
 	return entityTag(info.ETag), b.wrapError("PUT", key, err)
-}
-
-// swapObject writes a mutable object only if it has the expected tag.
-func (b *Bucket) swapObject(ctx context.Context, key string, expected entityTag, content []byte) (entityTag, error) {
-	options := mutableHeaders
-	if expected == "" {
-		options.SetMatchETagExcept("*")
-	} else {
-		options.SetMatchETag(string(expected))
-	}
-	return b.writeObject(ctx, key, content, options)
-}
-
-// checkConditionalWrites overwrites key. Some services ignore conditions silently.
-func (b *Bucket) checkConditionalWrites(ctx context.Context, key string) error {
-	content := []byte("tilelog tests conditional writes with this object.\n")
-	if _, err := b.writeObject(ctx, key, content, mutableHeaders); err != nil {
-		return err
-	}
-	for _, wrongTag := range []entityTag{"", entityTag(strings.Repeat("0", 32))} {
-		if _, err := b.swapObject(ctx, key, wrongTag, content); err == nil {
-			return errors.New("the S3 service ignores If-Match or If-None-Match on PUT, so the checkpoint could move back")
-		} else if !hasErrorCode(err, minio.PreconditionFailed) {
-			return err
-		}
-	}
-	return nil
 }
 
 func (b *Bucket) deleteObject(ctx context.Context, key string) error {

@@ -47,6 +47,6 @@ func TestProxyErrorIsNotAnAbsentCheckpoint(t *testing.T) {
 	require.NoError(t, os.WriteFile(file, []byte("[default]\naws_secret_access_key = secret\naws_access_key_id = id"), 0o600))
 	bucket, err := OpenBucket(config.Mirror{Endpoint: server.URL, Region: "test", Bucket: "bucket", CredentialsFile: file})
 	require.NoError(t, err)
-	_, err = bucket.OpenShard(&ct.Log{Name: "2027h1"}, nil).ReadHead(t.Context())
+	_, err = bucket.OpenShard(&ct.Signer{Log: &ct.Log{Name: "2027h1"}}, nil).ReadEvidence(t.Context())
 	require.ErrorContains(t, err, "status 404 without an S3 error document")
 }

@@ -33,6 +33,8 @@ type fixture struct {
 	objects           map[string][]byte
 	writeCount        int
 	ignoresConditions bool
+	// formatMatchedTag, if set, converts an entity tag to the If-Match value that matches it.
+	formatMatchedTag func(string) string
 	// admitWrite runs before each PUT, which it may block or deny.
 	admitWrite func(path string) bool
 }
@@ -66,7 +68,11 @@ func (f *fixture) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	formatTag := func(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
 	content, exists := f.objects[path]
 	expected := request.Header.Get("If-Match")
-	isConflict := expected != "" && expected != formatTag(content) || exists && request.Header.Get("If-None-Match") == "*"
+	matchedTag := formatTag(content)
+	if f.formatMatchedTag != nil {
+		matchedTag = f.formatMatchedTag(matchedTag)
+	}
+	isConflict := expected != "" && expected != matchedTag || exists && request.Header.Get("If-None-Match") == "*"
 	switch {
 	case isConflict && !f.ignoresConditions:
 		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
@@ -106,7 +112,7 @@ func (f *fixture) takeWriteCount() (count int) {
 	return count
 }
 
-func (f *fixture) newUploader() *Shard { return f.bucket.OpenShard(f.Signer.Log, f.NewReader()) }
+func (f *fixture) newUploader() *Shard { return f.bucket.OpenShard(f.Signer, f.NewReader()) }
 
 // growLog ends the log with an entry that has a new issuer.
 func (f *fixture) growLog(size int) ct.Checkpoint {

@@ -8,7 +8,11 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
@@ -22,13 +26,16 @@ const (
 	maxCachedIssuers = 1 << 14
 )
 
-// Shard uploads one shard. Calls to Publish must not overlap.
+// Shard uploads one shard. Calls to Publish and Upload must not overlap.
 type Shard struct {
 	bucket *Bucket
-	log    *ct.Log
+	signer *ct.Signer
 	tiles  *tiles.Reader
 
-	isServiceChecked bool
+	// recordLock guards lastRecord, which is what this process last wrote, or nil after a failure.
+	recordLock *semaphore.Weighted
+	lastRecord *generationRecord
+
 	// state is nil after a failure.
 	state           *state
 	uploadedIssuers *lru.Cache[ct.Fingerprint, struct{}]
@@ -52,39 +59,73 @@ type progress struct {
 	Root    ct.Hash     `json:"root"`
 }
 
-// OpenShard returns the uploader of log, which reader must include.
-func (b *Bucket) OpenShard(log *ct.Log, reader *tiles.Reader) *Shard {
+// OpenShard returns the uploader of a shard, which reader must include.
+func (b *Bucket) OpenShard(signer *ct.Signer, reader *tiles.Reader) *Shard {
 	issuers, _ := lru.New[ct.Fingerprint, struct{}](maxCachedIssuers) // The size is positive.
-	return &Shard{bucket: b, log: log, tiles: reader, uploadedIssuers: issuers}
+	return &Shard{bucket: b, signer: signer, recordLock: semaphore.NewWeighted(1), tiles: reader, uploadedIssuers: issuers}
 }
 
 func (s *Shard) formatKey(objectPath string) string {
-	return path.Join(s.bucket.prefix, string(s.log.Name), objectPath)
+	return path.Join(s.bucket.prefix, string(s.signer.Name), objectPath)
 }
 
-// ReadHead returns the verified head of the bucket's checkpoint, or zero if it has none.
-func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
-	head, _, err := s.readCheckpoint(ctx)
-	return head, err
+// ReadEvidence returns zero values for the objects that the bucket lacks.
+func (s *Shard) ReadEvidence(ctx context.Context) (evidence machine.MirrorEvidence, err error) {
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		evidence.Complete, _, err = s.readCheckpoint(ctx)
+		return err
+	})
+	reads.Go(func() error {
+		record, err := s.readRecord(ctx)
+		evidence.Generation, evidence.Signed = record.Generation, record.head
+		return err
+	})
+	err = reads.Wait()
+	return evidence, err
+}
+
+// ProbeService tests conditional writes in advance, so that a cold start need not. After
+// a failure, the first conditional write repeats the test and reports the error.
+func (s *Shard) ProbeService(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	_, _ = s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
+}
+
+func (s *Shard) swapObject(ctx context.Context, objectPath string, expected entityTag, content []byte) (entityTag, error) {
+	client, err := s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
+	if err != nil {
+		return "", err
+	}
+	return s.bucket.writeIfMatch(ctx, client, s.formatKey(objectPath), expected, content)
 }
 
 func (s *Shard) readCheckpoint(ctx context.Context) (ct.TreeHead, entityTag, error) {
-	content, tag, err := s.bucket.readObject(ctx, s.formatKey(ct.CheckpointPath))
+	content, tag, err := s.bucket.readObject(ctx, s.formatKey(ct.CheckpointPath), maxObjectBytes)
 	if err != nil || content == nil {
 		return ct.TreeHead{}, "", err
 	}
-	checkpoint, err := s.log.VerifyCheckpoint(content)
+	checkpoint, err := s.signer.VerifyCheckpoint(content)
 	if err != nil {
 		return ct.TreeHead{}, "", fmt.Errorf("%s is damaged or belongs to another log: %w", s.formatKey(ct.CheckpointPath), err)
 	}
 	return checkpoint.TreeHead, tag, nil
 }
 
-// Publish makes the bucket serve checkpoint. It does not replace a newer checkpoint,
+// Publish records checkpoint and then uploads its tree.
+func (s *Shard) Publish(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
+	if err := s.RecordCheckpoint(ctx, generation, checkpoint); err != nil {
+		return err
+	}
+	return s.Upload(ctx, checkpoint)
+}
+
+// Upload makes the bucket serve checkpoint. It does not replace a newer checkpoint,
 // nor one of another tree. After an interruption, any uploader repeats at most the
 // upload of ct.SegmentSize entries.
-func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
-	hashes, err := s.tiles.OpenTree(ctx, s.log.Name, checkpoint.Size)
+func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
+	hashes, err := s.tiles.OpenTree(ctx, s.signer.Name, checkpoint.Size)
 	if err != nil {
 		return err
 	}
@@ -100,7 +141,7 @@ func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
 		if err := s.uploadInSteps(ctx, hashes, current, checkpoint.Size); err != nil {
 			return err
 		}
-		tag, err := s.bucket.swapObject(ctx, s.formatKey(ct.CheckpointPath), current.tag, checkpoint.Note)
+		tag, err := s.swapObject(ctx, ct.CheckpointPath, current.tag, checkpoint.Note)
 		if err != nil {
 			return err
 		}
@@ -120,16 +161,12 @@ func (s *Shard) readState(ctx context.Context, checkpoint ct.Checkpoint, hashes 
 		return nil, err
 	}
 	uploadedSize, err := s.readProgress(ctx, checkpoint.Size, hashes)
-	if err == nil && !s.isServiceChecked {
-		err = s.bucket.checkConditionalWrites(ctx, s.formatKey(probePath))
-		s.isServiceChecked = err == nil
-	}
 	return &state{head: head, tag: tag, uploadedSize: max(head.Size, uploadedSize)}, err
 }
 
 // readProgress returns 0 unless the record describes a prefix of the tree.
 func (s *Shard) readProgress(ctx context.Context, treeSize ct.TreeSize, hashes tlog.HashReader) (ct.TreeSize, error) {
-	content, _, err := s.bucket.readObject(ctx, s.formatKey(progressPath))
+	content, _, err := s.bucket.readObject(ctx, s.formatKey(progressPath), maxObjectBytes)
 	if err != nil {
 		return 0, err
 	}

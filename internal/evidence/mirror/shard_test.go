@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -14,12 +15,12 @@ func TestEveryPublishedTreeIsComplete(t *testing.T) {
 	uploader := f.newUploader()
 	for _, size := range []int{1, 2, 255, 256, 257, 1000, 65535, 65536, 65537} {
 		checkpoint := f.growLog(size)
-		require.NoError(t, uploader.Publish(t.Context(), checkpoint))
+		require.NoError(t, uploader.Publish(t.Context(), protocol.Generation{}, checkpoint))
 		f.requireComplete(checkpoint)
 	}
 	f.takeWriteCount()
-	require.NoError(t, f.newUploader().Publish(t.Context(), f.growLog(65538)))
-	require.Equal(t, 6, f.takeWriteCount(), "a new uploader writes the probe, two tiles, their two issuers and the checkpoint")
+	require.NoError(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, f.growLog(65538)))
+	require.Equal(t, 6, f.takeWriteCount(), "a new uploader writes the generation record, two tiles, their two issuers and the checkpoint")
 }
 
 func TestCheckpointWaitsForEveryObject(t *testing.T) {
@@ -29,11 +30,11 @@ func TestCheckpointWaitsForEveryObject(t *testing.T) {
 	for _, deniedPrefix := range []string{"issuer/", "tile/data/", "tile/0/", "tile/1/", ct.CheckpointPath} {
 		next := f.growLog(f.GetSize() + 300)
 		f.interceptWrites(func(path string) bool { return !strings.HasPrefix(path, deniedPrefix) })
-		require.ErrorContains(t, uploader.Publish(t.Context(), next), deniedPrefix)
+		require.ErrorContains(t, uploader.Publish(t.Context(), protocol.Generation{}, next), deniedPrefix)
 		f.requireComplete(previous)
 		f.interceptWrites(nil)
 		previous = f.growLog(f.GetSize() + 1)
-		require.NoError(t, uploader.Publish(t.Context(), previous))
+		require.NoError(t, uploader.Publish(t.Context(), protocol.Generation{}, previous))
 		f.requireComplete(previous)
 	}
 }
@@ -51,14 +52,14 @@ func TestDelayedWriteDoesNotMoveCheckpointBack(t *testing.T) {
 			return <-released
 		})
 		stale, older := f.newUploader(), f.growLog(f.GetSize()+10)
-		go func() { result <- stale.Publish(t.Context(), older) }()
+		go func() { result <- stale.Publish(t.Context(), protocol.Generation{}, older) }()
 		<-arrived
 		f.interceptWrites(nil)
 		newer := f.growLog(f.GetSize() + 10)
-		require.NoError(t, f.newUploader().Publish(t.Context(), newer))
+		require.NoError(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, newer))
 		released <- true
 		require.Error(t, <-result)
-		require.ErrorContains(t, stale.Publish(t.Context(), older), "is ahead")
+		require.ErrorContains(t, stale.Publish(t.Context(), protocol.Generation{}, older), "is ahead")
 		f.requireComplete(newer)
 	}
 }
@@ -67,10 +68,10 @@ func TestLongUploadResumes(t *testing.T) {
 	f := newFixture(t)
 	checkpoint := f.growLog(ct.SegmentSize + 600)
 	f.interceptWrites(func(path string) bool { return path != "tile/data/257" })
-	require.Error(t, f.newUploader().Publish(t.Context(), checkpoint))
+	require.Error(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, checkpoint))
 	f.interceptWrites(nil)
 	f.takeWriteCount()
-	require.NoError(t, f.newUploader().Publish(t.Context(), checkpoint))
+	require.NoError(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, checkpoint))
 	require.Less(t, f.takeWriteCount(), 25)
 	f.requireComplete(checkpoint)
 }
@@ -97,7 +98,7 @@ func TestUnsafeBucketIsNotWritten(t *testing.T) {
 			f := newFixture(t)
 			prepare(f)
 			before := f.getObject(ct.CheckpointPath)
-			require.ErrorContains(t, f.newUploader().Publish(t.Context(), f.growLog(256)), expectedError)
+			require.ErrorContains(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, f.growLog(256)), expectedError)
 			require.Equal(t, before, f.getObject(ct.CheckpointPath))
 			require.Nil(t, f.getObject("tile/data/000"))
 		})
@@ -107,14 +108,14 @@ func TestUnsafeBucketIsNotWritten(t *testing.T) {
 func TestOnlySupersededPartialTilesAreDeleted(t *testing.T) {
 	f := newFixture(t)
 	uploader := f.newUploader()
-	require.NoError(t, uploader.Publish(t.Context(), f.growLog(10)))
-	require.NoError(t, uploader.Publish(t.Context(), f.growLog(260)))
+	require.NoError(t, uploader.Publish(t.Context(), protocol.Generation{}, f.growLog(10)))
+	require.NoError(t, uploader.Publish(t.Context(), protocol.Generation{}, f.growLog(260)))
 	head := f.growLog(270).TreeHead
 	require.NotNil(t, f.getObject("tile/data/000.p/10"))
 	head.Timestamp += partialTileRetention
 	later, err := f.Signer.SignCheckpoint(head)
 	require.NoError(t, err)
-	require.NoError(t, uploader.Publish(t.Context(), later))
+	require.NoError(t, uploader.Publish(t.Context(), protocol.Generation{}, later))
 	require.Nil(t, f.getObject("tile/data/000.p/10"))
 	require.NotNil(t, f.getObject("tile/data/001.p/4"))
 	f.requireComplete(later)

@@ -103,7 +103,7 @@ func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.
 		_, err := s.bucket.writeObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
 		return nil, err
 	}
-	compressed, err := s.tiles.ReadTile(ctx, s.log.Name, tile)
+	compressed, err := s.tiles.ReadTile(ctx, s.signer.Name, tile)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.
 }
 
 func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
-	der, err := s.tiles.ReadIssuer(ctx, s.log.Name, fingerprint)
+	der, err := s.tiles.ReadIssuer(ctx, s.signer.Name, fingerprint)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const idleInterval = 10 * time.Second
 // Shard is one shard's state at one witness. Calls to Publish must not overlap.
 type Shard struct {
 	client    *Client
-	signer    *ct.Signer
+	signer    *LogSigner
 	tiles     *tiles.Reader
 	collector *Collector
 
@@ -32,7 +32,7 @@ type Shard struct {
 }
 
 // OpenShard returns a Shard that adds its cosignatures to collector.
-func (c *Client) OpenShard(signer *ct.Signer, reader *tiles.Reader, collector *Collector) *Shard {
+func (c *Client) OpenShard(signer *LogSigner, reader *tiles.Reader, collector *Collector) *Shard {
 	return &Shard{client: c, signer: signer, tiles: reader, collector: collector}
 }
 
@@ -46,6 +46,9 @@ func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 		return ct.TreeHead{}, err
 	}
 	probe, err := s.signer.SignCheckpoint(ct.TreeHead{Root: emptyRoot})
+	if err == nil {
+		probe, err = s.signer.AddSignature(probe)
+	}
 	if err != nil {
 		return ct.TreeHead{}, err
 	}

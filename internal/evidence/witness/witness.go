@@ -119,7 +119,7 @@ func (c *Client) parseResponse(statusCode int, content, signedNote []byte) ([]by
 		if bytes.HasPrefix(content, []byte("\n")) || bytes.Contains(content, []byte("\n\n")) {
 			return nil, errors.New("cosignature: the response has an empty line")
 		}
-		opened, err := note.Open(slices.Concat(signedNote, content), note.VerifierList(c.verifier))
+		opened, err := ct.OpenNote(slices.Concat(signedNote, content), c.verifier)
 		if err != nil {
 			return nil, fmt.Errorf("no cosignature matches verifier_key: %w", err)
 		}

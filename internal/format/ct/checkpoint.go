@@ -53,11 +53,27 @@ func (l *Log) formatCheckpoint(head TreeHead, digitallySigned []byte) Checkpoint
 	return Checkpoint{TreeHead: head, Note: fmt.Appendf(nil, "%s\n— %s %s\n", l.formatNoteText(head), l.Origin, encoded)}
 }
 
+// OpenNote is note.Open for one key. It also rejects base64 with nonzero padding bits, by
+// which anyone could derive further valid encodings of a note.
+func OpenNote(signedNote []byte, verifier note.Verifier) (*note.Note, error) {
+	opened, err := note.Open(signedNote, note.VerifierList(verifier))
+	if err != nil {
+		return nil, err
+	}
+	// The lines are read again because opened omits repeated signatures.
+	for line := range strings.Lines(string(signedNote[len(opened.Text)+1:])) {
+		if _, err := base64.StdEncoding.Strict().DecodeString(line[strings.LastIndexByte(line, ' ')+1:]); err != nil {
+			return nil, fmt.Errorf("a signature is not canonical base64: %w", err)
+		}
+	}
+	return opened, nil
+}
+
 // VerifyCheckpoint parses a signed note and verifies the log's signature.
 // Signatures by other keys are ignored.
 func (l *Log) VerifyCheckpoint(signedNote []byte) (Checkpoint, error) {
 	verifier := &noteVerifier{log: l}
-	if _, err := note.Open(signedNote, note.VerifierList(verifier)); err != nil {
+	if _, err := OpenNote(signedNote, verifier); err != nil {
 		return Checkpoint{}, fmt.Errorf("checkpoint of %s: %w", l.Origin, err)
 	}
 	return Checkpoint{TreeHead: verifier.head, Note: signedNote}, nil
@@ -66,7 +82,7 @@ func (l *Log) VerifyCheckpoint(signedNote []byte) (Checkpoint, error) {
 // RemoveOtherSignatures returns a result of VerifyCheckpoint with only the log's RFC 6962 signature.
 func (l *Log) RemoveOtherSignatures(checkpoint Checkpoint) Checkpoint {
 	verifier := &noteVerifier{log: l}
-	_, _ = note.Open(checkpoint.Note, note.VerifierList(verifier)) // The note is verified.
+	_, _ = OpenNote(checkpoint.Note, verifier) // The note is verified.
 	return l.formatCheckpoint(verifier.head, verifier.digitallySigned)
 }
 

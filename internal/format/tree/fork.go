@@ -13,6 +13,12 @@ import (
 // depend on the order in which they were read, so a stale read cannot cause it.
 var ErrFork = errors.New("the log has forked or was rolled back")
 
+// AheadError reports a signed head that is newer than the local one, which a stale read can cause.
+type AheadError struct {
+	error
+	Other ct.TreeHead
+}
+
 // VerifyPredecessor returns nil if local equals or succeeds other. Both heads must have
 // verified signatures. hashes reads the tree of local.
 func VerifyPredecessor(other, local ct.TreeHead, hashes tlog.HashReader) error {
@@ -33,7 +39,7 @@ func VerifyPredecessor(other, local ct.TreeHead, hashes tlog.HashReader) error {
 		}
 	}
 	if other.Timestamp > local.Timestamp {
-		return newError("is ahead of")
+		return &AheadError{Other: other, error: newError("is ahead of")}
 	}
 	return nil
 }

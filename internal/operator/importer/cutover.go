@@ -24,26 +24,38 @@ type Outcome struct {
 	Duration time.Duration
 }
 
-// CutOver fences the source and continues its tree in the cluster; a frozen shard
-// never extends that tree. It can be repeated after an error, and after success.
-func (m *Importer) CutOver(ctx context.Context, applyFence fence.Fence, isFrozen bool) (Outcome, error) {
+// Cutover says how to end the source.
+type Cutover struct {
+	ApplyFence fence.Fence
+	// IsFrozen keeps the shard from extending the source's tree.
+	IsFrozen bool
+	// IsPinned makes the shard serve the source's checkpoint and sign no other. It is for an
+	// ApplyFence that cannot show that the log has signed nothing later.
+	IsPinned bool
+	// FinalCheckpoint, if it has a note, is the operator's proof of how far the live log came.
+	FinalCheckpoint ct.Checkpoint
+}
+
+// CutOver fences the source and continues its tree in the cluster. It can be repeated
+// after an error, and after success.
+func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error) {
 	// All that is slow or likely to fail happens while the source can still serve.
-	unsealed, err := m.prepareCutover(ctx)
+	unsealed, err := m.prepareCutover(ctx, cutover)
 	if err != nil {
 		return Outcome{}, err
 	}
 	defer unsealed.close()
 	if unsealed != nil {
-		if err := m.checkCluster(ctx); err != nil {
+		if err := m.checkCluster(ctx, cutover.IsPinned); err != nil {
 			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
 		}
 	}
 	start := time.Now()
-	final, err := applyFence(ctx, m.Log, m.Source)
+	final, err := cutover.ApplyFence(ctx, m.Log, m.Source)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("fence the source: %w", err)
 	}
-	outcome, err := m.completeCutover(ctx, final, unsealed, isFrozen)
+	outcome, err := m.completeCutover(ctx, final, unsealed, cutover)
 	if err != nil {
 		return outcome, fmt.Errorf("%w\nThe source is fenced. Keep it so, remove the cause and run the command again", err)
 	}
@@ -56,7 +68,7 @@ func (m *Importer) CutOver(ctx context.Context, applyFence fence.Fence, isFrozen
 
 // prepareCutover copies all that the source has published. It returns nil for a
 // shard that an earlier cutover has created.
-func (m *Importer) prepareCutover(ctx context.Context) (*tail, error) {
+func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, error) {
 	err := m.reserveShard(ctx)
 	if errors.Is(err, ErrCreated) {
 		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
@@ -68,6 +80,9 @@ func (m *Importer) prepareCutover(ctx context.Context) (*tail, error) {
 		}
 		return nil, err
 	} else if err != nil {
+		return nil, err
+	}
+	if err := m.checkSourceIsCurrent(ctx, cutover); err != nil {
 		return nil, err
 	}
 	// The source grows meanwhile. Each pass is shorter, or further ones gain nothing.
@@ -100,16 +115,31 @@ func (m *Importer) prepareCutover(ctx context.Context) (*tail, error) {
 	return unsealed, nil
 }
 
+// checkSourceIsCurrent refuses what may be a stale copy of the source. Its files agree with
+// each other, so only their age or a checkpoint from elsewhere reveals it.
+func (m *Importer) checkSourceIsCurrent(ctx context.Context, cutover Cutover) error {
+	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	age := time.Since(published.Timestamp.Time())
+	if age <= fence.DefaultMinCheckpointAge || cutover.IsPinned || cutover.FinalCheckpoint.Note != nil || published.TreeHead == m.state.fencedCheckpoint.TreeHead {
+		return nil
+	}
+	return fmt.Errorf("the source's checkpoint of size %d is %v old, so the log is stopped, or the source is a stale copy, whose import would fork the log; "+
+		"if it is stopped, pass its last checkpoint from its public URL or a monitor as --final-checkpoint", published.Size, age.Round(time.Second))
+}
+
 // checkCluster runs the shard's creation as a dry run. Each attempt reads a new
 // checkpoint, because a running source may have advanced a witness meanwhile.
-func (m *Importer) checkCluster(ctx context.Context) error {
+func (m *Importer) checkCluster(ctx context.Context, isPinned bool) error {
 	var warning sync.Once
 	return retryOperation(ctx, func() error {
 		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
 		if err != nil {
 			return fmt.Errorf("source: %w", err)
 		}
-		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, false)
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, isPinned)
 		// createShard waits for an earlier cutover that is about to be committed.
 		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 			return nil
@@ -119,7 +149,7 @@ func (m *Importer) checkCluster(ctx context.Context) error {
 	})
 }
 
-func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, unsealed *tail, isFrozen bool) (Outcome, error) {
+func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, unsealed *tail, cutover Cutover) (Outcome, error) {
 	// A stale copy of the source's lock is behind this checkpoint.
 	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
 	if err != nil {
@@ -127,17 +157,20 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 	}
 	tree, err := m.openTree(ctx, final.Source, final.TreeHead)
 	if err == nil {
-		err = tree.VerifyPrefix(ctx, published.TreeHead)
+		err = errors.Join(tree.VerifyPrefix(ctx, published.TreeHead), tree.VerifyPrefix(ctx, cutover.FinalCheckpoint.TreeHead))
 	}
 	if err != nil {
 		return Outcome{}, fmt.Errorf("the source's committed state: %w", err)
 	}
 	outcome := Outcome{Final: final.TreeHead, UnpublishedCount: final.Size - published.Size}
 	if unsealed != nil {
+		if err := m.state.putFencedCheckpoint(ctx, published); err != nil {
+			return outcome, err
+		}
 		if err := m.extendTail(ctx, unsealed, tree); err != nil {
 			return outcome, fmt.Errorf("source: %w", err)
 		}
-		imported := sequencer.ImportedTree{Head: final.TreeHead, SignedNote: published.Note, IsFrozen: isFrozen}
+		imported := sequencer.ImportedTree{Head: final.TreeHead, SignedNote: published.Note, IsFrozen: cutover.IsFrozen, IsPinned: cutover.IsPinned}
 		if published.Size < m.state.checkpoint.Size {
 			imported.SignedNote = m.state.checkpoint.Note
 		}

@@ -20,6 +20,7 @@ import (
 const (
 	stateVersion  = "v1"
 	segmentPrefix = "segment/"
+	fencedKey     = "fenced"
 	statePageSize = 1000
 	lockTimeout   = 30 * time.Second
 )
@@ -28,16 +29,17 @@ const (
 // resume or share the work. The keys below /imports/LOG_ID/v1/ are:
 //
 //	checkpoint          a checkpoint that every later tree of the source must extend
+//	fenced              the last checkpoint of a source that a cutover has fenced
 //	issuer/FINGERPRINT  a certificate
 //	segment/INDEX       empty; written after the segment's issuers
 type state struct {
 	etcd   clientv3.KV
 	prefix string
 
-	mutex      sync.RWMutex
-	checkpoint ct.Checkpoint
-	issuers    map[ct.Fingerprint][]byte
-	segments   map[ct.SegmentIndex]bool
+	mutex                        sync.RWMutex
+	checkpoint, fencedCheckpoint ct.Checkpoint
+	issuers                      map[ct.Fingerprint][]byte
+	segments                     map[ct.SegmentIndex]bool
 
 	// issuerMutex orders the writes of issuers, so that lastIssuerKey is the first
 	// that a rollback of etcd would lose.
@@ -62,6 +64,8 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 			switch name := strings.TrimPrefix(end, s.prefix); {
 			case name == ct.CheckpointPath:
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
+			case name == fencedKey:
+				s.fencedCheckpoint, err = log.VerifyCheckpoint(pair.Value)
 			case strings.HasPrefix(name, ct.IssuerPathPrefix):
 				s.issuers[ct.NewIssuer(pair.Value).Fingerprint] = pair.Value
 				if pair.CreateRevision > lastIssuerRevision {
@@ -112,6 +116,10 @@ func (s *state) putValue(ctx context.Context, name string, value []byte, update 
 
 func (s *state) putCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) error {
 	return s.putValue(ctx, ct.CheckpointPath, checkpoint.Note, func() { s.checkpoint = checkpoint })
+}
+
+func (s *state) putFencedCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) error {
+	return s.putValue(ctx, fencedKey, checkpoint.Note, func() { s.fencedCheckpoint = checkpoint })
 }
 
 func (s *state) putSegment(ctx context.Context, index ct.SegmentIndex) error {

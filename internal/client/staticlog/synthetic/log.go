@@ -32,6 +32,9 @@ const (
 
 // Options determines every byte of a log.
 type Options struct {
+	// CheckpointTimestamp is by default just after that of the last entry.
+	CheckpointTimestamp ct.Timestamp
+
 	Signer *ct.Signer
 	Size   ct.TreeSize
 	// An entry whose index is a multiple of CertificateInterval is a certificate
@@ -124,7 +127,7 @@ func New(ctx context.Context, options Options) (*Log, error) {
 			return nil, err
 		}
 	}
-	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: GetTimestamp(ct.LeafIndex(l.Size))})
+	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: max(l.CheckpointTimestamp, GetTimestamp(ct.LeafIndex(l.Size)))})
 	l.objects[ct.CheckpointPath] = l.Checkpoint.Note
 	for _, issuer := range l.CA.Issuers {
 		for _, der := range issuer.Chain {

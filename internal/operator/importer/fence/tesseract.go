@@ -28,9 +28,13 @@ func NewTesseraCTFence(storageDirectory string) Fence {
 			return FinalTree{}, err
 		}
 		var final FinalTree
+		var stored ct.Checkpoint
 		// The tree state does not name its log, but the checkpoint beside it does.
 		if final.Source, err = staticlog.Open(storageDirectory); err == nil {
-			_, err = final.Source.ReadCheckpoint(ctx, log)
+			stored, err = final.Source.ReadCheckpoint(ctx, log)
+		}
+		if err == nil {
+			err = verifyCovers(stored.TreeHead, published.TreeHead) // A copy of an idle log has the same size.
 		}
 		if err == nil {
 			final.TreeHead, err = markTreeState(ctx, filepath.Join(storageDirectory, ".state"), published.TreeHead)

@@ -72,9 +72,9 @@ func enableEvidence(ctx context.Context, cluster *harness.Cluster) error {
 	return harness.WaitUntil(ctx, func() error { return checkSourcesAreCurrent(ctx, cluster) })
 }
 
-// checkSourcesAreCurrent expects a healthy lag for each shard and both sources.
+// checkSourcesAreCurrent expects a healthy lag for each shard at the witness, the mirror and its generation record.
 func checkSourcesAreCurrent(ctx context.Context, cluster *harness.Cluster) error {
-	const sourceCount, maxLagSeconds = 2, 2
+	const sourceCount, maxLagSeconds = 3, 2
 	samples := newLagSamples()
 	for _, node := range cluster.Nodes {
 		if err := samples.scrapeNode(ctx, cluster, node); err != nil {

@@ -1,0 +1,92 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/signer"
+)
+
+// isConflict reports whether a conditional write was refused. Amazon S3 answers 409 to
+// one that overlaps another, and 404 to If-Match on an absent object.
+func isConflict(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.StatusCode == http.StatusPreconditionFailed || response.StatusCode == http.StatusConflict || response.Code == minio.NoSuchKey
+}
+
+// writeIfMatch writes a mutable object only if it has the expected tag.
+func (b *Bucket) writeIfMatch(ctx context.Context, client *minio.Client, key string, expected entityTag, content []byte) (entityTag, error) {
+	options := mutableHeaders
+	if expected == "" {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(string(expected))
+	}
+	return b.putObject(ctx, client, key, content, options)
+}
+
+// selectConditionalClient returns the client whose conditional writes the service
+// honors. Until it has succeeded once, it overwrites probeKey.
+func (b *Bucket) selectConditionalClient(ctx context.Context, probeKey string) (*minio.Client, error) {
+	if err := b.probeLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer b.probeLock.Release(1)
+	var err error
+	if b.conditionalClient == nil {
+		b.conditionalClient, err = b.probeConditionalWrites(ctx, probeKey)
+	}
+	return b.conditionalClient, err
+}
+
+// probeConditionalWrites requires that the correct tag passes and wrong ones fail. Some
+// services ignore conditions, and some match a tag only without its quotes.
+func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio.Client, error) {
+	content := []byte("tilelog tests conditional writes with this object.\n")
+	tag, err := b.writeObject(ctx, key, content, mutableHeaders)
+	if err != nil {
+		return nil, err
+	}
+	client := b.client
+	if _, err = b.writeIfMatch(ctx, client, key, tag, content); isConflict(err) {
+		client = b.unquotingClient
+		_, err = b.writeIfMatch(ctx, client, key, tag, content)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the S3 service refuses If-Match with the correct tag: %w", err)
+	}
+	for _, wrongTag := range []entityTag{"", entityTag(strings.Repeat("0", 32))} {
+		if _, err := b.writeIfMatch(ctx, client, key, wrongTag, content); err == nil {
+			return nil, errors.New("the S3 service ignores If-Match or If-None-Match on PUT, so the checkpoint could move back")
+		} else if !isConflict(err) {
+			return nil, err
+		}
+	}
+	return client, nil
+}
+
+// unquotingTransport removes the quotes that minio-go always puts in If-Match. The
+// request's signature covers that header.
+type unquotingTransport struct {
+	http.RoundTripper
+	keys   *credentials.Credentials
+	region string
+}
+
+func (t unquotingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if tag := request.Header.Get("If-Match"); tag != "" {
+		keys, err := t.keys.GetWithContext(nil)
+		if err != nil {
+			return nil, errors.Join(err, request.Body.Close())
+		}
+		request = request.Clone(request.Context())
+		request.Header.Set("If-Match", strings.Trim(tag, `"`))
+		request = signer.SignV4(*request, keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken, t.region)
+	}
+	return t.RoundTripper.RoundTrip(request)
+}
