@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	cosignature "github.com/transparency-dev/formats/note"
@@ -205,34 +208,75 @@ func TestSourcesFollowAFailover(t *testing.T) {
 	}
 }
 
+// The service matches If-Match only without quotes, and verifies each request's signature.
 func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 	cluster := startEvidenceCluster(t)
 	mirror, shardURL, _ := cluster.startMirror()
-	cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
-	cluster.restartNodes(cluster.Nodes...)
-	cluster.waitUntilReady(cluster.Nodes...)
-	cluster.appendEntries(tileWidth + 10)
-	cluster.waitForCurrentTree(shardURL + "checkpoint")
-	expected := cluster.readCheckpoint(cluster.Nodes[0])
-	runOnEmptyCluster := func(arguments ...string) error {
-		cluster.killNodes(cluster.Nodes...)
-		for _, node := range cluster.Nodes {
-			require.NoError(t, disk.Wipe(node.DataDirectory))
+	var refusesTiles atomic.Bool
+	cluster.interceptMirror(&mirror, func(request *http.Request) int {
+		switch {
+		case strings.HasPrefix(request.Header.Get("If-Match"), `"`):
+			return http.StatusPreconditionFailed
+		case refusesTiles.Load() && request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/tile/"):
+			return http.StatusForbidden
+		default:
+			return http.StatusOK
 		}
-		cluster.startNodes(cluster.Nodes...)
-		cluster.waitUntilReady(cluster.Nodes...)
-		_, err := cluster.RunCommand(t.Context(), append(arguments, "--operator", cluster.GetBundles().OperatorDirectory())...)
-		return err
+	})
+	witness, _ := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
+	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{witness}, Mirror: mirror})
+	cluster.restartNodes(cluster.Nodes...)
+	chain := cluster.issueChain()
+	cluster.logChain(cluster.Nodes[0], chain)
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.appendEntries(tileWidth + 9)
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+	cluster.verifyHistory()
+
+	// The last entry reaches monitors and the generation record, but not the mirror's tiles.
+	refusesTiles.Store(true)
+	cluster.appendEntries(1)
+	cluster.waitForGenerationRecord(shardURL)
+	cluster.killNodes(cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, disk.Wipe(node.DataDirectory))
 	}
+	mirrored, err := cluster.FetchBody(t.Context(), shardURL+"checkpoint")
+	require.NoError(t, err)
+	cluster.startNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
 
 	shard := cluster.Target.Logs[0].Name
-	require.ErrorContains(t, runOnEmptyCluster("shard", "create", shard), "outside evidence has a checkpoint of size 266")
-	require.NoError(t, runOnEmptyCluster("import", "cutover", "--read-only", "--min-checkpoint-age=5s", shard, shardURL))
-	require.Equal(t, expected.RootHash, cluster.readCheckpoint(cluster.Nodes[0]).RootHash)
-	response, err := cluster.Nodes[1].SubmitChain(t.Context(), cluster.issueChain())
+	_, err = cluster.runOperator(time.Minute, "shard", "create", shard)
+	require.ErrorContains(t, err, "outside evidence has a checkpoint of size 267")
+	_, err = cluster.runOperator(3*time.Minute, "import", "cutover", "--read-only", "--min-checkpoint-age=5s", shard, "s3://"+path.Join(mirror.Bucket, mirror.Prefix, shard),
+		"--s3-endpoint", mirror.Endpoint, "--s3-region", mirror.Region, "--s3-credentials-file", mirror.CredentialsFile)
 	require.NoError(t, err)
-	require.Equal(t, http.StatusForbidden, response.StatusCode, "%v", response)
-	cluster.verifyHistory()
+
+	requireMirroredShard := func() {
+		cluster.waitUntilReady(cluster.Nodes...)
+		for _, node := range cluster.Nodes {
+			require.Contains(t, string(mirrored), cluster.readCheckpoint(node).Text)
+			require.Zero(t, cluster.logChain(node, chain))
+			require.Equal(t, http.StatusForbidden, cluster.submitUntil(node, cluster.issueChain(), time.Minute).StatusCode)
+			cluster.waitUntil(func() error {
+				_, err := cluster.FetchBody(t.Context(), node.URL+"/health")
+				return err
+			})
+		}
+	}
+	requireMirroredShard()
+	cluster.restartNodes(cluster.findSequencer(cluster.Nodes...))
+	requireMirroredShard()
+	cluster.restartNodes(cluster.Nodes...)
+	requireMirroredShard()
+	for _, command := range [][]string{{"fsck", shard}, {"status", "--wait", "30s"}} {
+		_, err = cluster.runOperator(time.Minute, command...)
+		require.NoError(t, err)
+	}
+	current, err := cluster.FetchBody(t.Context(), shardURL+"checkpoint")
+	require.NoError(t, err)
+	require.Equal(t, mirrored, current)
 }
 
 func TestSourcesFollowRollingRestartsUnderLoad(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/disk"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
@@ -229,4 +230,62 @@ func TestImportAtTreeBoundaries(t *testing.T) {
 			cluster.requireOutput(" 0 problems", "fsck")
 		})
 	}
+}
+
+// moveByFileCopy replaces each node's directory in turn by an exact file copy.
+func (cluster fixture) moveByFileCopy(nodes ...*harness.Node) {
+	for _, node := range nodes {
+		cluster.stopNodes(node)
+		cluster.restoreSnapshots(disk.Copy, cluster.takeSnapshots(node)...)
+		cluster.startNodes(node)
+		cluster.waitUntilReady(cluster.Nodes...)
+	}
+}
+
+func TestCutoverAfterRollingFileCopies(t *testing.T) {
+	cluster := startImportCluster(t)
+	source := cluster.writeTesseraCT(segmentSize+100, segmentSize+100)
+	cluster.requireOutput("tree size 65536", "import copy", source)
+	cluster.moveByFileCopy(cluster.Nodes[:2]...)
+	cluster.requireOutput("took over", "import cutover", source, "--tesseract-directory", source)
+	require.EqualValues(t, segmentSize+100, cluster.logChain(cluster.Nodes[0], cluster.issueChain()))
+}
+
+func TestCreateAfterRollingFileCopies(t *testing.T) {
+	cluster := startImportCluster(t)
+	cluster.moveByFileCopy(cluster.Nodes[:2]...)
+	cluster.requireOutput("", "shard create")
+	cluster.waitForWrites(cluster.Nodes...)
+}
+
+// Without a mirror, such copies may be backups from before an earlier cutover.
+func TestCutoverOnOnlyFileCopiesStopsBeforeTheFence(t *testing.T) {
+	cluster := startImportCluster(t)
+	cluster.moveByFileCopy(cluster.Nodes...)
+	source := cluster.writeTesseraCT(100, 100)
+	cluster.requireFailure("every member's data directory is a file copy", "import cutover", source, "--tesseract-directory", source)
+	require.NoError(t, cluster.runTesseraCT(source, 101, 101))
+
+	cluster.stopNodes(cluster.Nodes[0])
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", cluster.shard)))
+	cluster.startNodes(cluster.Nodes[0])
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.requireOutput("took over at tree size 101", "import cutover", source, "--tesseract-directory", source)
+}
+
+func TestStaleCopyOfTheSourceIsNotImported(t *testing.T) {
+	cluster := startImportCluster(t)
+	cluster.checkpointAge = 2 * time.Hour
+	smaller, idle := cluster.writeTesseraCT(90, 90), cluster.writeTesseraCT(100, 100)
+	cluster.checkpointAge = time.Hour
+	stopped := cluster.writeTesseraCT(100, 100)
+	finalFlag := "--final-checkpoint=" + filepath.Join(stopped, "checkpoint")
+
+	for _, stale := range []string{smaller, idle} {
+		cluster.requireFailure("stale copy", "import cutover", stale, "--tesseract-directory", stale)
+		cluster.requireFailure("stale copy", "import cutover", stale, "--tesseract-directory", stale, finalFlag)
+	}
+	cluster.requireFailure("older than the published checkpoint", "import cutover", stopped, "--tesseract-directory", idle, finalFlag)
+	cluster.requireNothingSigned()
+	cluster.requireOutput("took over at tree size 100", "import cutover", stopped, "--tesseract-directory", stopped, finalFlag)
 }

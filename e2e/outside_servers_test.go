@@ -1,6 +1,12 @@
 package e2e
 
 import (
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -57,4 +63,30 @@ func (cluster fixture) startMirror() (_ config.Mirror, shardURL string, _ *proce
 // configureEvidence takes effect at each node's next start.
 func (cluster fixture) configureEvidence(sources config.OutsideEvidence) {
 	require.NoError(cluster.t, cluster.EditConfigurations(func(node *config.Node) { node.OutsideEvidence = sources }))
+}
+
+// restartWithMirror is a cold start with a new mirror.
+func (cluster fixture) restartWithMirror(witnesses ...config.Witness) (shardURL string, _ *process.Process) {
+	mirror, shardURL, server := cluster.startMirror()
+	cluster.configureEvidence(config.OutsideEvidence{Witnesses: witnesses, Mirror: mirror})
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
+	return shardURL, server
+}
+
+// interceptMirror points mirror at a proxy that forwards a request only if intercept returns 200.
+func (cluster fixture) interceptMirror(mirror *config.Mirror, intercept func(*http.Request) (statusCode int)) {
+	endpoint, err := url.Parse(mirror.Endpoint)
+	require.NoError(cluster.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(endpoint)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if statusCode := intercept(request); statusCode != http.StatusOK {
+			writer.WriteHeader(statusCode)
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	cluster.t.Cleanup(server.Close)
+	mirror.Endpoint = server.URL
 }

@@ -132,7 +132,7 @@ func NewHandler(options Options) *Handler {
 	// again, and delays commits by 100 ms or more. Left to the runtime, that would be a
 	// second latency spike, seconds after the burst. See journal/stall-recovery.md.
 	h.memory.OnBurstEnd = runtime.GC
-	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProgress), options.DescribeShard
+	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProbedProgress), options.DescribeShard
 	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
 	for _, shard := range options.Shards {
 		name := shard.Signer.Name

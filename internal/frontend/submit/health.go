@@ -8,6 +8,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 // maxCommitGap exceeds an idle shard's commit period of 1 s plus a takeover.
@@ -44,6 +45,19 @@ func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) err
 		return refusal.SequencerUnavailable.Errorf("shard %s: no commit for %s", name, gap.Round(time.Second))
 	}
 	return nil
+}
+
+// checkProbedProgress also accepts a shard that commits without changing its pinned checkpoint.
+func (h *Handler) checkProbedProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
+	if h.checkProgress(name, checkpoint) == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), tiles.ProbeTimeout)
+	defer cancel()
+	if description, err := h.describeShard(ctx, name); err == nil && description.Head.IsPinned() {
+		checkpoint.Timestamp = description.GetCommitTimestamp()
+	}
+	return h.checkProgress(name, checkpoint)
 }
 
 // progress tracks when a shard's checkpoint last changed.

@@ -157,10 +157,13 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 	}
 	tree, err := m.openTree(ctx, final.Source, final.TreeHead)
 	if err == nil {
-		err = errors.Join(tree.VerifyPrefix(ctx, published.TreeHead), tree.VerifyPrefix(ctx, cutover.FinalCheckpoint.TreeHead))
+		err = tree.VerifyPrefix(ctx, published.TreeHead)
 	}
 	if err != nil {
 		return Outcome{}, fmt.Errorf("the source's committed state: %w", err)
+	}
+	if expected := cutover.FinalCheckpoint; max(final.Timestamp, published.Timestamp) < expected.Timestamp || tree.VerifyPrefix(ctx, expected.TreeHead) != nil {
+		return Outcome{}, fmt.Errorf("the source, of size %d, is a stale copy: it does not extend --final-checkpoint, of size %d and timestamp %d", final.Size, expected.Size, expected.Timestamp)
 	}
 	outcome := Outcome{Final: final.TreeHead, UnpublishedCount: final.Size - published.Size}
 	if unsealed != nil {

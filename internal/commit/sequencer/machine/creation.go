@@ -44,7 +44,12 @@ func (t *term) checkCreation(tree ct.TreeHead) error {
 		return fmt.Errorf("%w: the key has signed a later checkpoint, of size %d", ErrHalted, required.Size)
 	}
 	evidence, err := t.fetchEvidence()
-	if conflict := cmp.Or(evidence.checkCoveredBy(head), evidence.checkGeneration(head), evidence.checkDirectories(reports)); conflict != nil {
+	if conflict := evidence.checkDirectories(reports); conflict != nil && t.imported != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidImport, conflict)
+	} else if conflict != nil {
+		return fmt.Errorf("%w: %w", ErrHalted, conflict)
+	}
+	if conflict := cmp.Or(evidence.checkCoveredBy(head), evidence.checkGeneration(head)); conflict != nil {
 		return fmt.Errorf("%w: it cannot start at tree size %d: %w", ErrHalted, tree.Size, conflict)
 	}
 	if err != nil {
