@@ -21,13 +21,7 @@ func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, err
 	if start < t.base.Size() {
 		return chunk, r.fillIssuerPage(chunk, t, request.IssuerCursor)
 	}
-	end, length := start, 0
-	for entry := range t.iterateEntries(start, limit) {
-		if end, length = end+1, length+int(entry.length); length >= r.options.MaxChunkBytes {
-			break
-		}
-	}
-	entries, err := r.readEntries(t, start, end)
+	entries, err := r.readEntries(t, start, t.findPageEnd(start, limit, r.options.MaxChunkBytes))
 	if err != nil {
 		return nil, err
 	}

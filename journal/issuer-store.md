@@ -1,0 +1,66 @@
+# Issuers on disk, and copies that survive a takeover
+
+## Problem
+
+A member kept every issuer in memory, and wrote all of them into the snapshot that starts each WAL file. A file was replaced
+once it exceeded 64 MiB. With more than 64 MiB of issuers, every append therefore replaced the file, for good: 20 ordinary
+submissions made a member write 1.4 GB. Any CA with an accepted root can issue that many intermediates.
+
+Four more limits counted entries but not issuers, or nothing at all:
+
+| Limit | Effect |
+|---|---|
+| A chunk of a copy | With 100 issuers of 180 KB it exceeded the transport's 16 MiB, and an emptied member never caught up. |
+| A batch, and the sequencer's queue | By reading: the same for an append. |
+| The set of issuers that a term had sent | It grew for the length of the term. |
+| The WAL file during a copy | It was replaced only after a head, so it grew to the length of all attempts, and was read whole at the next start. |
+
+A fence also discarded the staged entries. With a tail of 146 MiB and continuous moves of the shard, an emptied member was not ready after 143 takeovers.
+
+## Options for the store
+
+Only the last was built. The costs of the others are calculated.
+
+| Option | Cost |
+|---|---|
+| A limit on the number of issuers | One CA would use it up for all. A limit per root needs policy, and a root has many customers. |
+| One file per issuer | An fsync and an inode each. One CA can cause 3,000 a second. |
+| A data file, with fingerprints and offsets in memory | About 60 bytes per issuer: 650 MB after an hour at that rate. |
+| A data file, with an index rebuilt at each start | A start reads all issuers: 720 MB in the test below. |
+| bbolt, which etcd already links | It maps real files, so the simulation could not run the member. |
+| **A data file and a series of hash tables on disk** | Chosen. Each table is 8 times the last, so nothing is ever rehashed, and a miss among 9 million issuers takes 7 reads. |
+
+A new issuer becomes durable in the WAL record of its first entry, and is appended to the data file before that WAL file is
+removed. So its bytes reach the disk twice, and never again. Writing it straight to the data file would add a second fsync to the commits
+of every CA while one of them floods.
+
+The index is derived data. A bad slot or a short file rebuilds it, so a torn write there does not make the disk stale.
+
+## Resuming a copy
+
+Each chunk states the size that its source knows to be committed. A fence keeps that prefix of the staged entries, because every later
+epoch shares it, and reports its end and the position in the source's issuers. The source is still not trusted: the head is verified
+against all of it. Keeping the whole staged tail was rejected, since one uncommitted entry at its end would void all of it.
+
+Staged entries are not replayed. The record with the head lists their extents instead, so files can be replaced during a copy.
+
+## Measurements
+
+Three nodes on a 32-core machine that other jobs were using. One run each.
+
+`go test ./e2e -run 'DistinctIssuers|CatchUpResumes' -v -wal-scale N`:
+
+| Input | N | Before | An emptied member is ready after | Peak memory of a node |
+|---|---|---|---|---|
+| 400 issuers of 180 KB | 1 | 70 MB written per append | 1.4 s | 312 MiB |
+| 4,000 of them | 10 | | 13 to 17 s | 362 MiB |
+| 53,000 issuers of 1.3 KB | 10 | 75 MB written per append | 3.9 to 4.2 s | 428 MiB |
+| A tail of 146 MiB, with continuous takeovers | 1 | Not ready after 30 s | 2.3 s; 14 takeovers; 149 MiB written | 260 MiB |
+| A tail of 1,464 MiB | 10 | | 16 s; 111 takeovers; 1,494 MiB written | 315 MiB |
+
+3,000 ordinary submissions/s for 25 s, beside a CA that sends 50 new issuers of 180 KB a second:
+
+| | Lost issuance of the ordinary submissions | Their p99 | Peak memory |
+|---|---|---|---|
+| Before | 18.7 s | 12,400 ms | 1,427 MiB |
+| After | 0 | 266 ms | 540 MiB |
