@@ -178,7 +178,7 @@ func TestSourcesFollowAFailover(t *testing.T) {
 	cluster.appendEntries(tileWidth + 10)
 	mirror, shardURL, _ := cluster.startMirror()
 	first, _ := cluster.startWitness("first.test", harness.GenerateEd25519Key)
-	second, _ := cluster.startWitness("second.test", cosignature.GenerateMLDSAKey)
+	second, _ := cluster.startWitness("second.test", cosignature.GenerateMLDSAKey, "--ml-dsa")
 	cluster.configureEvidence(config.OutsideEvidence{Witnesses: []config.Witness{first, second}, Mirror: mirror})
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.waitUntilReady(cluster.Nodes...)

@@ -48,8 +48,8 @@ func (cluster fixture) writeTemporaryFile(content string) string {
 	return file
 }
 
-func (cluster fixture) startWitness(name string, generateKey harness.WitnessKeyGenerator) (config.Witness, *process.Process) {
-	witness, server, err := cluster.StartWitness(cluster.t.Context(), name, generateKey)
+func (cluster fixture) startWitness(name string, generateKey harness.WitnessKeyGenerator, logKeyFlags ...string) (config.Witness, *process.Process) {
+	witness, server, err := cluster.StartWitness(cluster.t.Context(), name, generateKey, logKeyFlags...)
 	require.NoError(cluster.t, err)
 	return witness, server.Process()
 }

@@ -1,15 +1,20 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/evidence/witness"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 func newVerifierKeysCommand() *cobra.Command {
 	var configFile string
+	var isMLDSA bool
 	command := &cobra.Command{
 		Use:   "verifier-keys --config FILE",
 		Short: "Print each shard's public key in the form that witnesses register",
@@ -23,6 +28,9 @@ func newVerifierKeysCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if isMLDSA {
+				return printMLDSAKeys(command.OutOrStdout(), keys.Signers)
+			}
 			for _, log := range keys.Logs {
 				key, err := log.FormatVerifierKey()
 				if err != nil {
@@ -34,6 +42,21 @@ func newVerifierKeysCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "any node's configuration `file`")
+	command.Flags().BoolVar(&isMLDSA, "ml-dsa", false, "print the ML-DSA-44 keys, for witnesses that accept no RFC 6962 key")
 	_ = command.MarkFlagRequired("config")
 	return command
+}
+
+func printMLDSAKeys(output io.Writer, signers []*ct.Signer) error {
+	if len(signers) == 0 {
+		return errors.New("--ml-dsa needs the private log keys; use the configuration of a sequencer node")
+	}
+	for _, signer := range signers {
+		logSigner, err := witness.NewLogSigner(signer)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(output, logSigner.VerifierKey)
+	}
+	return nil
 }

@@ -48,6 +48,9 @@ type Mirror struct {
 	scalar string
 }
 
+// IsZero reports whether the section is absent.
+func (m Mirror) IsZero() bool { return m == Mirror{} }
+
 // mirrorFields is Mirror without its YAML methods.
 type mirrorFields Mirror
 

@@ -13,6 +13,7 @@ func TestOutsideEvidenceRoundTrip(t *testing.T) {
 		"version: 1":             {},
 		"outside_evidence: none": {IsNone: true},
 		"outside_evidence: {witnesses: [{url: u, verifier_key: k}]}": {Witnesses: []Witness{{URL: "u", VerifierKey: "k"}}},
+		"outside_evidence: {witnesses: [{url: u}], mirror: none}":    {Witnesses: []Witness{{URL: "u"}}, Mirror: Mirror{scalar: noEvidence}},
 		"outside_evidence:\n  mirror:\n    bucket: b":                {Mirror: Mirror{Bucket: "b"}},
 	} {
 		for content, pass := []byte(text), 0; pass < 2; pass++ {
@@ -31,6 +32,7 @@ func TestOutsideEvidenceRoundTrip(t *testing.T) {
 func TestOutsideEvidenceMistakes(t *testing.T) {
 	for text, expected := range map[string]string{
 		"nome":                                  `must be "none"`,
+		"{mirror: nome}":                        `mirror: must be "none"`,
 		"{mirrors: {}}":                         "unknown field",
 		"{witnesses: [{url: witness.example}]}": "witnesses[0].url",
 		"{mirror: {endpoint: 'https://s3.example/bucket'}}": "mirror.endpoint",

@@ -84,6 +84,7 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: ct}}", "cluster.yaml:5: outside_evidence.mirror.bucket:"},
 		{"none", "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: tls/key.pem}}", "has no [default] section"},
 		{"none", "{witnesses: [{url: 'https://w.example', verifier_key: w.example+1a2b3c4d+BAAA}]}", "cluster.yaml:5: outside_evidence.witnesses[0].verifier_key:"},
+		{"none", "{witnesses: [{url: 'https://w.example', verifier_key: w.example+1a2b3c4d+BAAA}]}", "outside_evidence: needs a mirror"},
 		{"url: ", "url:\u00a0", "line 2 has a no-break space"},
 		{"192.0.2.1", `"192.0.2.1:80"`, "cluster.yaml:7: nodes[0].address:"},
 		{"name: n2", "name: n1", "cluster.yaml:8: nodes[1].name:"},

@@ -3,6 +3,8 @@ package witness
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -66,4 +68,23 @@ func TestCollectorPrefersMoreCosignaturesForALimitedTime(t *testing.T) {
 		collector.addCosignature(checkpoint, step.witnessName, []byte(step.witnessName))
 		require.Equal(t, step.expected, string(collector.BuildNote()))
 	}
+}
+
+func TestLogSignatureHasTheCheckpointsTimestamp(t *testing.T) {
+	signer := tilestest.NewLog(t).Signer
+	first, firstErr := NewLogSigner(signer)
+	second, secondErr := NewLogSigner(signer)
+	plain, err := signer.SignCheckpoint(ct.TreeHead{Size: 3, Timestamp: 7999})
+	require.NoError(t, errors.Join(firstErr, secondErr, err))
+	signed, err := first.AddSignature(plain)
+	require.NoError(t, err)
+	verifier, err := cosignature.NewVerifierForCosignatureV1(second.VerifierKey)
+	require.NoError(t, err)
+	require.Contains(t, second.VerifierKey, fmt.Sprintf("+%08x+", verifier.KeyHash()))
+	opened, err := note.Open(signed.Note, note.VerifierList(verifier))
+	require.NoError(t, err)
+	signatureTime, err := cosignature.CoSigV1Timestamp(opened.Sigs[0])
+	require.NoError(t, err)
+	require.EqualValues(t, 7, signatureTime.Unix())
+	require.Equal(t, plain, signer.RemoveOtherSignatures(signed))
 }

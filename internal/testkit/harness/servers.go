@@ -79,11 +79,11 @@ func GenerateEd25519Key(name string) (privateKey, verifierKey string, err error)
 	return privateKey, verifierKey, err
 }
 
-// StartWitness registers every shard with a new witness.
-func (cluster *Cluster) StartWitness(ctx context.Context, name string, generateKey WitnessKeyGenerator) (config.Witness, *Node, error) {
+// StartWitness registers every shard with a new witness. logKeyFlags are for `tilelog verifier-keys`.
+func (cluster *Cluster) StartWitness(ctx context.Context, name string, generateKey WitnessKeyGenerator, logKeyFlags ...string) (config.Witness, *Node, error) {
 	executable, installErr := Omniwitness.Install(ctx)
 	privateKey, verifierKey, keyErr := generateKey(name)
-	logKeys, listErr := cluster.RunCommand(ctx, "verifier-keys", "--config", cluster.Nodes[0].GetConfigFile())
+	logKeys, listErr := cluster.RunCommand(ctx, append([]string{"verifier-keys", "--config", cluster.Nodes[0].GetConfigFile()}, logKeyFlags...)...)
 	logs := []byte("Logs:\n")
 	for logKey := range strings.Lines(logKeys) {
 		origin, _, _ := strings.Cut(logKey, "+")

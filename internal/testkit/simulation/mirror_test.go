@@ -2,7 +2,10 @@ package simulation
 
 import (
 	"errors"
+	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -14,7 +17,8 @@ var errMirrorDown = errors.New("the mirror is down")
 // mirror is the generation record of the first shard.
 type mirror struct {
 	machine.MirrorEvidence
-	isDown bool
+	isDown    bool
+	readCount int
 }
 
 func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback func(machine.Evidence, error)) {
@@ -25,6 +29,7 @@ func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback fu
 			callback(evidence, errMirrorDown)
 			return
 		} else if evidence.HasMirror {
+			m.readCount++
 			evidence.Mirror = new(m.MirrorEvidence)
 		}
 		callback(evidence, p.world.evidenceError)
@@ -46,4 +51,83 @@ func (p *process) ClaimGeneration(_ ct.ShardName, generation protocol.Generation
 		}
 	})
 	p.After(2*time.Millisecond, func() { callback(err) })
+}
+
+func (w *world) restartAllHosts() {
+	for _, h := range w.hosts {
+		h.restart()
+	}
+}
+
+// No fault may leave the mirror with a generation that the shard has forgotten.
+func TestColdStartSurvivesFaultAtEachStepOfItsClaim(t *testing.T) {
+	for name, injectFault := range map[string]func(w *world, sequencer *host, oldRecord []byte){
+		"sequencer restarts": func(_ *world, sequencer *host, _ []byte) { sequencer.restart() },
+		"power cut with an empty disk and a restored lock": func(w *world, sequencer *host, oldRecord []byte) {
+			sequencer.rollBack(vfs.NewCrashableMem())
+			w.restartAllHosts()
+			w.lock.value = oldRecord
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for step, wasComplete := 0, false; !wasComplete; step++ {
+				w, a, _, _ := startSchedule(t, 3)
+				oldRecord, eventCount := w.lock.value, 0
+				w.mirror = &mirror{}
+				w.restartAllHosts()
+				w.runUntil(time.Minute, func() bool { return w.mirror.readCount > 0 })
+				signed := w.checker.lastSigned
+				w.runUntil(time.Minute, func() bool {
+					eventCount++
+					return eventCount > step
+				})
+				wasComplete = w.checker.lastSigned != signed
+				w.expect(!wasComplete || w.mirror.Generation.Number == 1, "a claim before the first signature")
+				injectFault(w, a, oldRecord)
+				if w.expectRecovery(); w.violation != nil {
+					t.Fatalf("step %d", step)
+				}
+			}
+		})
+	}
+}
+
+func TestLostClaimSignsNothingAfterFailoversAndRestarts(t *testing.T) {
+	w, a, _, _ := startSchedule(t, 3)
+	w.mirror = &mirror{}
+	w.restartAllHosts()
+	w.runUntil(time.Minute, func() bool { return w.mirror.readCount > 0 })
+	w.mirror.Generation = protocol.Generation{Number: 1}
+	w.expectNoSignature()
+	a.restart()
+	w.expectNoSignature()
+	w.restartAllHosts()
+	w.expectNoSignature()
+}
+
+func TestOnlyAColdStartWaitsForTheMirror(t *testing.T) {
+	w, _, _, _ := startSchedule(t, 3)
+	w.mirror = &mirror{isDown: true}
+	w.restartAllHosts()
+	w.runFor(time.Second)
+	w.expectNoSignature()
+	w.mirror.isDown = false
+	w.expectReceipts(3)
+	w.mirror.isDown = true
+	for _, h := range w.hosts {
+		w.runFor(5 * time.Second)
+		h.restart()
+		w.expectReceipts(3)
+	}
+}
+
+func TestPinnedImportRefusesASourceBehindTheMirror(t *testing.T) {
+	s := startImport(1)
+	s.imported.IsPinned, s.imported.Head, s.chunks = true, s.checker.lastSigned, s.chunks[:3]
+	s.mirror = &mirror{MirrorEvidence: machine.MirrorEvidence{Generation: protocol.Generation{Number: 7}}}
+	s.evidence.Size, s.mirror.Complete.Size = s.imported.Head.Size+1, s.imported.Head.Size+1
+	s.expect(errors.Is(s.runCutover(s.hosts[0]), machine.ErrInvalidImport), "a refusal of a source that is behind the mirror")
+	s.expectNoSignature()
+	s.requireNoViolation(t, 0)
 }
