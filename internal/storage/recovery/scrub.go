@@ -69,15 +69,9 @@ func (r *Recovery) runScrubber(ctx context.Context) {
 				if ctx.Err() != nil {
 					return
 				}
-				r.scrubSegment(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}, limiter)
+				// The disk logs damage, and marks the segment as lost.
+				_, _ = r.options.Holder.VerifyCopy(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}, limiter)
 			}
 		}
-	}
-}
-
-func (r *Recovery) scrubSegment(ctx context.Context, id segment.ID, limiter *rate.Limiter) {
-	// The disk logs damage, and marks the segment as lost.
-	if _, err := r.options.Holder.VerifyCopy(ctx, id, limiter); errors.Is(err, segment.ErrVersion) {
-		r.options.Logger.Error("segment file was written by a newer program and is left untouched", "error", err)
 	}
 }

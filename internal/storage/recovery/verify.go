@@ -43,6 +43,9 @@ func (s *shard) verifyChecksums(ctx context.Context) {
 				s.unreadCount.Store(unread.GetCardinality())
 			}
 		}
+		if lastErr != nil && ctx.Err() == nil && s.checksumFailure.Load() == nil {
+			s.options.Logger.Error("segment file cannot be verified and is left untouched", "error", lastErr)
+		}
 		return lastErr
 	})
 }
