@@ -16,7 +16,7 @@ import (
 func newFaultsCommand(space *workspace) *cobra.Command {
 	command := &cobra.Command{Use: "faults", Args: cobra.NoArgs, Short: "Inject random faults within the fault model under load"}
 	var kinds []string
-	for _, kind := range scenario.ListKinds() {
+	for _, kind := range append(scenario.ListKinds(), scenario.ListProcedures()...) {
 		kinds = append(kinds, string(kind))
 	}
 	command.Flags().StringSliceVar(&kinds, "kinds", kinds, "fault kinds to draw from")
@@ -37,20 +37,28 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 	shardCount := flags.Int("shards", 2, "number of shards, which share the load by Zipf's law")
 	roundsPerCluster := flags.Uint("rounds-per-cluster", 50, "rounds after which the history is verified and a new cluster starts, which bounds disk use")
 	externalEtcd := flags.Bool("external-etcd", false, "use three separate etcd processes as the lock")
+	segmentCount := flags.Int("segments", 3, "sealed segments with which each shard starts")
+	verifiesStorage := flags.Bool("fsck", true, "check every copy of the segments and the index after each round")
 	sizes := load.DefaultOptions().SizeOptions
 	sizes.AddSizeFlags(flags)
 
 	runCluster := func(directory string, rounds []scenario.Round) error {
 		cluster, err := harness.Start(command.Context(), harness.Options{
 			Directory: directory, Binaries: space.binaries, NodeProgram: harness.FaultNode,
-			NodeCount: space.nodeCount, ShardCount: *shardCount, ExternalEtcd: *externalEtcd,
+			NodeCount: space.nodeCount, ShardCount: *shardCount, ExternalEtcd: *externalEtcd, SkipCreation: *segmentCount > 0,
 		})
 		if err != nil {
 			return err
 		}
 		options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: harness.RecoveryTimeout, Progress: command.OutOrStdout()}
 		options.Load.Seed, options.Load.SizeOptions = *seed, sizes
+		options.VerifiesStorage = *verifiesStorage
 		err = space.runAction(command, cluster, func(*harness.Cluster) error {
+			if *segmentCount > 0 {
+				if err := cluster.ImportSyntheticLogs(command.Context(), *segmentCount); err != nil {
+					return err
+				}
+			}
 			_, err := runScenario(command, cluster, options)
 			return err
 		})
@@ -69,7 +77,7 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 		if err != nil {
 			return err
 		}
-		programs := []harness.Program{harness.FaultNode}
+		programs := []harness.Program{harness.Tilelog, harness.FaultNode}
 		if *externalEtcd {
 			programs = append(programs, harness.Etcd)
 		}

@@ -98,7 +98,7 @@ var injectors = map[Kind]injector{
 	Stall:            newInProcessInjector(inject.Faults{Disk: inject.Stall}),
 }
 
-// ListKinds returns all kinds in alphabetical order.
+// ListKinds returns the kinds other than the procedures, in alphabetical order.
 func ListKinds() []Kind { return slices.Sorted(maps.Keys(injectors)) }
 
 func newOfflineInjector(modify func(injection) error) injector {

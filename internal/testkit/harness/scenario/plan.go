@@ -28,7 +28,9 @@ type Fault struct {
 	Seed uint64
 }
 
-func (fault Fault) isColdStart() bool { return fault.Kind == ColdStart }
+func (fault Fault) isColdStart() bool { return fault.Kind == ColdStart || fault.Kind == Recover }
+
+func (fault Fault) affectsAllNodes() bool { return fault.isColdStart() || fault.Kind == RollingRestore }
 
 // Round is a set of concurrent faults. It injects them, waits for writes on all
 // other nodes, holds, removes the causes, and waits until every node is ready.
@@ -49,8 +51,8 @@ func PlanRandomFaults(seed uint64, nodeCount, faultCount int, kinds []Kind) ([]R
 		return nil, fmt.Errorf("got %d nodes, %d faults and %d kinds, expected at least 3, 1 and 1", nodeCount, faultCount, len(kinds))
 	}
 	for _, kind := range kinds {
-		if injectors[kind] == nil {
-			return nil, fmt.Errorf("unknown fault kind %q, expected one of %v", kind, ListKinds())
+		if findInjector(kind) == nil {
+			return nil, fmt.Errorf("unknown fault kind %q, expected one of %v", kind, append(ListKinds(), ListProcedures()...))
 		}
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -64,7 +66,7 @@ func PlanRandomFaults(seed uint64, nodeCount, faultCount int, kinds []Kind) ([]R
 			}
 			round.Faults = append(round.Faults, fault)
 		}
-		if index := slices.IndexFunc(round.Faults, Fault.isColdStart); index >= 0 {
+		if index := slices.IndexFunc(round.Faults, Fault.affectsAllNodes); index >= 0 {
 			round.Faults = round.Faults[index : index+1] // It uses the whole fault tolerance.
 		} else if random.IntN(longHoldOdds) == 0 {
 			round.Hold = longHold

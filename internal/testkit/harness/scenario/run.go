@@ -31,6 +31,8 @@ type Options struct {
 	// MoveToLockLeader precedes each round with a planned move of the shard to
 	// the lock leader, unless it is already there.
 	MoveToLockLeader bool
+	// VerifiesStorage runs fsck after each round.
+	VerifiesStorage bool
 	// Progress receives one line per round.
 	Progress io.Writer
 }
@@ -39,6 +41,8 @@ type runner struct {
 	cluster   *harness.Cluster
 	snapshots map[*harness.Node]*disk.Snapshot // the latest of each node
 	retries   load.RetryTracker
+	// finalRepairs run after the current round's other repairs.
+	finalRepairs []func() error
 }
 
 // Run executes the rounds under load and verifies the history. If only the
@@ -71,7 +75,11 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 			}
 		}
 		event := &Event{Start: time.Now()}
-		if err := run.runRound(ctx, round, event); err != nil {
+		err := run.runRound(ctx, round, event)
+		if err == nil && options.VerifiesStorage {
+			err = cluster.VerifyStorage(ctx)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("round %d (%v): %w", index+1, event, err)
 		}
 		fmt.Fprintf(options.Progress, "round %d/%d: %v: writes after %.2f s, ready %.2f s after the repair\n",
@@ -123,8 +131,9 @@ func (run *runner) runRound(ctx context.Context, round Round, event *Event) erro
 		return err
 	}
 	var repairs []func() error
+	run.finalRepairs = nil
 	for index, fault := range round.Faults {
-		repair, err := injectors[fault.Kind](ctx, injection{run, event, event.Targets[index], rand.New(rand.NewPCG(fault.Seed, 0))})
+		repair, err := findInjector(fault.Kind)(ctx, injection{run, event, event.Targets[index], rand.New(rand.NewPCG(fault.Seed, 0))})
 		if err != nil {
 			return fmt.Errorf("inject %s: %w", fault.Kind, err)
 		}
@@ -138,7 +147,7 @@ func (run *runner) runRound(ctx context.Context, round Round, event *Event) erro
 	if err := sleepUntil(ctx, time.Now().Add(round.Hold)); err != nil {
 		return err
 	}
-	for _, repair := range repairs {
+	for _, repair := range append(repairs, run.finalRepairs...) {
 		if err := repair(); err != nil {
 			return fmt.Errorf("repair: %w", err)
 		}

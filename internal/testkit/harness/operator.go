@@ -1,0 +1,79 @@
+package harness
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"navarretrust.example/tilelog/internal/client/staticlog/synthetic"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// RunOperatorCommand is RunCommand with the cluster's operator directory, for at most RecoveryTimeout.
+func (cluster *Cluster) RunOperatorCommand(ctx context.Context, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, RecoveryTimeout)
+	defer cancel()
+	return cluster.runAsOperator(ctx, arguments...)
+}
+
+func (cluster *Cluster) runAsOperator(ctx context.Context, arguments ...string) (string, error) {
+	return cluster.RunCommand(ctx, append(arguments, "--operator", cluster.GetBundles().OperatorDirectory())...)
+}
+
+// ImportSyntheticLogs creates each shard of a cluster with Options.SkipCreation by importing segmentCount sealed segments.
+func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount int) error {
+	const certificateInterval = 512
+	node, err := config.Load(cluster.Nodes[0].GetConfigFile())
+	if err != nil {
+		return err
+	}
+	keys, err := node.LoadKeys()
+	if err != nil {
+		return err
+	}
+	sources := filepath.Join(cluster.Directory, "sources")
+	defer os.RemoveAll(sources)
+	for index, log := range cluster.Target.Logs {
+		source, err := synthetic.New(ctx, synthetic.Options{
+			Signer: keys.Signers[index], Size: ct.TreeSize(segmentCount * ct.SegmentSize), CheckpointTimestamp: ct.NewTimestamp(time.Now()),
+			CertificateInterval: certificateInterval, CA: cluster.authority, NotAfter: log.NotAfterLimit.Add(-time.Hour),
+		})
+		if err != nil {
+			return err
+		}
+		directory := filepath.Join(sources, log.Name)
+		if err := writeTesseraCTDirectory(ctx, source, directory); err != nil {
+			return err
+		}
+		if _, err := cluster.runAsOperator(ctx, "import", "cutover", log.Name, directory, "--tesseract-directory", directory); err != nil {
+			return err
+		}
+	}
+	return WaitUntilReady(ctx, cluster.Nodes...)
+}
+
+func writeTesseraCTDirectory(ctx context.Context, source *synthetic.Log, directory string) error {
+	state, err := json.Marshal(struct {
+		Size ct.TreeSize `json:"size"`
+		Root []byte      `json:"root"`
+	}{source.Size, source.Checkpoint.Root[:]})
+	err = errors.Join(err, source.WriteDirectory(ctx, directory), os.Mkdir(filepath.Join(directory, ".state"), 0o700))
+	for name, content := range map[string][]byte{"treeState": state, "treeState.lock": nil, "publish.lock": nil} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, ".state", name), content, 0o600))
+	}
+	return err
+}
+
+// VerifyStorage runs fsck on each shard, which checks every copy of the segments, the tail and the index.
+func (cluster *Cluster) VerifyStorage(ctx context.Context) error {
+	for _, log := range cluster.Target.Logs {
+		if _, err := cluster.runAsOperator(ctx, "fsck", log.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
