@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,4 +92,27 @@ func TestMachineLostDuringColdStartNeedsRecover(t *testing.T) {
 	require.NoError(t, disk.Wipe(lost.DataDirectory))
 	cluster.startNodes(lost)
 	cluster.requireRecovery()
+}
+
+func TestReadyWhileTheLockHasNoRecord(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{ExternalEtcd: true})
+	cluster.appendEntries(20)
+	cluster.killNodes(cluster.EtcdMembers...)
+	for _, member := range cluster.EtcdMembers {
+		require.NoError(t, disk.Wipe(member.DataDirectory))
+	}
+	cluster.startNodes(cluster.EtcdMembers...)
+	time.Sleep(5 * time.Second)
+	node := cluster.Nodes[0]
+	cluster.killNodes(node)
+	require.NoError(t, disk.Wipe(node.DataDirectory))
+	cluster.startNodes(node)
+	output, err := cluster.runOperator(20*time.Second, "node", "wait", node.Name)
+	require.Error(t, err, "the empty member is ready")
+	require.Contains(t, output, "tilelog recover")
+
+	_, err = cluster.runRecover()
+	require.NoError(t, err)
+	cluster.waitUntilReady(node)
+	require.GreaterOrEqual(t, cluster.logChain(node, cluster.issueChain()), int64(20))
 }

@@ -29,8 +29,11 @@ func TestOneFastClockDuringRecover(t *testing.T) {
 			cluster.waitForWriteSet(n1, "n1", "n2")
 			_, timestamp := parseReceipt(cluster.submitUntil(n2, cluster.issueChain(), 20*time.Second))
 			require.WithinDuration(t, time.Now(), timestamp, time.Minute)
-			cluster.killNodes(n2)
 			cluster.startNodes(n3)
+			cluster.waitUntilReady(cluster.Nodes...)
+			// After a cold start, neither the fast clock nor the right one has an agreed time.
+			cluster.killNodes(cluster.Nodes...)
+			cluster.startNodes(n1, n3)
 			_, err := cluster.runOperator(time.Minute, "recover")
 			require.NoError(t, err)
 			require.NoError(t, n1.SetFaults(inject.Faults{}))

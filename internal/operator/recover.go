@@ -53,6 +53,9 @@ func (c *Connection) WriteEvidence(ctx context.Context, output io.Writer, log *c
 		if head := reports.Get(member).Head; head.Exists() {
 			line += ": " + describeHead(head)
 		}
+		if head := reports.Get(member).CommittedHead; head.Exists() {
+			line += fmt.Sprintf("; it knows that %s committed %d entries", joinNames(head.Membership.Members()), head.Size)
+		}
 		lines = append(lines, line)
 	}
 	fmt.Fprintf(output, "Evidence for shard %s:%s\n", log.Name, formatList(lines))

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ type Report struct {
 	Promised Epoch
 	// Head describes the accepted tail, all of which the member holds.
 	Head Head
+	// CommittedHead, if it exists, is a later head that the lock once held. The member lacks its entries.
+	CommittedHead Head
 	// Recovered means that the member accepted a head in this boot.
 	Recovered bool
 	// Suspect means that its directory was copied or damaged since it last recovered.
@@ -41,18 +44,22 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		return Report{}, fmt.Errorf("response from %s lacks report %d", member, index)
 	}
 	message := response.Reports[index]
-	head, err := ParseHead(message.Head)
-	if err != nil {
+	head, headErr := ParseHead(message.Head)
+	committedHead, committedErr := ParseHead(message.CommittedHead)
+	if err := cmp.Or(headErr, committedErr); err != nil {
 		return Report{}, fmt.Errorf("report from %s: %w", member, err)
 	}
 	return Report{
-		Member: member, BootID: BootID(response.BootId), Promised: ParseEpoch(message.Promised), Head: head,
+		Member: member, BootID: BootID(response.BootId), Promised: ParseEpoch(message.Promised), Head: head, CommittedHead: committedHead,
 		Recovered: message.Recovered, Suspect: message.Suspect, Readable: message.Readable,
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
 		ComplaintCount: int(message.ComplaintCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
 		ProposedSettings: parseSettings(message.ProposedSettings),
 	}, nil
 }
+
+// GetLatestHead returns the later of Head and CommittedHead.
+func (r Report) GetLatestHead() Head { return Reports{r}.FindLatestHead(Head{}) }
 
 // ParseCheckpoint converts from the wire form, without verification.
 func ParseCheckpoint(message *protocolpb.Checkpoint) ct.Checkpoint {
@@ -107,9 +114,24 @@ func (r Reports) IsRolledBack(member topology.NodeName) bool {
 // FindLatestHead returns the latest among known and the reported heads. Its
 // membership defines the quorum that the reports must form.
 func (r Reports) FindLatestHead(known Head) Head {
+	return r.FindLatestTail(r.FindLatestCommittedHead(known))
+}
+
+// FindLatestTail returns the latest among known and each report's Head.
+func (r Reports) FindLatestTail(known Head) Head {
 	for i := range r {
 		if r[i].Head.IsAfter(known) {
 			known = r[i].Head
+		}
+	}
+	return known
+}
+
+// FindLatestCommittedHead returns the latest among known and each report's CommittedHead.
+func (r Reports) FindLatestCommittedHead(known Head) Head {
+	for i := range r {
+		if r[i].CommittedHead.IsAfter(known) {
+			known = r[i].CommittedHead
 		}
 	}
 	return known

@@ -104,6 +104,8 @@ func (r *Replica) writeSnapshot(next *tail, copyStart ct.TreeSize) error {
 		Promised: current.promised.Encode(),
 		Chunk:    &protocolpb.Chunk{Base: next.encodeBase(), Start: uint64(next.base.Size())},
 		Head:     current.head.Encoded,
+
+		CommittedHead: current.encodeCommittedHead(),
 	}, entries, r.wal.StartFile)
 	if err != nil {
 		return err

@@ -95,7 +95,7 @@ func (r *Replica) openIssuers(snapshot *protocolpb.Snapshot) (err error) {
 
 // checkIdentity refuses another log's WAL. One without a head belongs to no log yet.
 func (r *Replica) checkIdentity(snapshot *protocolpb.Snapshot) error {
-	if !r.state.head.Exists() || bytes.Equal(snapshot.GetLogId(), r.log.ID[:]) && snapshot.GetOrigin() == r.log.Origin {
+	if !r.state.head.Exists() && !r.state.committedHead.Exists() || bytes.Equal(snapshot.GetLogId(), r.log.ID[:]) && snapshot.GetOrigin() == r.log.Origin {
 		return nil
 	}
 	return fmt.Errorf("WAL belongs to log ID %x with origin %q, but shard %s is configured with log ID %x and origin %q",
@@ -106,6 +106,12 @@ func (r *Replica) checkIdentity(snapshot *protocolpb.Snapshot) error {
 func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) error {
 	if record.Promised != nil {
 		r.state.promised = protocol.ParseEpoch(record.Promised)
+	}
+	if record.CommittedHead != nil {
+		var err error
+		if r.state.committedHead, err = protocol.ParseHead(record.CommittedHead); err != nil {
+			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+		}
 	}
 	added, err := r.selectNewIssuers(slices.Concat(record.Issuers, record.Chunk.GetIssuers()))
 	if r.issuers.Add(added.issuers); err != nil || record.Chunk == nil {

@@ -61,6 +61,8 @@ type state struct {
 	head     protocol.Head
 	tail     *tail
 	suspect  bool
+	// committedHead is the argument of StoreCommittedHead.
+	committedHead protocol.Head
 
 	// The remaining fields start from zero in every boot, because any restart may
 	// have been a rollback.
@@ -228,7 +230,7 @@ func (s *state) encodeProgress(now time.Time) *protocolpb.Report {
 	}
 	return &protocolpb.Report{
 		Promised: s.promised.Encode(), Head: s.head.Encoded, Recovered: s.recovered, Suspect: s.suspect,
-		CommittedSize: uint64(s.getCommittedSize()), HeartbeatAgeNanoseconds: int64(heartbeatAge),
+		CommittedSize: uint64(s.getCommittedSize()), HeartbeatAgeNanoseconds: int64(heartbeatAge), CommittedHead: s.encodeCommittedHead(),
 	}
 }
 

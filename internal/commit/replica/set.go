@@ -132,7 +132,10 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		return nil
 	}
 	replica := s.Get(ct.ShardName(request.Shard))
-	if replica == nil {
+	if replica == nil && request.GetQuery() != nil {
+		response.Reports = []*protocolpb.Report{{}} // The first node to be configured with a shard asks whether it exists.
+		return nil
+	} else if replica == nil {
 		return fmt.Errorf("shard %q is not configured on node %s", request.Shard, s.options.Name)
 	}
 	addReport := func(encode func(*state, time.Time) *protocolpb.Report) *state {

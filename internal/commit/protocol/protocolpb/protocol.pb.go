@@ -1611,6 +1611,7 @@ type Report struct {
 	Bindings                []*Binding             `protobuf:"bytes,8,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	Checkpoint              *Checkpoint            `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	ComplaintCount          uint32                 `protobuf:"varint,10,opt,name=complaint_count,json=complaintCount,proto3" json:"complaint_count,omitempty"`
+	CommittedHead           []byte                 `protobuf:"bytes,11,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	// For poll: the settings in the member's configuration file.
 	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1715,6 +1716,13 @@ func (x *Report) GetComplaintCount() uint32 {
 		return x.ComplaintCount
 	}
 	return 0
+}
+
+func (x *Report) GetCommittedHead() []byte {
+	if x != nil {
+		return x.CommittedHead
+	}
+	return nil
 }
 
 func (x *Report) GetProposedSettings() *Settings {
@@ -1912,7 +1920,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x12\x17\n" +
-	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xfb\x03\n" +
+	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xa2\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -1926,7 +1934,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"checkpoint\x18\t \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\n" +
 	"checkpoint\x12'\n" +
 	"\x0fcomplaint_count\x18\n" +
-	" \x01(\rR\x0ecomplaintCount\x12J\n" +
+	" \x01(\rR\x0ecomplaintCount\x12%\n" +
+	"\x0ecommitted_head\x18\v \x01(\fR\rcommittedHead\x12J\n" +
 	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x11\n" +

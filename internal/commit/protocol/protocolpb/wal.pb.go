@@ -36,7 +36,9 @@ type WALRecord struct {
 	// Entries in earlier records, which precede those of this record in its chunk.
 	Extents []*Extent `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Certificates that the member did not have.
-	Issuers       [][]byte `protobuf:"bytes,7,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	Issuers [][]byte `protobuf:"bytes,7,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	// The head of a lock record, which a node outside the write set stores without its entries.
+	CommittedHead []byte `protobuf:"bytes,8,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *WALRecord) GetExtents() []*Extent {
 func (x *WALRecord) GetIssuers() [][]byte {
 	if x != nil {
 		return x.Issuers
+	}
+	return nil
+}
+
+func (x *WALRecord) GetCommittedHead() []byte {
+	if x != nil {
+		return x.CommittedHead
 	}
 	return nil
 }
@@ -278,7 +287,7 @@ var File_internal_commit_protocol_protocolpb_wal_proto protoreflect.FileDescript
 
 const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\n" +
-	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xbc\x02\n" +
+	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xe3\x02\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -286,7 +295,8 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\fR\x04head\x129\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x1d.tilelog.protocol.v1.SnapshotR\bsnapshot\x125\n" +
 	"\aextents\x18\x06 \x03(\v2\x1b.tilelog.protocol.v1.ExtentR\aextents\x12\x18\n" +
-	"\aissuers\x18\a \x03(\fR\aissuers\"L\n" +
+	"\aissuers\x18\a \x03(\fR\aissuers\x12%\n" +
+	"\x0ecommitted_head\x18\b \x01(\fR\rcommittedHead\"L\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +

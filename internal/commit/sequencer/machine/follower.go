@@ -152,7 +152,11 @@ func (t *term) sendFence(f *follower, callback func(protocol.Report, error)) {
 			t.logger.Error("a member reports a tail that no sequencer wrote", "member", f.name, "tree_size", report.Head.Size)
 			report = protocol.Report{Member: f.name, BootID: f.bootID, Suspect: true}
 		}
-		t.observe(report.Promised, report.Head)
+		if report.CommittedHead.Exists() && !report.CommittedHead.IsAuthentic(t.signer) {
+			t.logger.Error("a member reports a committed head that no sequencer wrote", "member", f.name, "tree_size", report.CommittedHead.Size)
+			report.CommittedHead, report.Suspect = protocol.Head{}, true
+		}
+		t.observe(report.Promised, report.GetLatestHead())
 		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, t.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
 			f.stagedSize, f.issuerCursor = ct.TreeSize(response.CopyProgress.GetStagedSize()), response.CopyProgress.GetIssuerCursor()

@@ -14,9 +14,10 @@ import (
 // fault model every check passes; none can make a takeover skip a step.
 func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head) error {
 	// While the lock holds the genesis head, nothing was ever committed.
-	isNew := t.record.Head.Epoch.Counter == 0 && (adopted.Size == 0 || !t.record.Head.IsCreated() && adopted.CommittedSize == 0)
-	if stored := reports.FindLatestHead(protocol.Head{}); !isNew && (t.record.Head.IsAfter(stored) || !stored.Covers(t.record.Head.TreeHead)) {
-		return newRollbackError(reports, adopted, fmt.Sprintf("no member's tail extends the lock's tree of size %d", t.record.Head.Size))
+	committed := reports.FindLatestCommittedHead(t.record.Head)
+	isNew := committed.Epoch.Counter == 0 && (adopted.Size == 0 || !committed.IsCreated() && adopted.CommittedSize == 0)
+	if stored := reports.FindLatestTail(protocol.Head{}); !isNew && (committed.IsAfter(stored) || !stored.Covers(committed.TreeHead)) {
+		return newRollbackError(reports, adopted, fmt.Sprintf("no member's tail extends the lock's tree of size %d", committed.Size))
 	}
 	for _, report := range reports {
 		if report.Checkpoint.Note == nil || adopted.Covers(report.Checkpoint.TreeHead) {
@@ -45,6 +46,10 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return newRollbackError(reports, adopted, "a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")
+	}
+	// Only a majority may commit, also for an operator: the absent members would not know of a successor.
+	if !adopted.Membership.HasMajority(reports.Contains) {
+		return fmt.Errorf("%w: %w", ErrHalted, newQuorumError(adopted.Membership, reports.Contains))
 	}
 	return t.checkOutsideEvidence(reports, adopted)
 }

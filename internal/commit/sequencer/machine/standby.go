@@ -161,8 +161,12 @@ func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
 }
 
 func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {
+	advice := "run `tilelog recover`"
+	if !membership.HasMajority(hasAnswered) {
+		advice = "start a node with its name and an empty data directory"
+	}
 	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
-		"if one is lost for good, run `tilelog recover`", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members())
+		"if one is lost for good, %s", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members(), advice)
 }
 
 // recordFailure delays the next takeover after t has failed. A fence counts as a

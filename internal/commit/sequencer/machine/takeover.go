@@ -86,6 +86,7 @@ func (t *term) readRecord() error {
 	case t.cause == CauseCreation:
 		return t.resumeImport()
 	case t.cause == CauseOperatorRecovery:
+		t.probeStorageNodes() // Any node may know of a successor that the absent members could name.
 	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
 		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
 	case t.record.Epoch.Counter < knownEpoch.Counter, t.record.Head.Size < committedSize:
@@ -270,12 +271,6 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
 	}
 	t.adopted, t.head, t.lifecycle = adopted, adopted, adopted.Lifecycle
-	if !adopted.Membership.HasMajority(reports.Contains) {
-		// Only in an operator's recovery. The fenced members intersect every old
-		// majority, so they alone can become the write set.
-		fenced := slices.DeleteFunc(adopted.Membership.Members(), func(member topology.NodeName) bool { return !reports.Contains(member) })
-		t.head.Membership = protocol.Membership{Current: fenced}
-	}
 	if adopted.TreeHead == t.inheritedHead {
 		t.window = t.inheritedWindow
 	}
