@@ -415,18 +415,6 @@ func TestRecoverAfterMemberIsLostDuringColdStart(t *testing.T) {
 	}
 }
 
-func TestRecoverFromOneOfTwoMembers(t *testing.T) {
-	w, a, b, c := startSchedule(t, 3)
-	c.crash()
-	w.runFor(time.Minute)
-	b.crash()
-	w.expectNoSignature()
-	w.expect(a.runRecover(nil) == nil, "recover to succeed")
-	w.expect(!w.obtainReceipts(1, time.Second), "no receipt for a single copy")
-	c.start()
-	w.expectRecovery()
-}
-
 func TestFrozenShardStaysFrozenAcrossTakeover(t *testing.T) {
 	w, a, _, _ := startSchedule(t, 3)
 	w.expect(w.runCommand(func(done func(error)) { a.process.machine.Freeze(shardName, done) }) == nil, "freeze to succeed")

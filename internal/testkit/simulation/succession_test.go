@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func (w *world) getLockRecord() protocol.LockRecord {
+	return testutil.Must(protocol.ParseLockRecord(w.lock.value))
+}
+
+func (w *world) expectWriteSet(members ...topology.NodeName) {
+	w.expect(w.repeatUntil(time.Minute, func() bool {
+		membership := w.getLockRecord().Head.Membership
+		return membership.Next == nil && slices.Equal(membership.Current, members)
+	}, func() {}), "another write set")
+}
+
+func TestRecoverGivesPairNoSuccessorWithoutBothMembers(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	c.crash()
+	w.expectWriteSet("A", "B")
+	w.expectReceipts(1)
+	b.crash()
+	c.start()
+	w.expectNoSignature()
+	w.expect(errors.Is(a.runRecover(nil), machine.ErrHalted), "recover to refuse")
+	w.expectNoSignature()
+	b.rollBack(vfs.NewCrashableMem())
+	w.expectRecovery()
+}
+
+// Earlier releases' recover stored such a write set.
+func TestStoredWriteSetOfOneMemberGrows(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	b.crash()
+	c.crash()
+	head := a.getReplica().Head()
+	head.Membership, head.AcceptedTimestamps, head.Timestamp = protocol.Membership{Current: protocol.WriteSet{"A"}}, nil, head.Timestamp+1
+	head = head.Authenticate(getSigner())
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: head.Epoch.Encode(), Chunk: &protocolpb.Chunk{Start: uint64(head.Size)}, Head: head.Encoded}}
+	bootID := testutil.Must(a.process.replicas.Handle(&protocolpb.Request{Shard: string(shardName), Operation: &protocolpb.Request_Query{}})).BootId
+	testutil.Must(a.process.replicas.Handle(&protocolpb.Request{Shard: string(shardName), BootId: bootID, Operation: operation}))
+	w.lock.value = protocol.NewLockRecord(getSigner(), head.Epoch, head).Encoded
+	a.restart()
+	w.expect(!w.obtainReceipts(1, 5*time.Second) && a.getStatus().IsServing, "a sequencer, but no receipt for a single copy")
+	c.start()
+	w.expectRecovery()
+}
