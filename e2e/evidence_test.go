@@ -173,6 +173,33 @@ func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {
 	cluster.requireRecovery()
 }
 
+// This is the runbook's procedure. A witness that is current does not replace the mirror.
+func TestPowerCutWhileTheMirrorIsDown(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	witness, _ := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
+	shardURL, mirrorServer := cluster.restartWithMirror(witness)
+	original, err := config.Load(cluster.Nodes[0].GetConfigFile())
+	require.NoError(t, err)
+	require.NoError(t, mirrorServer.Pause())
+	cluster.appendEntries(10)
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.requireNoSignatures("waiting for the mirror")
+
+	cluster.configureEvidence(config.OutsideEvidence{Witnesses: original.OutsideEvidence.Witnesses})
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitForWrites(cluster.Nodes...)
+
+	require.NoError(t, mirrorServer.Resume())
+	cluster.configureEvidence(original.OutsideEvidence)
+	for _, node := range cluster.Nodes {
+		cluster.waitUntilReady(cluster.Nodes...)
+		cluster.restartNodes(node)
+	}
+	cluster.waitForCurrentTree(shardURL + "checkpoint")
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.requireRecovery()
+}
+
 func TestSourcesFollowAFailover(t *testing.T) {
 	cluster := startEvidenceCluster(t)
 	cluster.appendEntries(tileWidth + 10)

@@ -101,3 +101,5 @@ A conflict found while publishing was first reported only as lag, and signing co
 Halting only the sequencer would let each standby sign in turn, so the halt is sent to all of them. It is not stored: the
 mirror keeps the proof, and a stored flag would be subject to the same rollbacks. That was wrong, because a restarted
 node signs before it reads the mirror: see the [review of the caveats](caveats-review.md).
+
+The rules for several sources, for a newer checkpoint and for rebuilding were later replaced: see [Generations](generations.md).
