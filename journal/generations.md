@@ -59,7 +59,17 @@ during an outage of the mirror; the runbook has the procedure.
 
 ## Measurements
 
-@@MEASURE@@
+Three nodes and eight shards on a shared 32-core machine with a load average of 30 to 60. The mirror is versitygw behind a proxy that adds
+50 ms to each request. The cells are the seconds from launch to the first shard's receipt, in alternating runs.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+|---|---|---|---|---|---|---|---|
+| No evidence | 1.15 | 1.49 | 1.42 | 2.13 | 1.26 | 1.71 | 1.53 |
+| Mirror | 1.37 | 1.53 | 1.89 | 2.16 | 1.91 | 2.03 | 1.82 |
+
+A cold start needs three consecutive requests. The probe's four run while the lock elects its leader.
+
+After a restore with memory, four clients got 4 receipts for the forked tree before the halt, with correct and with restored clocks (one run each).
 
 ## The rebuilt shard
 
