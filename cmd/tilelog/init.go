@@ -16,17 +16,22 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the cluster CA, the log keys and one bundle per node",
 		Long: `Write the cluster CA, the log keys, an operator directory and one bundle per node,
 beside CLUSTER_FILE. Run it again after each change to the file: it keeps existing
-keys, and renews certificates that expire within a year.`,
+keys, and renews certificates that expire within a year. "tilelog apply" also
+installs the bundles.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.ClusterFile, options.Output = arguments[0], command.OutOrStdout()
 			return setup.Initialize(options)
 		},
 	}
+	addInitFlags(command, &options)
+	return command
+}
+
+func addInitFlags(command *cobra.Command, options *setup.Options) {
 	command.Flags().BoolVar(&options.RotateCertificates, "rotate-certificates", false, "replace the key and certificate of every node and operator")
 	command.Flags().StringVar((*string)(&options.RotateAuthority), "rotate-ca", "", "take the next `step` in replacing the cluster CA: prepare, switch or finish")
 	command.Flags().StringSliceVar(&options.ConfirmedShards, "confirm", nil, "apply a change to this `shard` that is otherwise refused as harmful")
-	return command
 }
 
 func newConfigCommand() *cobra.Command {

@@ -22,6 +22,8 @@ func newRootCommand() *cobra.Command {
 		newServeCommand(),
 		newDevCommand(),
 		newInitCommand(),
+		newApplyCommand(),
+		newBundleCommand(),
 		newConfigCommand(),
 		newStatusCommand(),
 		newShardCommand(),

@@ -16,8 +16,8 @@ func newNodeCommand() *cobra.Command {
 		newNodeProcedure((*operator.Connection).AddNode, "is in service", &cobra.Command{
 			Use:   "add NAME",
 			Short: "Put a new or drained node into service",
-			Long: `Put a new or drained node into service. List a new node in the cluster file, run
-"tilelog init", and start the node with its bundle. This command waits until the
+			Long: `Put a new or drained node into service. List a new node in the cluster file, and
+run "tilelog apply". This command waits until the
 node has joined, checks its configuration, and waits for full redundancy.`,
 		}),
 		newNodeProcedure((*operator.Connection).DrainNode, "is drained and can be stopped", &cobra.Command{
@@ -27,7 +27,7 @@ node has joined, checks its configuration, and waits for full redundancy.`,
 they can take over all of its roles. The drain continues if this command is
 interrupted; "tilelog node add" reverses it.`,
 		}),
-		newNodeProcedure((*operator.Connection).RemoveNode, "is removed. Delete it from the cluster file, run `tilelog init` and install the bundles", &cobra.Command{
+		newNodeProcedure((*operator.Connection).RemoveNode, "is removed. Delete it from the cluster file and run `tilelog apply`", &cobra.Command{
 			Use:   "remove NAME",
 			Short: "Drop a stopped or dead node from the cluster",
 			Long: `Drop a stopped or dead node from the cluster. It is refused if the lock or a write

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -102,8 +101,7 @@ func newShardRetireCommand() *cobra.Command {
 		Use:   "retire SHARD --confirm SHARD",
 		Short: "Free a frozen shard's storage, and keep a tombstone for its log ID",
 		Long: `Retire a frozen shard. The first run records the tombstone. Then set "retired: true"
-in the cluster file, run "tilelog init" and restart the nodes with their new
-bundles. The second run deletes the shard's storage.`,
+in the cluster file and run "tilelog apply". The second run deletes the shard's storage.`,
 	}, "every entry of the shard will be deleted")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		outcome, err := advanceRetirement(command, connection, ct.ShardName(arguments[0]))
@@ -125,13 +123,14 @@ func advanceRetirement(command *cobra.Command, connection *operator.Connection, 
 	if err != nil {
 		return "", err
 	}
-	if err := connection.RetireShard(command.Context(), command.ErrOrStderr(), log); err != nil {
+	retirement, err := connection.RetireShard(command.Context(), command.ErrOrStderr(), log)
+	if err != nil {
 		return "", err
 	}
 	// The operator directory may be read-only.
-	if err := durable.WritePrivateFile(filepath.Join(getOperatorDirectory(command), config.RetirementFile(name)), nil); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "`tilelog init` will need `--confirm %s`: %v\n", name, err)
+	if err := retirement.Save(filepath.Join(getOperatorDirectory(command), config.RetirementFile(name))); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "`tilelog apply` will need `--confirm %s`: %v\n", name, err)
 	}
-	return "is retired. To free its storage, set `retired: true` in the cluster file, run `tilelog init`,\n" +
-		"restart the nodes with their new bundles, and repeat this command", nil
+	return "is retired. To free its storage, add `retired: true` to it in the cluster file,\n" +
+		"run `tilelog apply`, and repeat this command", nil
 }

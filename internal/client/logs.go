@@ -24,7 +24,7 @@ import (
 
 const maxListedLogs = 256
 
-// Log is one shard at one address. Its name is the last element of its origin.
+// Log is one shard at one address. Its name is the one in its metadata, or the last element of its origin.
 type Log struct {
 	*ct.Log
 	// Interval is zero for a log that accepts any NotAfter.
@@ -88,9 +88,12 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	if list.Logs == nil {
 		errs = append(errs, catalog.addLog(content, nodeURL))
 	}
-	for _, logURL := range list.Logs {
-		if nodeURL != "" {
-			logURL = joinURL(nodeURL, path.Join(path.Base(path.Dir(logURL)), metadata.LogPath))
+	for i, logURL := range list.Logs {
+		if name := path.Base(path.Dir(logURL)); nodeURL != "" {
+			if i < len(list.ShardNames) {
+				name = list.ShardNames[i]
+			}
+			logURL = joinURL(nodeURL, path.Join(url.PathEscape(name), metadata.LogPath))
 		}
 		if content, err := sendRequest(ctx, http.MethodGet, logURL, nil); err != nil {
 			errs = append(errs, err)
@@ -147,7 +150,11 @@ func (c *Catalog) addLog(content []byte, nodeURL string) error {
 		return errors.New("key is not an ECDSA SubjectPublicKeyInfo")
 	}
 	_, origin, _ := strings.Cut(strings.TrimRight(submissionURL, "/"), "://")
-	if log.Log, err = ct.NewLog(ct.ShardName(path.Base(origin)), origin, key); err != nil {
+	name := ct.ShardName(file.ShardName)
+	if !config.IsShardName(name) {
+		name = ct.ShardName(path.Base(origin))
+	}
+	if log.Log, err = ct.NewLog(name, origin, key); err != nil {
 		return err
 	}
 	if file.ID != nil && !bytes.Equal(file.ID, log.ID[:]) {

@@ -28,7 +28,10 @@ type Node struct {
 	// Seeds lists at least every node with the lock role.
 	Seeds  []Seed `json:"seeds"`
 	Shared `json:",inline"`
-	Shards []Shard `json:"shards"`
+	// AgeRecipient is the key for which the node's log keys are encrypted. IdentityVariable locates its identity.
+	AgeRecipient  AgeRecipient   `json:"age_recipient,omitempty"`
+	Shards        []Shard        `json:"shards"`
+	RetiredShards []RetiredShard `json:"retired_shards,omitempty"`
 }
 
 // Shared holds the settings that are the same on every node. A cluster file has
@@ -68,7 +71,22 @@ type ACME struct {
 	Domain       string `json:"domain"`
 	DirectoryURL string `json:"directory_url"`
 	Email        string `json:"email,omitempty"`
+	// AdditionalDomains are further names in the certificate, for shards with their own host names.
+	AdditionalDomains []string `json:"additional_domains,omitempty"`
 }
+
+// IsZero reports whether the public listener speaks plain HTTP.
+func (t PublicTLS) IsZero() bool {
+	return t.CertificateFile == "" && t.KeyFile == "" && t.ACME.IsZero()
+}
+
+// IsZero reports whether no field is set.
+func (a ACME) IsZero() bool {
+	return a.Domain == "" && a.DirectoryURL == "" && a.Email == "" && len(a.AdditionalDomains) == 0
+}
+
+// ListDomains returns every name in the certificate.
+func (a ACME) ListDomains() []string { return append([]string{a.Domain}, a.AdditionalDomains...) }
 
 // Listen holds the host:port of each listener.
 type Listen struct {
@@ -107,13 +125,15 @@ type ExternalLock struct {
 type Shard struct {
 	Name          ct.ShardName `json:"name"`
 	Origin        string       `json:"origin"`
-	PublicKeyFile string       `json:"public_key_file"`
+	PublicKeyFile string       `json:"public_key_file,omitempty"`
 	// PrivateKeyFile is set exactly on the nodes for which HoldsLogKeys is true.
 	PrivateKeyFile    string    `json:"private_key_file,omitempty"`
 	NotAfterStart     time.Time `json:"not_after_start"`
 	NotAfterLimit     time.Time `json:"not_after_limit"`
 	RejectExpired     bool      `json:"reject_expired,omitempty"`
 	RequireServerAuth bool      `json:"require_server_auth,omitempty"`
+	// MonitoringURL is the shard's whole monitoring prefix. It overrides Metadata.MonitoringURL.
+	MonitoringURL string `json:"monitoring_url,omitempty"`
 	// FreezeAt is the log time from which the shard is frozen for good. Zero means never.
 	FreezeAt time.Time `json:"freeze_at,omitzero"`
 }

@@ -70,7 +70,11 @@ var (
 // ReadTextFile reads a file without its byte order mark, and with LF as the line end.
 func ReadTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return lineEndPattern.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n")), err
+	return normalizeText(content), err
+}
+
+func normalizeText(content []byte) []byte {
+	return lineEndPattern.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n"))
 }
 
 // ReadCheckpointFile reads a signed note, and undoes the changes to white space that

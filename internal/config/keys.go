@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"os"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -59,7 +60,7 @@ func (k *Keys) AddShard(shard Shard) error {
 	return err
 }
 
-// ReadPrivateKey reads a log key from a PEM file.
+// ReadPrivateKey reads a log key from a PEM file, which age may have encrypted.
 func ReadPrivateKey(path string) (*ecdsa.PrivateKey, error) { return readKey[*ecdsa.PrivateKey](path) }
 
 // ReadPublicKey reads a log's public key from a PEM file.
@@ -67,12 +68,15 @@ func ReadPublicKey(path string) (*ecdsa.PublicKey, error) { return readKey[*ecds
 
 // readKey returns the only key in a PEM file, in PKIX, PKCS #8 or SEC 1 form.
 func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error) {
-	content, err := ReadTextFile(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
+	if content, err = DecryptKey(content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var keys []Key
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(normalizeText(content)); block != nil; block, rest = pem.Decode(rest) {
 		var parsed any
 		switch block.Type {
 		case "PUBLIC KEY":

@@ -12,8 +12,8 @@ type Metadata struct {
 	OperatorName string `json:"operator_name,omitempty"`
 	// IntendedUse defaults to ProductionUse.
 	IntendedUse string `json:"intended_use,omitempty"`
-	// MonitoringURL, followed by a shard's name, is its monitoring prefix. By default
-	// that equals the submission prefix.
+	// MonitoringURL, followed by a shard's name, is its monitoring prefix, unless the shard
+	// has its own. By default that equals the submission prefix.
 	MonitoringURL string `json:"monitoring_url,omitempty"`
 }
 

@@ -14,7 +14,7 @@ import (
 // OperatorFile is the name of an operator directory's configuration.
 const OperatorFile = "operator.yaml"
 
-// RetirementFile returns the empty file, relative to an operator directory, by which
+// RetirementFile returns the file with a Retirement, relative to an operator directory, by which
 // `tilelog shard retire` tells `tilelog init` that the shard has its tombstone.
 func RetirementFile(shard ct.ShardName) string { return "retired/" + string(shard) }
 
@@ -24,6 +24,7 @@ type Operator struct {
 	Seeds        []Seed       `json:"seeds"`
 	ExternalLock ExternalLock `json:"external_lock,omitzero"`
 	WriteSetSize int          `json:"write_set_size"`
+	Metadata     Metadata     `json:"metadata,omitzero"`
 	Shards       []Shard      `json:"shards"`
 	// ImportedShards have keys that have signed elsewhere, so they must not be created empty.
 	ImportedShards []ct.ShardName `json:"imported_shards,omitempty"`

@@ -87,6 +87,11 @@ func (n *Node) Validate() Problems {
 	n.PublicTLS.validate(&p)
 	n.validateSeeds(&p)
 	n.validateShards(&p)
+	n.validatePrefixes(&p)
+	if n.AgeRecipient != "" {
+		_, err := n.AgeRecipient.Parse()
+		p.RequireSuccess("age_recipient", err)
+	}
 	n.OutsideEvidence.validate(&p)
 	n.Metadata.validate(&p)
 	return p
@@ -98,9 +103,12 @@ func (t PublicTLS) validate(p *Problems) {
 		p.requireValue("public_tls.certificate_file", t.CertificateFile)
 		p.requireValue("public_tls.key_file", t.KeyFile)
 	}
-	if t.ACME != (ACME{}) {
+	if !t.ACME.IsZero() {
 		p.Require(!hasFiles, "public_tls.acme", "excludes certificate_file and key_file")
 		p.Require(domainPattern.MatchString(t.ACME.Domain), "public_tls.acme.domain", "%q is not a lowercase DNS name such as ct.example.com", t.ACME.Domain)
+		for i, domain := range t.ACME.AdditionalDomains {
+			p.Require(domainPattern.MatchString(domain), fmt.Sprintf("public_tls.acme.additional_domains[%d]", i), "%q is not a lowercase DNS name", domain)
+		}
 		p.Require(strings.HasPrefix(t.ACME.DirectoryURL, "https://"), "public_tls.acme.directory_url", "must be an https URL")
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/public"
+	"navarretrust.example/tilelog/internal/frontend/publictls"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
@@ -67,6 +68,7 @@ type components struct {
 	refusals       *refusal.Writer
 	publicServer   *public.Server
 	publicHandlers public.Handlers
+	publicTLS      publictls.Source
 
 	tasks      map[string]func(context.Context) error
 	waitLists  []func() []string
@@ -284,6 +286,7 @@ func (n *node) startPublicServer(c *components) error {
 	}
 	c.refusals = refusal.NewWriter(n.metrics)
 	c.publicServer = public.NewServer(c.refusals)
+	c.publicServer.SetPrefixes(public.NewPrefixes(n.config))
 	if err := n.openPublicTLS(c); err != nil {
 		return err
 	}

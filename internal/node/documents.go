@@ -22,7 +22,7 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		routes[path.Join("/", directory, name)] = document.NewHandler(c.refusals)
 	}
 	builder := metadata.Builder{
-		Settings: n.config.Metadata, Shards: n.config.Shards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
+		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
 		ReadHead: func(ctx context.Context, shard ct.ShardName) (ct.TreeHead, bool) {
 			ctx, cancel := context.WithTimeout(ctx, tiles.ProbeTimeout)
 			defer cancel()
@@ -34,6 +34,9 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	}
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
+	for _, shard := range n.config.RetiredShards {
+		addRoute(string(shard.Name), metadata.LogPath, jsonType, func(context.Context) ([]byte, error) { return builder.BuildRetiredLog(shard) })
+	}
 	for i, log := range n.keys.Logs {
 		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
 		if len(n.config.OutsideEvidence.Witnesses) > 0 {

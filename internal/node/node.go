@@ -31,11 +31,12 @@ const (
 
 // node is one boot of a node.
 type node struct {
-	options     Options
-	config      *config.Node
-	keys        config.Keys
-	credentials *peer.Credentials
-	metrics     *prometheus.Registry
+	options       Options
+	config        *config.Node
+	restartDigest config.RestartDigest
+	keys          config.Keys
+	credentials   *peer.Credentials
+	metrics       *prometheus.Registry
 
 	// The first value sent on outcome ends the boot.
 	outcome chan error
@@ -48,6 +49,10 @@ type node struct {
 // loadNode reads and checks the configuration, the keys and the certificate.
 func loadNode(options Options) (n *node, err error) {
 	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error)}
+	// If the files change meanwhile, an earlier digest can only cause another restart.
+	if n.restartDigest, err = config.ComputeRestartDigest(options.ConfigFile); err != nil {
+		return nil, err
+	}
 	if n.config, err = config.Load(options.ConfigFile); err != nil {
 		return nil, err
 	}

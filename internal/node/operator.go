@@ -35,6 +35,10 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	if c.sequencer != nil {
 		description.EvidenceSourceCount = new(n.config.OutsideEvidence.CountSources())
 	}
+	description.RestartDigest, description.ShardDigests = n.restartDigest, n.config.Metadata.ComputeShardDigests(n.config.Shards)
+	if c.publicTLS != nil {
+		description.PublicCertificateExpiry = c.publicTLS.GetExpiry()
+	}
 	if c.evidence != nil {
 		description.LaggingEvidence = c.evidence.ListLaggingSources()
 	}

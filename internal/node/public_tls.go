@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/frontend/publictls"
 )
 
@@ -15,7 +14,7 @@ const acmeFile = "acme-v1.pem"
 func (n *node) openPublicTLS(c *components) (err error) {
 	var source publictls.Source
 	switch settings := n.config.PublicTLS; {
-	case settings == config.PublicTLS{}:
+	case settings.IsZero():
 		return nil
 	case settings.CertificateFile != "":
 		source, err = publictls.OpenFiles(settings.CertificateFile, settings.KeyFile)
@@ -28,7 +27,7 @@ func (n *node) openPublicTLS(c *components) (err error) {
 	if err != nil {
 		return fmt.Errorf("public_tls: %w", err)
 	}
-	c.publicServer.TLSConfig = source.NewTLSConfig()
+	c.publicTLS, c.publicServer.TLSConfig = source, source.NewTLSConfig()
 	c.addComponent("public TLS", source)
 	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tilelog_public_certificate_expiry_timestamp_seconds", Help: "NotAfter of the public listener's certificate, or 0 until ACME has issued one.",

@@ -112,3 +112,14 @@ func checkRemainingCopies(segments topology.Redundancy, required int) (pending p
 	pending.addIf(segments.CountBelow(required) > 0, "%d segments have fewer than %d other copies", segments.CountBelow(required), required)
 	return pending, nil
 }
+
+// checkWriteSetSizes returns an error if a running node has another write_set_size than the
+// operator directory, because waiting does not bring the write sets to that size.
+func (c *Connection) checkWriteSetSizes(nodes []NodeStatus) error {
+	for _, node := range nodes {
+		if node.State != topology.StateDown && node.WriteSetSize != c.Config.WriteSetSize {
+			return fmt.Errorf("node %s runs with write_set_size %d, expected %d; run `tilelog apply`, which restarts it", node.Name, node.WriteSetSize, c.Config.WriteSetSize)
+		}
+	}
+	return nil
+}

@@ -22,7 +22,7 @@ func (c *Connection) WaitForNode(ctx context.Context, progress io.Writer, name t
 		if node, err := c.Table.FindNode(name); err == nil {
 			return c.describeNode(ctx, node).listWaits(), nil
 		}
-		return []string{fmt.Sprintf("node %s has not joined; start it with the bundle that `tilelog init` wrote", name)}, nil
+		return []string{fmt.Sprintf("node %s has not joined; list it in the cluster file and run `tilelog apply`", name)}, nil
 	})
 }
 
@@ -37,6 +37,9 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 	}
 	return waitUntilDone(ctx, progress, func() (pending []string, _ error) {
 		now, status := time.Now(), c.ReadStatus(ctx)
+		if err := c.checkWriteSetSizes(status.Nodes); err != nil {
+			return nil, err
+		}
 		node, others := splitNodes(status.Nodes, name)
 		pending = c.listNodeProblems(node)
 		// With too few hosts, full redundancy is left to a later addition.

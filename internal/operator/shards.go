@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
@@ -54,7 +56,7 @@ func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *c
 	}
 	for _, node := range c.describeNodes(ctx) {
 		if node.State != topology.StateDown && !node.hasLog(log) {
-			return fmt.Errorf("node %s lacks the shard; install its current bundle and restart it", node.Name)
+			return fmt.Errorf("node %s lacks the shard; run `tilelog apply`", node.Name)
 		}
 	}
 	if _, err := c.describeShard(ctx, progress, log); err == nil {
@@ -97,15 +99,17 @@ func (c *Connection) FreezeShard(ctx context.Context, progress io.Writer, log *c
 }
 
 // RetireShard makes a frozen shard's lock record a tombstone, which DeleteShard requires.
-func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *ct.Log) error {
+func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *ct.Log) (config.Retirement, error) {
 	description, err := c.describeShard(ctx, progress, log)
 	if err != nil {
-		return err
+		return config.Retirement{}, err
 	}
 	if !description.Frozen {
-		return errors.New("it is not frozen; run `tilelog shard freeze` first")
+		return config.Retirement{}, errors.New("it is not frozen; run `tilelog shard freeze` first")
 	}
-	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Retire(ctx, log.Name) })
+	err = retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Retire(ctx, log.Name) })
+	final := description.Checkpoint
+	return config.Retirement{RetiredAt: time.Now().UTC().Truncate(time.Second), FinalRootHash: final.Root[:], FinalTreeSize: int(final.Size)}, err
 }
 
 // DeleteShard frees the storage of a retired shard that no running node has in its
@@ -116,11 +120,11 @@ func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
 		return err
 	}
 	if record.Head.Lifecycle != protocol.Retired {
-		return errors.New("the lock has no tombstone for it, so nothing is deleted; take `retired` out of the cluster file, restart the nodes, and retire it first")
+		return errors.New("the lock has no tombstone for it, so nothing is deleted; take `retired` out of the cluster file, run `tilelog apply`, and retire it first")
 	}
 	nodes := c.describeNodes(ctx)
 	if index := slices.IndexFunc(nodes, func(node NodeStatus) bool { return node.hasLog(log) }); index >= 0 {
-		return fmt.Errorf("node %s still serves it, so nothing is deleted; install the node's current bundle and restart it", nodes[index].Name)
+		return fmt.Errorf("node %s still serves it, so nothing is deleted; run `tilelog apply`", nodes[index].Name)
 	}
 	errs := parallel.Map(maxConcurrentCalls, nodes, func(_ int, node NodeStatus) error {
 		_, err := connectNode(c.Pool, node.Name).RetireShard(ctx, &operatorpb.RetireShardRequest{Shard: string(log.Name), LogId: log.ID[:]})

@@ -6,11 +6,14 @@
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys and a certificate for administrative calls
 //	operators/   the same for each named operator
-//	log-keys/    SHARD.key.pem, SHARD.pub.pem and SHARD.origin
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin and SHARD.retired
 //	nodes/NAME/  config.yaml and every file that it names
+//	revisions    the history of the bundles
 package bundle
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,9 +21,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
@@ -32,7 +34,7 @@ type Directory string
 
 // ConfigFile returns the path of a node's configuration.
 func (d Directory) ConfigFile(name topology.NodeName) string {
-	return d.join("nodes", string(name), "config.yaml")
+	return d.join("nodes", string(name), configFile)
 }
 
 // PublicKeyFile returns the path of a shard's public key.
@@ -53,36 +55,51 @@ func (d Directory) join(elements ...string) string {
 
 func publicKeyPath(shard ct.ShardName) string  { return "log-keys/" + string(shard) + ".pub.pem" }
 func privateKeyPath(shard ct.ShardName) string { return "log-keys/" + string(shard) + ".key.pem" }
+func originPath(shard ct.ShardName) string     { return "log-keys/" + string(shard) + ".origin" }
+func retirementPath(shard ct.ShardName) string { return "log-keys/" + string(shard) + ".retired" }
 
 // Generate writes the layout. It keeps an existing CA, existing log keys and
 // current certificates, so it can run again after an interruption or with another plan.
 func (d Directory) Generate(plan Plan) error {
+	if err := checkIdentity(plan.AgeRecipients); err != nil {
+		return err
+	}
 	authority, err := d.openAuthority()
 	if err != nil {
 		return err
 	}
-	var keys config.Keys
-	for i, shard := range slices.Concat(plan.Shards, plan.RetiredShards) {
-		mayGenerate := i < len(plan.Shards) && !slices.Contains(plan.ImportedShards, shard.Name)
-		if err := d.prepareLogKey(&keys, shard, mayGenerate); err != nil {
-			return fmt.Errorf("shard %s: %w", shard.Name, err)
-		}
+	retiredShards, err := d.prepareLogKeys(plan)
+	if err != nil {
+		return err
 	}
 	w := writer{d, plan, authority.Renew}
 	if plan.RotateCertificates {
 		w.issueCertificate = authority.Issue
 	}
-	var group errgroup.Group
-	group.SetLimit(16)
 	nodes := plan.BuildConfigurations()
-	group.Go(func() error { return w.writeOperatorDirectory(d.OperatorDirectory(), "operator", nodes[0]) })
+	err = w.writeOperatorDirectory(d.OperatorDirectory(), "operator", nodes[0])
 	for _, name := range plan.Operators {
-		group.Go(func() error { return w.writeOperatorDirectory(d.join("operators", string(name)), name, nodes[0]) })
+		err = cmp.Or(err, w.writeOperatorDirectory(d.join("operators", string(name)), name, nodes[0]))
 	}
-	for _, node := range nodes {
-		group.Go(func() error { return w.writeBundle(node) })
+	if err := cmp.Or(err, visitNodes(nodes, w.writeBundleFiles)); err != nil {
+		return err
 	}
-	return group.Wait()
+	for i := range nodes {
+		nodes[i].RetiredShards = retiredShards
+	}
+	revision, err := d.assignRevision(nodes)
+	if err != nil {
+		return err
+	}
+	return visitNodes(nodes, func(node config.Node) error {
+		node.Revision = revision.Number
+		return cmp.Or(node.Save(d.ConfigFile(node.Name)), writeRevisions(d.join("nodes", string(node.Name), revisionFile), revision))
+	})
+}
+
+func visitNodes(nodes []config.Node, visit func(config.Node) error) error {
+	const workerCount = 16
+	return parallel.Visit(context.Background(), workerCount, nodes, func(_ context.Context, node config.Node) error { return visit(node) })
 }
 
 type writer struct {
@@ -91,7 +108,8 @@ type writer struct {
 	issueCertificate func(directory string, name topology.NodeName, roles ...topology.Role) (pki.Files, error)
 }
 
-func (w writer) writeBundle(node config.Node) error {
+// writeBundleFiles writes all of a bundle but config.yaml and its revision.
+func (w writer) writeBundleFiles(node config.Node) error {
 	directory := filepath.Dir(w.ConfigFile(node.Name))
 	if _, err := w.issueCertificate(directory, node.Name, node.Roles...); err != nil {
 		return err
@@ -100,10 +118,10 @@ func (w writer) writeBundle(node config.Node) error {
 	if err := os.Chmod(directory, 0o700); err != nil {
 		return err
 	}
-	if err := w.copyFiles(directory, node.Shared, node.Shards); err != nil {
+	if err := w.copyFiles(directory, config.Node{Shared: node.Shared, Shards: node.Shards, AgeRecipient: node.AgeRecipient}); err != nil {
 		return fmt.Errorf("write bundle of node %s: %w", node.Name, err)
 	}
-	return node.Save(w.ConfigFile(node.Name))
+	return nil
 }
 
 // writeOperatorDirectory takes the cluster's settings from any node.
@@ -112,25 +130,29 @@ func (w writer) writeOperatorDirectory(directory string, name topology.NodeName,
 		return err
 	}
 	operator := config.Operator{
-		Version: config.Version, Seeds: node.Seeds, ExternalLock: node.ExternalLock, WriteSetSize: node.WriteSetSize,
+		Version: config.Version, Seeds: node.Seeds, ExternalLock: node.ExternalLock, WriteSetSize: node.WriteSetSize, Metadata: node.Metadata,
 		Shards: locateKeys(w.plan.Shards, false), RetiredShards: locateKeys(w.plan.RetiredShards, false), ImportedShards: w.plan.ImportedShards,
 	}
-	if err := w.copyFiles(directory, config.Shared{ExternalLock: node.ExternalLock}, slices.Concat(operator.Shards, operator.RetiredShards)); err != nil {
+	if err := w.copyFiles(directory, config.Node{Shared: config.Shared{ExternalLock: node.ExternalLock}, Shards: slices.Concat(operator.Shards, operator.RetiredShards)}); err != nil {
 		return err
 	}
 	return operator.Save(directory)
 }
 
-// copyFiles copies the files with relative paths into directory, and deletes the
+// copyFiles copies the holder's files with relative paths into directory, and deletes the
 // copies that it no longer needs.
-func (w writer) copyFiles(directory string, shared config.Shared, shards []config.Shard) error {
+func (w writer) copyFiles(directory string, holder config.Node) error {
 	isNeeded := map[string]bool{}
-	for _, path := range (&config.Node{Shared: shared, Shards: shards}).ListPaths() {
+	for _, path := range holder.ListPaths() {
 		if filepath.IsAbs(*path.Value) {
 			continue
 		}
 		isNeeded[*path.Value] = true
-		if err := copyPrivateFile(w.locateSource(*path.Value), filepath.Join(directory, *path.Value)); err != nil {
+		copyFile := copyPrivateFile
+		if strings.HasSuffix(path.Field, ".private_key_file") {
+			copyFile = func(source, destination string) error { return copyLogKey(source, destination, holder.AgeRecipient) }
+		}
+		if err := copyFile(w.locateSource(*path.Value), filepath.Join(directory, *path.Value)); err != nil {
 			return err
 		}
 	}

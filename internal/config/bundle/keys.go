@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"navarretrust.example/tilelog/internal/base/durable"
@@ -39,11 +40,36 @@ func (d Directory) listMatches(pattern string) (paths []string) {
 	return paths
 }
 
+// ReadOrigin returns the origin that an earlier run stored with a shard's key.
+func (d Directory) ReadOrigin(shard ct.ShardName) (string, error) {
+	content, err := config.ReadTextFile(d.join(originPath(shard)))
+	return strings.TrimSpace(string(content)), err
+}
+
+// prepareLogKeys brings log-keys/ up to date, and returns the nodes' config.Node.RetiredShards.
+func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
+	var keys config.Keys
+	retiredShards := make([]config.RetiredShard, len(plan.RetiredShards))
+	for i, shard := range slices.Concat(plan.Shards, plan.RetiredShards) {
+		isRetired := i >= len(plan.Shards)
+		err := d.prepareLogKey(&keys, shard, plan.AgeRecipients, !isRetired && !slices.Contains(plan.ImportedShards, shard.Name))
+		if err == nil && isRetired {
+			retiredShards[i-len(plan.Shards)], err = d.describeRetiredShard(shard)
+		} else if err == nil {
+			err = os.RemoveAll(d.join(retirementPath(shard.Name))) // It exists if `retired` was set by mistake.
+		}
+		if err != nil {
+			return nil, fmt.Errorf("shard %s: %w", shard.Name, err)
+		}
+	}
+	return retiredShards, d.encryptLogKeys(plan.AgeRecipients)
+}
+
 // prepareLogKey stores the key and origin of a new shard, and refuses a change to
 // those of an existing one.
-func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, mayGenerate bool) error {
+func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, recipients []config.AgeRecipient, mayGenerate bool) error {
 	if d.isMissing(publicKeyPath(shard.Name)) {
-		if err := d.createLogKey(shard, mayGenerate && len(d.ListKeyFiles(shard.Name)) == 0); err != nil {
+		if err := d.createLogKey(shard, recipients, mayGenerate && len(d.ListKeyFiles(shard.Name)) == 0); err != nil {
 			return err
 		}
 	}
@@ -55,26 +81,26 @@ func (d Directory) prepareLogKey(keys *config.Keys, shard config.Shard, mayGener
 	if err := keys.AddShard(shard); err != nil {
 		return err
 	}
-	originFile := d.join("log-keys", string(shard.Name)+".origin")
-	content, err := config.ReadTextFile(originFile)
+	originFile := d.join(originPath(shard.Name))
+	stored, err := d.ReadOrigin(shard.Name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return durable.WriteFile(originFile, []byte(shard.Origin+"\n"))
 	}
-	if stored := strings.TrimSpace(string(content)); err == nil && stored != shard.Origin {
+	if err == nil && stored != shard.Origin {
 		return fmt.Errorf("the origin cannot change from %q to %q; if the shard was never created, delete %s", stored, shard.Origin, originFile)
 	}
 	return err
 }
 
 // createLogKey keeps a private key without its public half, which an interruption leaves.
-func (d Directory) createLogKey(shard config.Shard, mayGenerate bool) (err error) {
+func (d Directory) createLogKey(shard config.Shard, recipients []config.AgeRecipient, mayGenerate bool) (err error) {
 	path := d.join(privateKeyPath(shard.Name))
 	switch {
 	case !d.isMissing(privateKeyPath(shard.Name)):
 	case shard.PrivateKeyFile != "":
-		err = copyPrivateFile(shard.PrivateKeyFile, path)
+		err = copyLogKey(shard.PrivateKeyFile, path, recipients...)
 	case mayGenerate:
-		_, err = pki.CreateKeyFile(path)
+		err = generateLogKey(path, recipients)
 	default:
 		err = fmt.Errorf("%s is missing; restore it from the backup, or set private_key_file", path)
 	}

@@ -12,6 +12,7 @@ import (
 
 // Paths within a bundle.
 const (
+	configFile        = "config.yaml"
 	rootsPath         = "roots.pem"
 	copiedFilesPrefix = "files/"
 )
@@ -35,6 +36,8 @@ type Plan struct {
 	ImportedShards []ct.ShardName
 	// Operators get their own certificates, besides the one named "operator".
 	Operators []topology.NodeName
+	// AgeRecipients can decrypt the keys in log-keys/. Without any, new keys are not encrypted.
+	AgeRecipients []config.AgeRecipient
 	// RotateCertificates replaces every node's and operator's key pair, current or not.
 	RotateCertificates bool
 }

@@ -83,8 +83,8 @@ func TestRetiredShardMayBeReplacedAndDeleted(t *testing.T) {
 }
 
 func TestFreezeTimeMayPass(t *testing.T) {
-	enterDirectory(t)
 	synctest.Test(t, func(t *testing.T) { // The clock starts at 2000-01-01.
+		enterDirectory(t)
 		const scheduled = "2027h2, freeze_at: 2000-01-02T05:30:00.5+05:30"
 		require.ErrorContains(t, runInitialize(t, "2027h2", "2027h2, freeze_at: 1999-01-02"), "is in the past")
 		require.NoError(t, runInitialize(t, "2027h2", scheduled))

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,7 +47,12 @@ func CheckFile(path string, output io.Writer) error {
 	p.RequireSuccess("cluster_tls", checkClusterCertificate(node))
 	var keys config.Keys
 	for i, shard := range node.Shards {
-		p.RequireSuccess(fmt.Sprintf("shards[%d]", i), keys.AddShard(shard))
+		// Only the service may have the identity.
+		if err := keys.AddShard(shard); errors.Is(err, config.ErrNoIdentity) {
+			fmt.Fprintf(output, "warning: not checked: %v\n", err)
+		} else {
+			p.RequireSuccess(fmt.Sprintf("shards[%d]", i), err)
+		}
 	}
 	checkSharedFiles(&p, node.Shared)
 	return p.Locate(path, content)
@@ -81,11 +87,13 @@ func checkSharedFiles(p *config.Problems, shared config.Shared) {
 		}
 	}
 	if files := shared.PublicTLS; isComplete(files.CertificateFile, files.KeyFile) {
-		_, err := publictls.OpenFiles(files.CertificateFile, files.KeyFile)
-		p.RequireSuccess("public_tls", err)
+		p.RequireSuccess("public_tls", publictls.CheckFiles(files.CertificateFile, files.KeyFile))
 	}
 	if files := shared.ExternalLock.TLS; isComplete(files.CAFile, files.CertificateFile, files.KeyFile) {
-		_, err := peer.LoadCredentials(files)
+		credentials, err := peer.LoadCredentials(files)
+		if err == nil {
+			err = publictls.CheckValidity(credentials.Certificate())
+		}
 		p.RequireSuccess("external_lock.tls", err)
 	}
 	checkOutsideEvidence(p, shared.OutsideEvidence)

@@ -28,19 +28,21 @@ type clusterFile struct {
 	// URL is the public address of the log, from which the shards' origins derive.
 	URL           string `json:"url"`
 	config.Shared `json:",inline"`
-	Operators     []topology.NodeName `json:"operators"`
-	Nodes         []clusterNode       `json:"nodes"`
-	Shards        []clusterShard      `json:"shards"`
+	Operators     []topology.NodeName   `json:"operators"`
+	AgeRecipients []config.AgeRecipient `json:"age_recipients"`
+	Nodes         []clusterNode         `json:"nodes"`
+	Shards        []clusterShard        `json:"shards"`
 }
 
 type clusterNode struct {
 	Name topology.NodeName `json:"name"`
 	// Address is the IP address or DNS name at which the other nodes reach this one.
-	Address       string          `json:"address"`
-	Host          string          `json:"host"`
-	Zone          string          `json:"zone"`
-	Roles         []topology.Role `json:"roles"`
-	DataDirectory string          `json:"data_directory"`
+	Address       string              `json:"address"`
+	Host          string              `json:"host"`
+	Zone          string              `json:"zone"`
+	Roles         []topology.Role     `json:"roles"`
+	DataDirectory string              `json:"data_directory"`
+	AgeRecipient  config.AgeRecipient `json:"age_recipient"`
 	// BasePort is the first of four: public, admin, peer and lock.
 	BasePort int           `json:"base_port"`
 	Listen   config.Listen `json:"listen"`
@@ -63,7 +65,7 @@ func LoadPlan(path string, confirmedShards []string, output io.Writer) (bundle.P
 	if err != nil {
 		return bundle.Plan{}, err
 	}
-	plan := bundle.Plan{SourceDirectory: filepath.Dir(path), Operators: file.Operators}
+	plan := bundle.Plan{SourceDirectory: filepath.Dir(path), Operators: file.Operators, AgeRecipients: file.AgeRecipients}
 	for _, node := range file.Nodes {
 		plan.Nodes = append(plan.Nodes, node.buildConfiguration(file.Shared))
 	}
@@ -76,7 +78,7 @@ func LoadPlan(path string, confirmedShards []string, output io.Writer) (bundle.P
 	if err := file.checkChanges(plan, confirmedShards).Locate(path, content); err != nil {
 		return bundle.Plan{}, err
 	}
-	if warnings := file.comparePublicTLS(plan.SourceDirectory).Locate(path, content); warnings != nil {
+	if warnings := file.listWarnings(plan).Locate(path, content); warnings != nil {
 		fmt.Fprintln(output, warnings)
 	}
 	shards := plan.Shards
@@ -105,7 +107,7 @@ func (n clusterNode) buildConfiguration(shared config.Shared) config.Node {
 		listenHost = "0.0.0.0" // etcd binds only to an IP address.
 	}
 	node := config.Node{
-		Name: n.Name, Host: cmp.Or(n.Host, n.Address), Zone: n.Zone, Roles: n.Roles, Shared: shared,
+		Name: n.Name, Host: cmp.Or(n.Host, n.Address), Zone: n.Zone, Roles: n.Roles, Shared: shared, AgeRecipient: n.AgeRecipient,
 		DataDirectory: cmp.Or(n.DataDirectory, defaultDataDirectory),
 		Listen: config.Listen{
 			Public: cmp.Or(n.Listen.Public, formatAddress(listenHost, 0)),
@@ -122,6 +124,9 @@ func (n clusterNode) buildConfiguration(shared config.Shared) config.Node {
 func (s clusterShard) applyDefaults(url, sourceDirectory string) config.Shard {
 	shard := s.Shard
 	_, prefix, _ := strings.Cut(strings.TrimRight(url, "/"), "://")
+	if s.Retired && shard.Origin == "" && config.IsShardName(shard.Name) {
+		shard.Origin, _ = bundle.Directory(sourceDirectory).ReadOrigin(shard.Name) // Generate reports an error.
+	}
 	shard.Origin = cmp.Or(shard.Origin, prefix+"/"+string(shard.Name))
 	shard.PrivateKeyFile = config.ResolvePath(sourceDirectory, shard.PrivateKeyFile)
 	if start, isHalfYear := config.ParseHalfYear(string(shard.Name)); isHalfYear && shard.NotAfterStart.IsZero() && shard.NotAfterLimit.IsZero() {

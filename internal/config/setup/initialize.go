@@ -26,6 +26,11 @@ type Options struct {
 
 // Initialize writes or updates the CA, log keys and bundles in the directory of the cluster file.
 func Initialize(options Options) error {
+	return UseBundles(options, func(bundle.Plan) error { return nil })
+}
+
+// UseBundles is Initialize, followed by a call of use while no other process can change the directory.
+func UseBundles(options Options, use func(bundle.Plan) error) error {
 	plan, err := LoadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
 	if err != nil {
 		return err
@@ -53,11 +58,20 @@ func Initialize(options Options) error {
 	for _, shard := range newShards {
 		fmt.Fprintf(options.Output, "Stored the key of the new shard %s (%s). Back up ca/ and log-keys/ before you create or import it.\n", shard.Name, shard.Origin)
 	}
+	for _, shard := range plan.Shards {
+		source, _ := os.Stat(shard.PrivateKeyFile)
+		if stored, _ := os.Stat(directory.PrivateKeyFile(shard.Name)); source != nil && stored != nil && !os.SameFile(source, stored) {
+			fmt.Fprintf(options.Output, "%s is a second copy of the key of shard %s. Delete it, and the field private_key_file.\n", shard.PrivateKeyFile, shard.Name)
+		}
+	}
 	entries, err := os.ReadDir(nodesDirectory)
 	for _, entry := range entries {
 		if !slices.ContainsFunc(plan.Nodes, func(node config.Node) bool { return string(node.Name) == entry.Name() }) {
 			fmt.Fprintf(options.Output, "%s belongs to no node in the cluster file, and can be deleted.\n", filepath.Join(nodesDirectory, entry.Name()))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return use(plan)
 }

@@ -170,10 +170,11 @@ func TestPublicTLSIsComparedWithURL(t *testing.T) {
 		{"ct.example.com", "other.example.com", "^cluster.yaml:4: public_tls.certificate_file: warning: .* other.example.com.*\n$"},
 		{"https://ct.example.com", "http://" + pki.NodeDNSName("public"), "^cluster.yaml:2: url: warning: .*\n$"},
 		{files, acme + "ct.example.com}", "^$"},
+		{"2027h2", "2027h2, origin: log.example", "the certificate does not cover log.example;"},
 		{files, acme + "other.example.com}", "^cluster.yaml:4: public_tls.acme.domain: warning: "},
 	} {
 		var output strings.Builder
-		require.NoError(t, os.WriteFile("cluster.yaml", []byte(strings.ReplaceAll(validFile, test[0], test[1])), 0o600))
+		require.NoError(t, os.WriteFile("cluster.yaml", []byte(strings.ReplaceAll(validFile, test[0], test[1])+"metadata: {intended_use: test}"), 0o600))
 		require.NoError(t, CheckFile("cluster.yaml", &output))
 		require.Regexp(t, test[2], output.String())
 	}

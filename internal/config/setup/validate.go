@@ -2,23 +2,19 @@ package setup
 
 import (
 	"cmp"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/netip"
-	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 
 // maxLockNodeCount leaves room to replace members of a lock of five.
@@ -29,7 +25,7 @@ var (
 	originPattern   = regexp.MustCompile(`^[^\s/+]+(/[^\s/+]+)*$`)
 	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9.-]*[A-Za-z][A-Za-z0-9.-]*$`)
 	// nodeFieldPattern matches the fields of config.Node that come from a clusterNode.
-	nodeFieldPattern = regexp.MustCompile(`^(name|roles|data_directory|listen)\b`)
+	nodeFieldPattern = regexp.MustCompile(`^(name|roles|data_directory|listen|age_recipient)\b`)
 	// derivedFieldPattern matches those whose mistakes are reported for another field.
 	derivedFieldPattern = regexp.MustCompile(`^(seeds|advertise|host)\b`)
 )
@@ -37,6 +33,7 @@ var (
 // validate needs a plan with the file's nodes and all of its shards, in order.
 func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	p.Require(f.Version == config.Version, "version", "is %d, expected %d", f.Version, config.Version)
+	p.Require(f.Revision == 0, "revision", "is assigned by `tilelog init`; delete the field")
 	p.Require(urlPattern.MatchString(f.URL), "url", "%q is not a URL such as https://ct.example.com", f.URL)
 	p.Require(!f.OutsideEvidence.IsZero(), "outside_evidence",
 		`is required: without witnesses or a mirror, a rollback of every machine cannot be detected; "none" accepts that`)
@@ -50,6 +47,7 @@ func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	f.validateNodes(&p, plan.BuildConfigurations())
 	f.validateRedundancy(&p, plan.Nodes)
 	f.validateShards(&p, plan.Shards)
+	f.validateEncryption(&p, plan.Nodes)
 	f.validateFiles(&p, plan.SourceDirectory)
 	return p
 }
@@ -145,22 +143,14 @@ func (f *clusterFile) validateFiles(p *config.Problems, sourceDirectory string) 
 	checkSharedFiles(p, shared)
 }
 
-// comparePublicTLS returns warnings, because a proxy may serve url with another scheme or certificate.
-func (f *clusterFile) comparePublicTLS(sourceDirectory string) (p config.Problems) {
-	parsed, err := url.Parse(f.URL)
-	if err != nil || f.PublicTLS == (config.PublicTLS{}) {
-		return nil
+// validateEncryption requires that no bundle holds in plain text a key that log-keys/ encrypts.
+func (f *clusterFile) validateEncryption(p *config.Problems, nodes []config.Node) {
+	for i, recipient := range f.AgeRecipients {
+		_, err := recipient.Parse()
+		p.RequireSuccess(fmt.Sprintf("age_recipients[%d]", i), err)
 	}
-	p.Require(parsed.Scheme == "https", "url", "warning: the scheme is http, but with public_tls the nodes accept only https")
-	const format = "warning: the certificate does not cover %s, the host of url; clients will refuse it unless a proxy terminates their TLS"
-	host := parsed.Hostname()
-	if domain := f.PublicTLS.ACME.Domain; domain != "" {
-		p.Require(strings.EqualFold(domain, host), "public_tls.acme.domain", format, host)
-	} else if path := f.PublicTLS.CertificateFile; !filepath.IsAbs(path) {
-		if chain, err := roots.ReadChainFile(filepath.Join(sourceDirectory, path)); err == nil {
-			leaf, err := x509.ParseCertificate(chain[0])
-			p.Require(err != nil || leaf.VerifyHostname(host) == nil, "public_tls.certificate_file", format, host)
-		}
+	for i, node := range nodes {
+		p.Require(len(f.AgeRecipients) == 0 || !node.HoldsLogKeys() || node.AgeRecipient != "", fmt.Sprintf("nodes[%d].age_recipient", i),
+			"is required with age_recipients, because the node's bundle would hold unencrypted log keys")
 	}
-	return p
 }

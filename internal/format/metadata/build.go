@@ -3,9 +3,11 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,14 +27,13 @@ type Builder struct {
 	Settings config.Metadata
 	Shards   []config.Shard
 	// Logs is in the order of Shards.
-	Logs []*ct.Log
+	Logs          []*ct.Log
+	RetiredShards []config.RetiredShard
 	// ReadEntry returns a serialized entry.
 	ReadEntry func(context.Context, ct.ShardName, ct.LeafIndex) ([]byte, error)
 	// ReadHead returns the newest committed head that is known, or zero.
 	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool)
 }
-
-func formatSubmissionURL(shard config.Shard) string { return "https://" + shard.Origin + "/" }
 
 func (b Builder) getOperatorName() string {
 	host, _, _ := strings.Cut(b.Shards[0].Origin, "/")
@@ -47,22 +48,22 @@ func encodeFile[File Log | OperatorList](file File) ([]byte, error) {
 // BuildOperatorList returns the content of OperatorListPath.
 func (b Builder) BuildOperatorList(context.Context) ([]byte, error) {
 	list := OperatorList{Schema: schemaPrefix + "operator_list_schema_v1.json", OperatorName: b.getOperatorName()}
-	for _, shard := range b.Shards {
-		list.Logs = append(list.Logs, formatSubmissionURL(shard)+LogPath)
+	shards := slices.Clone(b.Shards)
+	for _, retired := range b.RetiredShards {
+		shards = append(shards, retired.Shard)
+	}
+	for _, shard := range shards {
+		list.Logs, list.ShardNames = append(list.Logs, shard.FormatSubmissionURL()+LogPath), append(list.ShardNames, string(shard.Name))
 	}
 	return encodeFile(list)
 }
 
-// BuildLog returns the content of a shard's LogPath.
-func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
-	shard, identity := b.Shards[shardIndex], b.Logs[shardIndex]
-	key, err := x509.MarshalPKIXPublicKey(identity.PublicKey)
-	if err != nil {
-		return nil, err
-	}
+// describeShard returns the fields that do not depend on the shard's status.
+func (b Builder) describeShard(shard config.Shard, key []byte) Log {
+	id := sha256.Sum256(key)
 	log := Log{
 		Schema:               schemaPrefix + "log_schema_v2.json",
-		ID:                   identity.ID[:],
+		ID:                   id[:],
 		Key:                  key,
 		FriendlyName:         fmt.Sprintf("%s %s", b.getOperatorName(), shard.Name),
 		Specification:        StaticAPI,
@@ -70,22 +71,45 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 		IntendedUse:          cmp.Or(b.Settings.IntendedUse, config.ProductionUse),
 		IsTLSOnly:            shard.RequireServerAuth,
 		Interval:             Interval{shard.NotAfterStart.UTC(), shard.NotAfterLimit.UTC()},
-		Submission:           Endpoint{formatSubmissionURL(shard)},
-		Monitoring:           Endpoint{formatSubmissionURL(shard)},
+		Submission:           Endpoint{shard.FormatSubmissionURL()},
+		Monitoring:           Endpoint{b.Settings.FormatMonitoringURL(shard)},
 		Software:             Software{"tilelog"},
-	}
-	if b.Settings.MonitoringURL != "" {
-		log.Monitoring.URL = fmt.Sprintf("%s/%s/", strings.TrimSuffix(b.Settings.MonitoringURL, "/"), shard.Name)
+		ShardName:            string(shard.Name),
 	}
 	log.Description, log.MaxMergeDelay = log.FriendlyName, log.MaxMergeDelaySeconds
 	log.SubmissionURL, log.MonitoringURL = log.Submission.URL, log.Monitoring.URL
+	return log
+}
+
+// BuildLog returns the content of a shard's LogPath.
+func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
+	shard := b.Shards[shardIndex]
+	key, err := x509.MarshalPKIXPublicKey(b.Logs[shardIndex].PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	log := b.describeShard(shard, key)
+	head, isFrozen := b.ReadHead(ctx, shard.Name)
+	if !isFrozen && !shard.FreezeAt.IsZero() {
+		log.PlannedChanges = []PlannedChange{{ReadOnly, shard.FreezeAt.UTC()}}
+	}
 	// What is unknown is omitted, so that the static fields need no other node.
-	if head, isFrozen := b.ReadHead(ctx, shard.Name); head != (ct.TreeHead{}) {
+	if head != (ct.TreeHead{}) {
 		log.Status = Active
 		if isFrozen {
 			log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
 		}
 		log.StatusTime, _ = b.readStatusTime(ctx, shard.Name, head, isFrozen)
+	}
+	return encodeFile(log)
+}
+
+// BuildRetiredLog returns the content of a retired shard's LogPath.
+func (b Builder) BuildRetiredLog(shard config.RetiredShard) ([]byte, error) {
+	log := b.describeShard(shard.Shard, shard.PublicKey)
+	log.Status, log.StatusTime = Inactive, shard.RetiredAt.UTC()
+	if len(shard.FinalRootHash) > 0 {
+		log.FinalTreeHead = &TreeHead{Root: shard.FinalRootHash, Size: uint64(shard.FinalTreeSize)}
 	}
 	return encodeFile(log)
 }

@@ -29,6 +29,8 @@ type OperatorList struct {
 	Schema       string   `json:"$schema"`
 	OperatorName string   `json:"operator_name"`
 	Logs         []string `json:"logs"`
+	// ShardNames is an extension, with the ShardName of each element of Logs.
+	ShardNames []string `json:"tilelog_shard_names,omitempty"`
 }
 
 // Log describes one shard.
@@ -36,25 +38,34 @@ type Log struct {
 	Schema string `json:"$schema"`
 	ID     []byte `json:"log_id"`
 	// Key is a DER SubjectPublicKeyInfo.
-	Key                  []byte    `json:"key"`
-	FriendlyName         string    `json:"friendly_name"`
-	Specification        string    `json:"log_spec"`
-	MaxMergeDelaySeconds int       `json:"mmd_seconds"`
-	IntendedUse          string    `json:"intended_use"`
-	IsTLSOnly            bool      `json:"tls_only"`
-	Interval             Interval  `json:"temporal_interval"`
-	Status               Status    `json:"status,omitempty"`
-	StatusTime           time.Time `json:"status_timestamp,omitzero"`
-	Submission           Endpoint  `json:"submission_endpoint"`
-	Monitoring           Endpoint  `json:"monitoring_endpoint"`
-	FinalTreeHead        *TreeHead `json:"final_tree_head,omitempty"`
-	Software             Software  `json:"log_software"`
+	Key                  []byte          `json:"key"`
+	FriendlyName         string          `json:"friendly_name"`
+	Specification        string          `json:"log_spec"`
+	MaxMergeDelaySeconds int             `json:"mmd_seconds"`
+	IntendedUse          string          `json:"intended_use"`
+	IsTLSOnly            bool            `json:"tls_only"`
+	Interval             Interval        `json:"temporal_interval"`
+	Status               Status          `json:"status,omitempty"`
+	StatusTime           time.Time       `json:"status_timestamp,omitzero"`
+	PlannedChanges       []PlannedChange `json:"planned_changes,omitempty"`
+	Submission           Endpoint        `json:"submission_endpoint"`
+	Monitoring           Endpoint        `json:"monitoring_endpoint"`
+	FinalTreeHead        *TreeHead       `json:"final_tree_head,omitempty"`
+	Software             Software        `json:"log_software"`
+	// ShardName is an extension. Every node serves the shard at /ShardName/, whatever its origin.
+	ShardName string `json:"tilelog_shard_name,omitempty"`
 
 	// These repeat fields under their names in browsers' version 3 log lists, which monitors read.
 	Description   string `json:"description"`
 	SubmissionURL string `json:"submission_url"`
 	MonitoringURL string `json:"monitoring_url"`
 	MaxMergeDelay int    `json:"mmd"`
+}
+
+// PlannedChange announces a later Status.
+type PlannedChange struct {
+	Status Status    `json:"new_status"`
+	Time   time.Time `json:"effective_date"`
 }
 
 // Interval is the range of NotAfter values that a log accepts.

@@ -1,6 +1,7 @@
 package public
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -90,7 +91,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	}
 	request := http.Request{
 		Method: string(header.Method()), URL: target, RemoteAddr: client.remoteAddress,
-		Body: http.NoBody,
+		Body: http.NoBody, Host: cmp.Or(target.Host, string(header.Host())),
 	}
 	if body := exchange.RequestBodyStream(); body != nil {
 		request.Body, request.ContentLength = io.NopCloser(body), int64(header.ContentLength())

@@ -108,6 +108,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 type router struct {
 	Handlers
 	refusals *refusal.Writer
+	prefixes Prefixes
 	// Closing handlersSet publishes Handlers, and precedes isStarted.
 	handlersSet chan struct{}
 	isStarted   atomic.Bool
@@ -117,7 +118,7 @@ type router struct {
 
 func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot) {
 	allowAnyOrigin(response)
-	fullPath := request.URL.Path
+	fullPath := r.prefixes.ResolvePath(request.Host, request.URL.Path)
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
 	isSubmission, isHealthCheck := submit.IsEndpoint(path) || fullPath == "/health", slices.Contains(healthPaths, fullPath)
 	switch {

@@ -54,7 +54,7 @@ type acmeSource struct {
 	options ACMEOptions
 	// client has an account of its own, which it registers at its first order.
 	client *acme.Client
-	// issued equals current, or the placeholder while current is from another directory URL.
+	// issued equals current, or the placeholder while current is from other settings.
 	issued atomic.Pointer[tls.Certificate]
 	// challenge is set while the CA validates an order of this node.
 	challenge atomic.Pointer[tls.Certificate]
@@ -76,7 +76,7 @@ func NewACME(options ACMEOptions) (Source, error) {
 		s.problem.Store(new(errors.New("no node has one yet")))
 	}
 	s.issued.Store(s.current.Load())
-	if s.isFromOtherDirectory(content) {
+	if s.isFromOtherSettings(content) {
 		s.issued.Store(placeholder)
 	}
 	publictlspb.RegisterCertificatesServer(options.Server, s)

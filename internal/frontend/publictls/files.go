@@ -5,6 +5,7 @@ package publictls
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,6 +53,28 @@ type fileSource struct {
 func OpenFiles(certificateFile, keyFile string) (Source, error) {
 	source := &fileSource{certificateFile: certificateFile, keyFile: keyFile}
 	return source, source.readFiles()
+}
+
+// CheckFiles also refuses a certificate outside its validity period. OpenFiles does not,
+// so that a node with one still starts and stores its copies.
+func CheckFiles(certificateFile, keyFile string) error {
+	source := &fileSource{certificateFile: certificateFile, keyFile: keyFile}
+	if err := source.readFiles(); err != nil {
+		return err
+	}
+	return CheckValidity(source.current.Load().Leaf)
+}
+
+// CheckValidity returns an error unless the certificate's validity period includes the current time.
+func CheckValidity(certificate *x509.Certificate) error {
+	switch now := time.Now(); {
+	case now.After(certificate.NotAfter):
+		return fmt.Errorf("the certificate expired at %s", certificate.NotAfter.Format(time.RFC3339))
+	case now.Before(certificate.NotBefore):
+		return fmt.Errorf("the certificate is not valid until %s", certificate.NotBefore.Format(time.RFC3339))
+	default:
+		return nil
+	}
 }
 
 func (s *fileSource) readFiles() error {

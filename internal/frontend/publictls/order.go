@@ -28,7 +28,7 @@ func (s *acmeSource) orderCertificate(ctx context.Context) (*tls.Certificate, er
 	if err != nil {
 		return nil, err
 	}
-	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: []string{s.options.Domain}}, key)
+	request, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{DNSNames: s.options.ListDomains()}, key)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (s *acmeSource) authorizeOrder(ctx context.Context) (*acme.Order, error) {
 	if _, err := s.client.Register(ctx, account, acme.AcceptTOS); err != nil && !errors.Is(err, acme.ErrAccountAlreadyExists) {
 		return nil, err
 	}
-	order, err := s.client.AuthorizeOrder(ctx, acme.DomainIDs(s.options.Domain))
+	order, err := s.client.AuthorizeOrder(ctx, acme.DomainIDs(s.options.ListDomains()...))
 	if err != nil {
 		return nil, err
 	}

@@ -47,15 +47,21 @@ func (s *acmeSource) encodeKeyPair(certificate *tls.Certificate) ([]byte, error)
 	return content, err
 }
 
-func (s *acmeSource) isFromOtherDirectory(content []byte) bool {
+// isFromOtherSettings reports a certificate from another directory URL, or one that lacks a
+// domain. It stays in use only until a new order completes.
+func (s *acmeSource) isFromOtherSettings(content []byte) bool {
+	certificate := s.decodeKeyPair(content)
+	if certificate != nil && slices.ContainsFunc(s.options.ListDomains(), func(domain string) bool { return certificate.Leaf.VerifyHostname(domain) != nil }) {
+		return true
+	}
 	block, _ := pem.Decode(content)
 	return block != nil && block.Type == directoryBlockType && string(block.Bytes) != s.options.DirectoryURL
 }
 
-// decodeKeyPair returns nil unless content has a key and its certificate for the domain.
+// decodeKeyPair returns nil unless content has a key and its certificate for one of the domains, as a challenge has.
 func (s *acmeSource) decodeKeyPair(content []byte) *tls.Certificate {
 	certificate, err := tls.X509KeyPair(content, content)
-	if err != nil || certificate.Leaf.VerifyHostname(s.options.Domain) != nil {
+	if err != nil || !slices.ContainsFunc(s.options.ListDomains(), func(domain string) bool { return certificate.Leaf.VerifyHostname(domain) == nil }) {
 		return nil
 	}
 	return &certificate
@@ -87,7 +93,7 @@ func (s *acmeSource) fetchKeyPair(ctx context.Context, request *publictlspb.KeyP
 			response, err := publictlspb.NewCertificatesClient(s.options.Pool.Conn(name, peer.Read)).GetKeyPair(ctx, request, grpc.Peer(&responder))
 			// Roles in the membership table are not certified.
 			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil &&
-				(request.Challenge || !s.isFromOtherDirectory(response.Pem)) {
+				(request.Challenge || !s.isFromOtherSettings(response.Pem)) {
 				certificates[i] = s.decodeKeyPair(response.Pem)
 			}
 		})

@@ -1,7 +1,12 @@
 // Package operatorpb defines the wire formats of operators' calls.
 package operatorpb
 
-import "time"
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
 
 // NodeDescription is what a node says about itself, as the JSON of a Document.
 type NodeDescription struct {
@@ -18,4 +23,10 @@ type NodeDescription struct {
 	EvidenceSourceCount *int `json:"evidence_source_count,omitempty"`
 	// LaggingEvidence describes the witnesses and mirrors that the node fails to keep current.
 	LaggingEvidence []string `json:"lagging_evidence,omitempty"`
+	// RestartDigest is that of the configuration that the node started with.
+	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
+	// ShardDigests identifies what the node advertises about each shard.
+	ShardDigests map[ct.ShardName]config.ShardDigest `json:"shard_digests,omitempty"`
+	// PublicCertificateExpiry is zero without public_tls.
+	PublicCertificateExpiry time.Time `json:"public_certificate_expiry,omitzero"`
 }

@@ -1,0 +1,110 @@
+package rollout
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+)
+
+const pollInterval = 200 * time.Millisecond
+
+// runActions starts the stopped nodes together, because they may need each other for a
+// quorum. It then completes one running node before it changes the next, so a bundle with
+// which a node cannot start reaches only one of them.
+func (r *rollout) runActions(ctx context.Context) error {
+	stopped := r.selectHosts(r.needsStart)
+	if err := r.startNodes(ctx, stopped); err != nil {
+		return err
+	}
+	// A node that is not serving may be waiting for this change, and the others wait for it.
+	isServing := func(h *host) bool { return r.getMember(h).State.IsServing() }
+	for _, h := range append(r.selectHosts(func(h *host) bool { return !isServing(h) }), r.selectHosts(isServing)...) {
+		if !slices.Contains(stopped, h) {
+			if err := r.updateBundle(ctx, h); err != nil {
+				return err
+			}
+		}
+		if r.needsRestart(h) {
+			if err := r.restartNode(ctx, h); err != nil {
+				return err
+			}
+		}
+	}
+	for _, h := range stopped {
+		if err := r.waitUntilServing(ctx, h); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rollout) updateBundle(ctx context.Context, h *host) error {
+	if !needsInstallation(h) {
+		return nil
+	}
+	fmt.Fprintf(r.Output, "Installing revision %d on %s.\n", h.next.Revision.Number, h.name)
+	return h.installBundle(ctx)
+}
+
+func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {
+	for _, h := range hosts {
+		if err := r.updateBundle(ctx, h); err != nil {
+			return err
+		}
+	}
+	for _, h := range hosts {
+		fmt.Fprintf(r.Output, "Starting %s.\n", h.name)
+		// Unlike a restart, this does not interrupt a node that only the workstation cannot reach.
+		if _, err := h.runCommand(ctx, nil, "systemctl", "enable", "--now", "tilelog"); err != nil {
+			return err
+		}
+	}
+	for _, h := range hosts {
+		if err := r.waitForAnswer(ctx, h, func() bool { return r.getMember(h).State != topology.StateDown }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rollout) restartNode(ctx context.Context, h *host) error {
+	if !r.AllowsOutage {
+		if err := r.cluster.WaitUntilRestartIsSafe(ctx, r.Output, h.name); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(r.Output, "Restarting %s.\n", h.name)
+	if _, err := h.runCommand(ctx, nil, "systemctl", "restart", "tilelog"); err != nil {
+		return err
+	}
+	if err := r.waitForAnswer(ctx, h, func() bool { return r.getMember(h).RestartDigest == h.restartDigest }); err != nil {
+		return err
+	}
+	return r.waitUntilServing(ctx, h)
+}
+
+func (r *rollout) waitForAnswer(ctx context.Context, h *host, hasAnswered func() bool) error {
+	deadline := time.Now().Add(r.StartTimeout)
+	for r.refreshMembers(ctx); !hasAnswered(); r.refreshMembers(ctx) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("node %s does not answer with its new configuration after %s; see `ssh %s sudo journalctl -u tilelog`", h.name, r.StartTimeout, h.name)
+		}
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// waitUntilServing does not wait if an outage is allowed, because a node may then be unable
+// to serve before later ones are changed.
+func (r *rollout) waitUntilServing(ctx context.Context, h *host) error {
+	if r.AllowsOutage {
+		return nil
+	}
+	return r.cluster.WaitUntilServing(ctx, r.Output, h.name)
+}

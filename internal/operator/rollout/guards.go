@@ -1,0 +1,74 @@
+package rollout
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// checkRevisions returns the installed revisions that the directory has not generated, or
+// an error unless the operator has named the newest of them.
+func (r *rollout) checkRevisions() (unknown []bundle.Revision, _ error) {
+	history, err := r.directory.ReadHistory()
+	hosts := r.selectHosts(func(h *host) bool {
+		return h.installed.Revision != bundle.Revision{} && !slices.Contains(history, h.installed.Revision)
+	})
+	if err != nil || len(hosts) == 0 {
+		return nil, err
+	}
+	for _, h := range hosts {
+		if !slices.Contains(unknown, h.installed.Revision) {
+			unknown = append(unknown, h.installed.Revision)
+		}
+	}
+	newest := slices.MaxFunc(unknown, func(a, b bundle.Revision) int { return cmp.Compare(a.Number, b.Number) }).Number
+	if newest != r.ReplacedRevision {
+		return nil, fmt.Errorf("revision %d on %s is not in this directory's history, so the directory is outdated and the changes above may undo newer ones.\n"+
+			"Use the current directory, or edit this one until it shows only intended changes and add --replace-revision %d", newest, joinNames(hosts), newest)
+	}
+	return unknown, nil
+}
+
+// checkShards protects the log keys on the hosts, and the identity of each created shard.
+func (r *rollout) checkShards(ctx context.Context) error {
+	for _, h := range r.hosts {
+		if err := h.installed.CheckSuccessor(h.next); err != nil {
+			return fmt.Errorf("node %s: %w", h.name, err)
+		}
+		for _, shard := range slices.Sorted(maps.Keys(h.installed.Origins)) {
+			id, origin, nextOrigin := h.installed.LogIDs[shard], h.installed.Origins[shard], h.next.Origins[shard]
+			if origin == nextOrigin || id == h.next.RetiredLogIDs[shard] {
+				continue
+			}
+			record, err := r.readLockRecord(ctx, id)
+			switch {
+			case err != nil:
+				return fmt.Errorf("cannot confirm that shard %s (%s) was never created: %w", shard, origin, err)
+			case nextOrigin != "" && record.Exists() && !r.cluster.HasValidCheckpoint(ctx, shard):
+				return fmt.Errorf("shard %s exists, so its origin cannot change from %q to %q on node %s", shard, origin, nextOrigin, h.name)
+			case nextOrigin == "" && record.Head.IsCreated() && record.Head.Lifecycle != protocol.Retired:
+				return fmt.Errorf("node %s would stop serving shard %s, which exists and is not retired; list it in the cluster file, and restore its key", h.name, shard)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *rollout) readLockRecord(ctx context.Context, logID string) (protocol.LockRecord, error) {
+	if r.cluster == nil {
+		return protocol.LockRecord{}, errors.New("no node answers; start the nodes with their installed bundles")
+	}
+	id, err := base64.StdEncoding.DecodeString(logID)
+	if err != nil || len(id) != len(ct.LogID{}) {
+		return protocol.LockRecord{}, errors.New("the host lacks its public key")
+	}
+	return r.cluster.ReadLockRecord(ctx, &ct.Log{ID: ct.LogID(id)})
+}

@@ -1,0 +1,195 @@
+// Package rollout applies a cluster file to the hosts: it generates the bundles, shows how
+// they differ from the installed ones, and installs them one node at a time.
+//
+// Each action is derived from the hosts' files and the running nodes, so a run that was
+// interrupted is completed by the next.
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/config/setup"
+	"navarretrust.example/tilelog/internal/operator"
+)
+
+// maxConcurrentSessions is below the 10 unauthenticated connections that a jump host's sshd allows.
+const maxConcurrentSessions = 8
+
+// Options configures Apply.
+type Options struct {
+	setup.Options
+	// SkippedNodes are neither read nor changed.
+	SkippedNodes []string
+	// ReplacedRevision may be overwritten although the directory did not generate it.
+	ReplacedRevision config.Revision
+	// AllowsOutage permits a restart that the other nodes cannot cover.
+	AllowsOutage bool
+	// StartTimeout bounds the wait for a node's first answer, but not its recovery.
+	StartTimeout time.Duration
+	IsDryRun     bool
+	// ConfirmChanges is called once the changes are printed. An error cancels them.
+	ConfirmChanges func() error
+}
+
+type rollout struct {
+	Options
+	directory bundle.Directory
+	hosts     []*host
+	// cluster is nil until a node answers.
+	cluster *operator.Connection
+	// members is from the last call of refreshMembers.
+	members []operator.NodeStatus
+}
+
+// Apply makes the hosts run the cluster file. It stops at the first failure.
+func Apply(ctx context.Context, options Options) error {
+	return setup.UseBundles(options.Options, func(plan bundle.Plan) error {
+		r := &rollout{Options: options, directory: bundle.Directory(plan.SourceDirectory)}
+		defer func() {
+			if r.cluster != nil {
+				r.cluster.Close()
+			}
+		}()
+		hasActions, err := r.prepareActions(ctx, plan)
+		if err != nil {
+			return fmt.Errorf("%w\nNo host was changed", err)
+		} else if !hasActions {
+			return nil
+		}
+		if err := r.runActions(ctx); err != nil {
+			return fmt.Errorf("%w\nStopped at this failure. Remove its cause and run `tilelog apply` again", err)
+		}
+		fmt.Fprintln(r.Output, "The cluster file is applied. Back up this directory.")
+		return nil
+	})
+}
+
+// prepareActions changes no host. It reports whether there are confirmed actions to run.
+func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActions bool, _ error) {
+	if err := r.readHosts(ctx, plan.Nodes); err != nil {
+		return false, err
+	}
+	printChanges(r.Output, r.hosts)
+	if slices.ContainsFunc(r.hosts, func(h *host) bool { return len(h.installed.Files) > 0 }) {
+		r.refreshMembers(ctx)
+	}
+	replaced, err := r.checkRevisions()
+	if err := errors.Join(err, r.checkShards(ctx), ctx.Err()); err != nil {
+		return false, err
+	}
+	if !r.printActions() {
+		fmt.Fprintln(r.Output, "The hosts already run this configuration.")
+		return false, nil
+	}
+	// The nodes that this run starts will be up before any restart.
+	remaining := slices.DeleteFunc(slices.Clone(r.members), func(node operator.NodeStatus) bool {
+		return slices.ContainsFunc(r.hosts, func(h *host) bool { return h.name == node.Name && r.needsStart(h) })
+	})
+	for _, h := range r.selectHosts(r.needsRestart) {
+		if _, err := operator.CheckRestart(remaining, h.name); err != nil && !r.AllowsOutage {
+			return false, err
+		}
+	}
+	if r.IsDryRun {
+		return false, nil
+	}
+	if err := r.ConfirmChanges(); err != nil {
+		return false, err
+	}
+	return true, r.supersedeRevisions(plan, replaced)
+}
+
+// supersedeRevisions gives the bundles a higher revision than any in replaced.
+func (r *rollout) supersedeRevisions(plan bundle.Plan, replaced []bundle.Revision) error {
+	if len(replaced) == 0 {
+		return nil
+	}
+	if err := r.directory.ExtendHistory(replaced...); err != nil {
+		return err
+	}
+	plan.RotateCertificates = false
+	if err := r.directory.Generate(plan); err != nil {
+		return err
+	}
+	history, err := r.directory.ReadHistory()
+	if err != nil {
+		return err
+	}
+	for _, h := range r.hosts {
+		h.next.Revision = history[len(history)-1]
+	}
+	return nil
+}
+
+func (r *rollout) readHosts(ctx context.Context, nodes []config.Node) error {
+	for _, name := range r.SkippedNodes {
+		if !slices.ContainsFunc(nodes, func(node config.Node) bool { return string(node.Name) == name }) {
+			return fmt.Errorf("--skip names %q, which is not a node in the cluster file", name)
+		}
+	}
+	for _, node := range nodes {
+		if !slices.Contains(r.SkippedNodes, string(node.Name)) {
+			r.hosts = append(r.hosts, &host{name: node.Name, configFile: r.directory.ConfigFile(node.Name)})
+		}
+	}
+	return errors.Join(parallel.Map(maxConcurrentSessions, r.hosts, func(_ int, h *host) error { return h.readBundles(ctx) })...)
+}
+
+// refreshMembers finds no member while the cluster is stopped.
+func (r *rollout) refreshMembers(ctx context.Context) {
+	if r.cluster == nil {
+		r.cluster, _ = operator.Connect(ctx, r.directory.OperatorDirectory())
+	}
+	if r.cluster != nil {
+		r.members = r.cluster.DescribeMembers(ctx)
+	}
+}
+
+// getMember describes a node that has not joined as down.
+func (r *rollout) getMember(h *host) operator.NodeStatus {
+	if index := slices.IndexFunc(r.members, func(node operator.NodeStatus) bool { return node.Name == h.name }); index >= 0 {
+		return r.members[index]
+	}
+	return operator.NodeStatus{Node: topology.Node{State: topology.StateDown}}
+}
+
+func needsInstallation(h *host) bool {
+	return h.installed.Revision != h.next.Revision || len(h.listChanges()) > 0
+}
+
+// needsStart leaves a drained node stopped.
+func (r *rollout) needsStart(h *host) bool {
+	member := r.getMember(h)
+	return member.State == topology.StateDown && !member.Draining
+}
+
+func (r *rollout) needsRestart(h *host) bool {
+	member := r.getMember(h)
+	return member.State != topology.StateDown && member.RestartDigest != h.restartDigest
+}
+
+func (r *rollout) selectHosts(matches func(*host) bool) []*host {
+	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !matches(h) })
+}
+
+func (r *rollout) printActions() (hasActions bool) {
+	fmt.Fprintln(r.Output)
+	printAction := func(action string, isNeeded func(*host) bool) {
+		if hosts := r.selectHosts(isNeeded); len(hosts) > 0 {
+			fmt.Fprintf(r.Output, "%s: %s\n", action, joinNames(hosts))
+			hasActions = true
+		}
+	}
+	printAction("To install", needsInstallation)
+	printAction("To start", r.needsStart)
+	printAction("To restart, one at a time", r.needsRestart)
+	return hasActions
+}
