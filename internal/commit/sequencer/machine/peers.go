@@ -28,6 +28,8 @@ type peer struct {
 	// answerTime and completionTime are those of the last successful poll and of
 	// the last poll. failureTime is that of the first failure since the last success.
 	answerTime, completionTime, failureTime time.Time
+	// returnTime is that of the first success since the last failure.
+	returnTime time.Time
 	// downTime is when the membership table last listed the failing node as down.
 	downTime time.Time
 	// nextCopyTime delays the next chunk of a catch-up that no commit waits for.
@@ -115,6 +117,9 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 				p.failureTime = now
 			}
 			return
+		}
+		if !p.failureTime.IsZero() {
+			p.returnTime = now
 		}
 		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
 		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()

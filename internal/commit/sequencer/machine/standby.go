@@ -98,6 +98,13 @@ func (s *shard) isSequencerMissing() bool {
 	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < crashTimeout && !isOwnerSilent {
 		return false
 	}
+	// When a partition heals, this side's reports and complaints still describe the partition.
+	// A sequencer that serves the other side gets the usual time to reach this one.
+	if slices.ContainsFunc(s.latestHead.Membership.Members(), func(member topology.NodeName) bool {
+		return s.isFollowingSequencer(member) && s.env.Now().Sub(s.machine.peers[member].returnTime) < heartbeatTimeout
+	}) {
+		return false
+	}
 	timeout := heartbeatTimeout
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
@@ -134,13 +141,15 @@ func (s *shard) readLock(callback func([]byte, error)) {
 	})
 }
 
-// hasWorkingSequencer reports whether a majority has accepted a head from the
-// epoch that it follows, and still receives heartbeats.
 func (s *shard) hasWorkingSequencer() bool {
-	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
-		report, _ := s.getReport(member)
-		return report.Recovered && report.Head.Epoch == report.Promised && report.HeartbeatAge < crashTimeout
-	})
+	return s.latestHead.Membership.HasMajority(s.isFollowingSequencer)
+}
+
+// isFollowingSequencer reports whether member has accepted a head from the
+// epoch that it follows, and still receives heartbeats.
+func (s *shard) isFollowingSequencer(member topology.NodeName) bool {
+	report, _ := s.getReport(member)
+	return report.Recovered && report.Head.Epoch == report.Promised && report.HeartbeatAge < crashTimeout
 }
 
 // checkQuorumAvailable predicts from the polls whether a fence can succeed, so
