@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/disk"
 	"navarretrust.example/tilelog/internal/testkit/harness/network"
@@ -122,4 +125,90 @@ func TestSchedule18QuorumSurvivesDeadLearner(t *testing.T) {
 	}
 	cluster.startNodes(nodeC)
 	cluster.requireRecovery()
+}
+
+func (cluster fixture) countLogMessages(text string, nodes ...*harness.Node) (count int) {
+	for _, node := range nodes {
+		content, err := os.ReadFile(node.LogFile)
+		require.NoError(cluster.t, err)
+		count += bytes.Count(content, []byte(text))
+	}
+	return count
+}
+
+// waitForLogMessage waits until one of the nodes has logged text.
+func (cluster fixture) waitForLogMessage(text string, nodes ...*harness.Node) {
+	cluster.waitUntil(func() error {
+		if cluster.countLogMessages(text, nodes...) == 0 {
+			return fmt.Errorf("none of %v has logged %q", nodes, text)
+		}
+		return nil
+	})
+}
+
+// The cluster has no proxies, which would buffer what the paused node does not read.
+func TestRemovalOfSilentMemberDoesNotStopWrites(t *testing.T) {
+	cluster, _ := startDev(t, "--shards", "1")
+	leader, err := harness.FindLockLeader(t.Context(), cluster.Nodes...)
+	require.NoError(t, err)
+	silent := cluster.Exclude(leader, cluster.findSequencer(cluster.Nodes...))[0]
+	connection, err := operator.Connect(t.Context(), cluster.GetBundles().OperatorDirectory())
+	require.NoError(t, err)
+	defer connection.Close()
+
+	require.NoError(t, silent.Process().Pause())
+	// The member is removed after 11 to 13 s. The leader's write to it must be blocked by then, and not yet have timed out.
+	time.Sleep(9500 * time.Millisecond)
+	for range 12 {
+		_, err := connection.Lock.Etcd().Put(t.Context(), "/padding", strings.Repeat("x", 1<<20))
+		require.NoError(t, err)
+	}
+	var longestLatency time.Duration
+	for endTime := time.Now().Add(4 * time.Second); time.Now().Before(endTime); time.Sleep(20 * time.Millisecond) {
+		startTime := time.Now()
+		cluster.logChain(leader, cluster.issueChain())
+		longestLatency = max(longestLatency, time.Since(startTime))
+	}
+	t.Log("longest latency:", longestLatency)
+	require.Less(t, longestLatency, time.Second)
+	cluster.waitForLogMessage("removed a lock member", cluster.Exclude(silent)...)
+}
+
+func TestWritesResumeAfterRaftConnectionsStall(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	for _, node := range cluster.Nodes {
+		configuration, err := config.Load(node.GetConfigFile())
+		require.NoError(t, err)
+		cluster.SetLinks(cluster.Exclude(node), nodeList{node}, network.Link{BlockedAddress: configuration.Advertise.Lock})
+	}
+	time.Sleep(15 * time.Second)
+	cluster.HealNetwork()
+	healTime := time.Now()
+	cluster.waitForWrites(cluster.Nodes...)
+	t.Log("writes resumed after", time.Since(healTime))
+	require.Less(t, time.Since(healTime), 4*time.Second)
+	cluster.waitForLogMessage("stepped down to follower since quorum is not active", cluster.Nodes...)
+	cluster.requireService()
+}
+
+// The clone's side has a majority of the node names, so it founds a lock, but it has no takeover quorum.
+func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	// The clone is the first standby, which takes over without a delay.
+	original, sequencer, isolated := cluster.findRoles()
+	require.NoError(t, cluster.MoveShard(t.Context(), sequencer))
+	clone, err := original.Clone()
+	require.NoError(t, err)
+	cluster.IsolateNodes(isolated, clone)
+	cluster.startNodes(clone)
+	cluster.waitForLogMessage("founded the lock", clone)
+	cluster.waitForStatus(nodeList{isolated, clone}, "the sequencer to be down", func(status harness.Status) bool { return status.GetState(sequencer) == "down" })
+	expectedCount := cluster.countLogMessages("standing by", sequencer)
+
+	// The sequencer's own connections recover one TCP retransmission later.
+	cluster.SetLinks(nodeList{sequencer}, nodeList{isolated, clone}, network.Link{BlockConnections: true})
+	cluster.SetLinks(nodeList{isolated, clone}, nodeList{sequencer}, network.Link{})
+	time.Sleep(250 * time.Millisecond)
+	cluster.requireRecovery()
+	require.Equal(t, expectedCount, cluster.countLogMessages("standing by", sequencer), "%s was fenced", sequencer)
 }

@@ -55,7 +55,7 @@ unreachable for 10 s, as long as a majority of the lock nodes remains.
 - A proposal forwarded to a leader that has died is dropped, and its caller waits for 5 s or more. Transactions are
   therefore repeated on `LeaderChangedNotify`.
 - A joining member asks every listed member for its version and member list, with timeouts of 5 to 10 s. The leader
-  therefore removes unreachable members before it admits a learner.
+  therefore removes unreachable members before it admits a learner. [A later change](lock-membership.md) avoids those requests.
 - `clientv3` resumes a broken watch at its last revision. After a cold start that revision is in the future, and the
   watch would be silent. Stream errors are therefore made final.
 - `embed.Etcd.Close` waits for a leadership transfer, also to a dead member, so `HardStop` comes first.

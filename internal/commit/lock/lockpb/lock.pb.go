@@ -62,6 +62,8 @@ type Status struct {
 	BootId uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The node runs no member, or its member has had no leader for a while.
 	IsIdle bool `protobuf:"varint,2,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	// How many of the node's clusters no majority has joined since it last served.
+	YieldCount uint32 `protobuf:"varint,10,opt,name=yield_count,json=yieldCount,proto3" json:"yield_count,omitempty"`
 	// The remaining fields are set only by a voter that has a leader.
 	ClusterId uint64   `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	MemberIds []uint64 `protobuf:"fixed64,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
@@ -117,6 +119,13 @@ func (x *Status) GetIsIdle() bool {
 		return x.IsIdle
 	}
 	return false
+}
+
+func (x *Status) GetYieldCount() uint32 {
+	if x != nil {
+		return x.YieldCount
+	}
+	return 0
 }
 
 func (x *Status) GetClusterId() uint64 {
@@ -221,10 +230,10 @@ func (x *JoinRequest) GetPeerUrl() string {
 }
 
 type JoinResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the format of etcd's --initial-cluster.
-	InitialCluster        string `protobuf:"bytes,1,opt,name=initial_cluster,json=initialCluster,proto3" json:"initial_cluster,omitempty"`
-	ClusterAgeNanoseconds int64  `protobuf:"varint,2,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	ClusterAgeNanoseconds int64                  `protobuf:"varint,2,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
+	ClusterId             uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MemberId              uint64                 `protobuf:"fixed64,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -259,18 +268,105 @@ func (*JoinResponse) Descriptor() ([]byte, []int) {
 	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *JoinResponse) GetInitialCluster() string {
-	if x != nil {
-		return x.InitialCluster
-	}
-	return ""
-}
-
 func (x *JoinResponse) GetClusterAgeNanoseconds() int64 {
 	if x != nil {
 		return x.ClusterAgeNanoseconds
 	}
 	return 0
+}
+
+func (x *JoinResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *JoinResponse) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+type PromoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteRequest) Reset() {
+	*x = PromoteRequest{}
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteRequest) ProtoMessage() {}
+
+func (x *PromoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteRequest.ProtoReflect.Descriptor instead.
+func (*PromoteRequest) Descriptor() ([]byte, []int) {
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PromoteRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+type PromoteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteResponse) Reset() {
+	*x = PromoteResponse{}
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteResponse) ProtoMessage() {}
+
+func (x *PromoteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteResponse.ProtoReflect.Descriptor instead.
+func (*PromoteResponse) Descriptor() ([]byte, []int) {
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{5}
 }
 
 type CollectRequest struct {
@@ -281,7 +377,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[4]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +389,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[4]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +402,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{4}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{6}
 }
 
 type Records struct {
@@ -318,7 +414,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[5]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +426,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[5]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +439,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{5}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Records) GetValues() map[string][]byte {
@@ -362,7 +458,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[6]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +470,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[6]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +483,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbeRequest) GetNode() string {
@@ -406,7 +502,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[7]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +514,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[7]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +527,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{7}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeResponse) GetHasFailed() bool {
@@ -452,7 +548,7 @@ type ElectionRequest struct {
 
 func (x *ElectionRequest) Reset() {
 	*x = ElectionRequest{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[8]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +560,7 @@ func (x *ElectionRequest) String() string {
 func (*ElectionRequest) ProtoMessage() {}
 
 func (x *ElectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[8]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +573,7 @@ func (x *ElectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionRequest.ProtoReflect.Descriptor instead.
 func (*ElectionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{8}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ElectionRequest) GetFailedTerm() uint64 {
@@ -502,7 +598,7 @@ type ElectionResponse struct {
 
 func (x *ElectionResponse) Reset() {
 	*x = ElectionResponse{}
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[9]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +610,7 @@ func (x *ElectionResponse) String() string {
 func (*ElectionResponse) ProtoMessage() {}
 
 func (x *ElectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[9]
+	mi := &file_internal_commit_lock_lockpb_lock_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +623,7 @@ func (x *ElectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ElectionResponse.ProtoReflect.Descriptor instead.
 func (*ElectionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{9}
+	return file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_commit_lock_lockpb_lock_proto protoreflect.FileDescriptor
@@ -535,10 +631,13 @@ var File_internal_commit_lock_lockpb_lock_proto protoreflect.FileDescriptor
 const file_internal_commit_lock_lockpb_lock_proto_rawDesc = "" +
 	"\n" +
 	"&internal/commit/lock/lockpb/lock.proto\x12\x0ftilelog.lock.v1\"\x0f\n" +
-	"\rStatusRequest\"\xa8\x02\n" +
+	"\rStatusRequest\"\xc9\x02\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
-	"\ais_idle\x18\x02 \x01(\bR\x06isIdle\x12\x1d\n" +
+	"\ais_idle\x18\x02 \x01(\bR\x06isIdle\x12\x1f\n" +
+	"\vyield_count\x18\n" +
+	" \x01(\rR\n" +
+	"yieldCount\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
@@ -550,10 +649,15 @@ const file_internal_commit_lock_lockpb_lock_proto_rawDesc = "" +
 	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\"A\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x19\n" +
-	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"o\n" +
-	"\fJoinResponse\x12'\n" +
-	"\x0finitial_cluster\x18\x01 \x01(\tR\x0einitialCluster\x126\n" +
-	"\x17cluster_age_nanoseconds\x18\x02 \x01(\x03R\x15clusterAgeNanoseconds\"\x10\n" +
+	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"\x88\x01\n" +
+	"\fJoinResponse\x126\n" +
+	"\x17cluster_age_nanoseconds\x18\x02 \x01(\x03R\x15clusterAgeNanoseconds\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tmember_id\x18\x04 \x01(\x06R\bmemberIdJ\x04\b\x01\x10\x02\"-\n" +
+	"\x0ePromoteRequest\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x11\n" +
+	"\x0fPromoteResponse\"\x10\n" +
 	"\x0eCollectRequest\"\x82\x01\n" +
 	"\aRecords\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.tilelog.lock.v1.Records.ValuesEntryR\x06values\x1a9\n" +
@@ -569,10 +673,11 @@ const file_internal_commit_lock_lockpb_lock_proto_rawDesc = "" +
 	"\vfailed_term\x18\x01 \x01(\x04R\n" +
 	"failedTerm\x12(\n" +
 	"\x10failed_leader_id\x18\x02 \x01(\x06R\x0efailedLeaderId\"\x12\n" +
-	"\x10ElectionResponse2\xf7\x02\n" +
+	"\x10ElectionResponse2\xc5\x03\n" +
 	"\x06Member\x12D\n" +
 	"\tGetStatus\x12\x1e.tilelog.lock.v1.StatusRequest\x1a\x17.tilelog.lock.v1.Status\x12C\n" +
-	"\x04Join\x12\x1c.tilelog.lock.v1.JoinRequest\x1a\x1d.tilelog.lock.v1.JoinResponse\x12D\n" +
+	"\x04Join\x12\x1c.tilelog.lock.v1.JoinRequest\x1a\x1d.tilelog.lock.v1.JoinResponse\x12L\n" +
+	"\aPromote\x12\x1f.tilelog.lock.v1.PromoteRequest\x1a .tilelog.lock.v1.PromoteResponse\x12D\n" +
 	"\aCollect\x12\x1f.tilelog.lock.v1.CollectRequest\x1a\x18.tilelog.lock.v1.Records\x12F\n" +
 	"\x05Probe\x12\x1d.tilelog.lock.v1.ProbeRequest\x1a\x1e.tilelog.lock.v1.ProbeResponse\x12T\n" +
 	"\rStartElection\x12 .tilelog.lock.v1.ElectionRequest\x1a!.tilelog.lock.v1.ElectionResponseB:Z8navarretrust.example/tilelog/internal/commit/lock/lockpbb\x06proto3"
@@ -589,34 +694,38 @@ func file_internal_commit_lock_lockpb_lock_proto_rawDescGZIP() []byte {
 	return file_internal_commit_lock_lockpb_lock_proto_rawDescData
 }
 
-var file_internal_commit_lock_lockpb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_commit_lock_lockpb_lock_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_commit_lock_lockpb_lock_proto_goTypes = []any{
 	(*StatusRequest)(nil),    // 0: tilelog.lock.v1.StatusRequest
 	(*Status)(nil),           // 1: tilelog.lock.v1.Status
 	(*JoinRequest)(nil),      // 2: tilelog.lock.v1.JoinRequest
 	(*JoinResponse)(nil),     // 3: tilelog.lock.v1.JoinResponse
-	(*CollectRequest)(nil),   // 4: tilelog.lock.v1.CollectRequest
-	(*Records)(nil),          // 5: tilelog.lock.v1.Records
-	(*ProbeRequest)(nil),     // 6: tilelog.lock.v1.ProbeRequest
-	(*ProbeResponse)(nil),    // 7: tilelog.lock.v1.ProbeResponse
-	(*ElectionRequest)(nil),  // 8: tilelog.lock.v1.ElectionRequest
-	(*ElectionResponse)(nil), // 9: tilelog.lock.v1.ElectionResponse
-	nil,                      // 10: tilelog.lock.v1.Records.ValuesEntry
+	(*PromoteRequest)(nil),   // 4: tilelog.lock.v1.PromoteRequest
+	(*PromoteResponse)(nil),  // 5: tilelog.lock.v1.PromoteResponse
+	(*CollectRequest)(nil),   // 6: tilelog.lock.v1.CollectRequest
+	(*Records)(nil),          // 7: tilelog.lock.v1.Records
+	(*ProbeRequest)(nil),     // 8: tilelog.lock.v1.ProbeRequest
+	(*ProbeResponse)(nil),    // 9: tilelog.lock.v1.ProbeResponse
+	(*ElectionRequest)(nil),  // 10: tilelog.lock.v1.ElectionRequest
+	(*ElectionResponse)(nil), // 11: tilelog.lock.v1.ElectionResponse
+	nil,                      // 12: tilelog.lock.v1.Records.ValuesEntry
 }
 var file_internal_commit_lock_lockpb_lock_proto_depIdxs = []int32{
-	10, // 0: tilelog.lock.v1.Records.values:type_name -> tilelog.lock.v1.Records.ValuesEntry
+	12, // 0: tilelog.lock.v1.Records.values:type_name -> tilelog.lock.v1.Records.ValuesEntry
 	0,  // 1: tilelog.lock.v1.Member.GetStatus:input_type -> tilelog.lock.v1.StatusRequest
 	2,  // 2: tilelog.lock.v1.Member.Join:input_type -> tilelog.lock.v1.JoinRequest
-	4,  // 3: tilelog.lock.v1.Member.Collect:input_type -> tilelog.lock.v1.CollectRequest
-	6,  // 4: tilelog.lock.v1.Member.Probe:input_type -> tilelog.lock.v1.ProbeRequest
-	8,  // 5: tilelog.lock.v1.Member.StartElection:input_type -> tilelog.lock.v1.ElectionRequest
-	1,  // 6: tilelog.lock.v1.Member.GetStatus:output_type -> tilelog.lock.v1.Status
-	3,  // 7: tilelog.lock.v1.Member.Join:output_type -> tilelog.lock.v1.JoinResponse
-	5,  // 8: tilelog.lock.v1.Member.Collect:output_type -> tilelog.lock.v1.Records
-	7,  // 9: tilelog.lock.v1.Member.Probe:output_type -> tilelog.lock.v1.ProbeResponse
-	9,  // 10: tilelog.lock.v1.Member.StartElection:output_type -> tilelog.lock.v1.ElectionResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
+	4,  // 3: tilelog.lock.v1.Member.Promote:input_type -> tilelog.lock.v1.PromoteRequest
+	6,  // 4: tilelog.lock.v1.Member.Collect:input_type -> tilelog.lock.v1.CollectRequest
+	8,  // 5: tilelog.lock.v1.Member.Probe:input_type -> tilelog.lock.v1.ProbeRequest
+	10, // 6: tilelog.lock.v1.Member.StartElection:input_type -> tilelog.lock.v1.ElectionRequest
+	1,  // 7: tilelog.lock.v1.Member.GetStatus:output_type -> tilelog.lock.v1.Status
+	3,  // 8: tilelog.lock.v1.Member.Join:output_type -> tilelog.lock.v1.JoinResponse
+	5,  // 9: tilelog.lock.v1.Member.Promote:output_type -> tilelog.lock.v1.PromoteResponse
+	7,  // 10: tilelog.lock.v1.Member.Collect:output_type -> tilelog.lock.v1.Records
+	9,  // 11: tilelog.lock.v1.Member.Probe:output_type -> tilelog.lock.v1.ProbeResponse
+	11, // 12: tilelog.lock.v1.Member.StartElection:output_type -> tilelog.lock.v1.ElectionResponse
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -633,7 +742,7 @@ func file_internal_commit_lock_lockpb_lock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_lock_lockpb_lock_proto_rawDesc), len(file_internal_commit_lock_lockpb_lock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

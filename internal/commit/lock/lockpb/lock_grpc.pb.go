@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Member_GetStatus_FullMethodName     = "/tilelog.lock.v1.Member/GetStatus"
 	Member_Join_FullMethodName          = "/tilelog.lock.v1.Member/Join"
+	Member_Promote_FullMethodName       = "/tilelog.lock.v1.Member/Promote"
 	Member_Collect_FullMethodName       = "/tilelog.lock.v1.Member/Collect"
 	Member_Probe_FullMethodName         = "/tilelog.lock.v1.Member/Probe"
 	Member_StartElection_FullMethodName = "/tilelog.lock.v1.Member/StartElection"
@@ -35,6 +36,8 @@ type MemberClient interface {
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Status, error)
 	// Join replaces the caller's old member, if any, by a new learner.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// Promote makes a learner a voter, if it has caught up.
+	Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*PromoteResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(ctx context.Context, in *CollectRequest, opts ...grpc.CallOption) (*Records, error)
 	// Probe reports whether another lock node fails to answer the receiver as the leader.
@@ -65,6 +68,16 @@ func (c *memberClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(JoinResponse)
 	err := c.cc.Invoke(ctx, Member_Join_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *memberClient) Promote(ctx context.Context, in *PromoteRequest, opts ...grpc.CallOption) (*PromoteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PromoteResponse)
+	err := c.cc.Invoke(ctx, Member_Promote_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +123,8 @@ type MemberServer interface {
 	GetStatus(context.Context, *StatusRequest) (*Status, error)
 	// Join replaces the caller's old member, if any, by a new learner.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// Promote makes a learner a voter, if it has caught up.
+	Promote(context.Context, *PromoteRequest) (*PromoteResponse, error)
 	// Collect stops a member that has no leader, and returns the lock records on its disk.
 	Collect(context.Context, *CollectRequest) (*Records, error)
 	// Probe reports whether another lock node fails to answer the receiver as the leader.
@@ -131,6 +146,9 @@ func (UnimplementedMemberServer) GetStatus(context.Context, *StatusRequest) (*St
 }
 func (UnimplementedMemberServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedMemberServer) Promote(context.Context, *PromoteRequest) (*PromoteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Promote not implemented")
 }
 func (UnimplementedMemberServer) Collect(context.Context, *CollectRequest) (*Records, error) {
 	return nil, status.Error(codes.Unimplemented, "method Collect not implemented")
@@ -194,6 +212,24 @@ func _Member_Join_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MemberServer).Join(ctx, req.(*JoinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Member_Promote_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PromoteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MemberServer).Promote(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Member_Promote_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MemberServer).Promote(ctx, req.(*PromoteRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -266,6 +302,10 @@ var Member_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Member_Join_Handler,
+		},
+		{
+			MethodName: "Promote",
+			Handler:    _Member_Promote_Handler,
 		},
 		{
 			MethodName: "Collect",

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/config"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,7 +17,8 @@ import (
 )
 
 // checkColdStart returns nil if this node is to found a new cluster: a majority is
-// idle, the others have been absent for a while, and those with lower names have had their turn.
+// idle, the others have been absent for a while, and those that precede it have had their turn.
+// The nodes are ordered by their failed attempts, and then by name.
 // Records that only an absent node holds are a lock rollback, which storage detects.
 func (m *Member) checkColdStart(views []peerView, majority int) error {
 	var absent, preceding []topology.NodeName
@@ -29,7 +30,7 @@ func (m *Member) checkColdStart(views []peerView, majority int) error {
 			absent, isAbsenceRecent = append(absent, view.name), isAbsenceRecent || !view.hasFailedFor(absenceTimeout)
 		case !view.status.IsIdle:
 			return fmt.Errorf("%s has had a leader recently, which this node does not reach", view.name)
-		case view.name < m.options.Name || m.hasYielded:
+		case cmp.Or(cmp.Compare(view.status.YieldCount, m.yieldCount.Load()), cmp.Compare(view.name, m.options.Name)) < 0:
 			preceding = append(preceding, view.name)
 		}
 	}
@@ -78,13 +79,13 @@ func (m *Member) foundCluster(ctx context.Context, views []peerView, majority in
 	}
 	m.stopInstance()
 	m.readRecords(records, "")
-	err := m.startInstance(ctx, embed.ClusterStateFlagNew, fmt.Sprintf("%s=%s", m.options.Name, m.getPeerURL()), func(founder *instance) error {
+	err := m.startInstance(ctx, func(*config.ServerConfig) error { return nil }, func(founder *instance) error {
 		founder.foundingTime = time.Now()
 		return founder.installRecords(ctx, records)
 	})
 	if err != nil {
 		return fmt.Errorf("founding a cluster: %w", err)
 	}
-	m.options.Logger.Info("founded the lock", "record_count", len(records))
+	m.options.Logger.Info("founded the lock", "member_id", m.current.Load().Server.MemberID().String(), "record_count", len(records))
 	return nil
 }

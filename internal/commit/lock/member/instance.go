@@ -1,12 +1,9 @@
 package member
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -14,26 +11,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
-	"navarretrust.example/tilelog/internal/cluster/pki"
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
 )
 
-func init() {
-	// etcd has no option for this. Small files bound what a cold start reads.
-	wal.SegmentSizeBytes = 4 << 20
-}
-
 // instance is one run of etcd, under a new member ID and in a new directory.
 type instance struct {
-	*embed.Etcd
+	Server   *etcdserver.EtcdServer
+	raftPort *http.Server
 	raftNode raftNode
 	// foundingTime is when its cluster began, and voterTime when it became a voter.
 	foundingTime, voterTime time.Time
@@ -45,23 +34,27 @@ type instance struct {
 	isOpen atomic.Bool
 }
 
-func (m *Member) getPeerURL() *url.URL {
-	return &url.URL{Scheme: "https", Host: m.options.AdvertisedAddress}
-}
-
-// startInstance starts etcd with an empty directory, and makes it current once
-// initialize succeeds. The older directories stay until then.
-func (m *Member) startInstance(ctx context.Context, clusterState, initialCluster string, initialize func(*instance) error) error {
-	directory := filepath.Join(m.options.Directory, rand.Text())
-	listenAddress, err := resolveListenAddress(m.options.ListenAddress)
-	if err := errors.Join(err, checkTLSFiles(m.options.TLS)); err != nil {
+// startInstance starts etcd in a new directory, which prepare may write to first, and makes
+// it current once initialize succeeds. The older directories stay until then.
+func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerConfig) error, initialize func(*instance) error) error {
+	if err := checkTLSFiles(m.options.TLS); err != nil {
 		return err
 	}
-	etcd, err := embed.StartEtcd(m.newConfig(directory, listenAddress, clusterState, initialCluster))
+	configuration := m.newConfig()
+	directory := configuration.DataDir
+	listener, err := rafthttp.NewListener(url.URL{Scheme: "https", Host: m.options.ListenAddress}, &configuration.PeerTLSInfo)
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(directory))
+		return err
 	}
-	started := &instance{Etcd: etcd, raftNode: getRaftNode(etcd.Server)}
+	var server *etcdserver.EtcdServer
+	if err = prepare(&configuration); err == nil {
+		server, err = etcdserver.NewServer(configuration)
+	}
+	if err != nil {
+		return errors.Join(err, listener.Close(), os.RemoveAll(directory))
+	}
+	server.Start()
+	started := &instance{Server: server, raftNode: getRaftNode(server), raftPort: serveRaftPort(listener, server, m.options.Logger)}
 	if err = initialize(started); err == nil {
 		err = started.rewriteRecords(ctx)
 	}
@@ -89,71 +82,10 @@ func (m *Member) listOldDirectories(activeDirectory string) (directories []strin
 	return directories
 }
 
-// resolveListenAddress accepts what net.Listen does. etcd binds only to an IP address.
-func resolveListenAddress(address string) (string, error) {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil {
-		return "", err
-	}
-	if resolved.IP == nil {
-		resolved.IP = net.IPv4zero
-	}
-	return resolved.String(), nil
-}
-
-// checkTLSFiles refuses a byte order mark, after which etcd silently skips a PEM block.
-func checkTLSFiles(files pki.Files) error {
-	for _, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
-		// etcd reports a read error itself.
-		if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte("\ufeff-----")) {
-			return fmt.Errorf("%s starts with a byte order mark, which etcd cannot read; remove it", path)
-		}
-	}
-	return nil
-}
-
-func (m *Member) newConfig(directory, listenAddress, clusterState, initialCluster string) *embed.Config {
-	config := embed.NewConfig()
-	config.Name, config.Dir = string(m.options.Name), directory
-	config.ClusterState, config.InitialCluster, config.InitialClusterToken = clusterState, initialCluster, rand.Text()
-	config.ListenPeerUrls = []url.URL{{Scheme: "https", Host: listenAddress}}
-	config.AdvertisePeerUrls = []url.URL{*m.getPeerURL()}
-	// Clients come through kvServer, which checks their roles.
-	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil
-	lockName := pki.RoleDNSName(topology.RoleLock)
-	config.PeerTLSInfo = transport.TLSInfo{
-		CertFile: m.options.TLS.CertificateFile, KeyFile: m.options.TLS.KeyFile, TrustedCAFile: m.options.TLS.CAFile,
-		ClientCertAuth: true, SkipClientSANVerify: true, ServerName: lockName, AllowedHostnames: []string{lockName},
-	}
-	config.TlsMinVersion = "TLS1.3"
-	config.TickMs, config.ElectionMs = 40, 400
-	// The strict check refuses a rejoin unless all members were connected for 5 s.
-	config.StrictReconfigCheck = false
-	// A dead learner must not block the other nodes.
-	config.MaxLearners = 16
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10s"
-	config.SnapshotCount, config.SnapshotCatchUpEntries = 5000, 1000
-	config.BackendBatchInterval = time.Second
-	hook := failureHook(m.options.Fail)
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop().WithOptions(zap.WithFatalHook(hook), zap.WithPanicHook(hook)))
-	return config
-}
-
-// failureHook replaces the exit or panic with which etcd answers a disk fault.
-type failureHook func(error)
-
-func (fail failureHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
-	details := zapcore.NewMapObjectEncoder()
-	for _, field := range fields {
-		field.AddTo(details)
-	}
-	fail(fmt.Errorf("etcd: %s %v", entry.Message, details.Fields))
-	select {} // The caller must not continue.
-}
-
 func (i *instance) stop() {
-	i.Server.HardStop() // Close alone would wait for a leadership transfer.
-	i.Close()
+	// etcd waits for its blocked writes, so their connections are closed first.
+	_ = i.raftPort.Close()
+	i.Server.HardStop() // Stop would wait for a leadership transfer.
 }
 
 func (i *instance) hasLeader() bool {

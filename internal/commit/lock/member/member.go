@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -61,9 +62,10 @@ type Options struct {
 
 // Member is safe for concurrent use.
 type Member struct {
-	options Options
-	bootID  uint64
-	peers   peerTable
+	options    Options
+	bootID     uint64
+	peers      peerTable
+	etcdLogger *zap.Logger
 	// lifecycleMutex is held while etcd starts or stops.
 	lifecycleMutex sync.Mutex
 	// coldStartTime is when this node began to wait for another founder, or zero.
@@ -71,14 +73,13 @@ type Member struct {
 	// recordsByFile caches the old WAL files. Reading them takes up to a second of CPU,
 	// so on a busy node only a repeated Collect may answer in time.
 	recordsByFile map[string]recordSet
-	// hasYielded is set from the time that no majority joined this node's cluster until it serves again.
-	hasYielded bool
+	// yieldCount is how many of this node's clusters no majority has joined since it last served.
+	yieldCount atomic.Uint32
 	// joinDelay doubles with each admission after which etcd did not start, and gives nextJoinTime.
 	joinDelay    time.Duration
 	nextJoinTime time.Time
 	// membershipMutex serializes membership changes, of which Raft allows one at a time.
 	membershipMutex sync.Mutex
-	admissionTime   time.Time
 	// probeMutex admits one replaceFailedLeader at a time, and electionMutex one runCampaigns.
 	probeMutex, electionMutex sync.Mutex
 	// current is nil unless the node is a voter.
@@ -89,6 +90,7 @@ type Member struct {
 // New registers the member's services. Run starts etcd.
 func New(options Options) *Member {
 	m := &Member{options: options, bootID: rand.Uint64(), recordsByFile: map[string]recordSet{}, peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
+	m.etcdLogger = newEtcdLogger(options.Logger, options.Fail)
 	m.problem.Store(new(errors.New("contacting the other lock nodes")))
 	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})
 	etcdserverpb.RegisterKVServer(options.Server, &kvServer{member: m})
@@ -142,15 +144,16 @@ func (m *Member) runStep(ctx context.Context) error {
 	case !current.hasLeader():
 		return errors.New("electing a leader")
 	case !current.isOpen.Load() && current.isLeader() && time.Since(current.voterTime) > openingTimeout:
+		m.yieldCount.Add(1)
 		m.stopInstance()
-		m.hasYielded = true
 		return m.logFailure(fmt.Errorf("no majority joined within %s; check that the lock nodes reach %s", openingTimeout, m.options.AdvertisedAddress))
 	case !current.isOpen.Load():
 		return fmt.Errorf("admitting members until %d vote", majority)
 	case current.isLeader():
-		m.maintainCluster(ctx, current, views, majority)
+		m.maintainCluster(ctx, views, majority)
 	}
-	m.hasYielded, m.joinDelay = false, 0
+	m.yieldCount.Store(0)
+	m.joinDelay = 0
 	return nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -241,13 +242,27 @@ func TestFounderWithUnreachableRaftPortYields(t *testing.T) {
 	c.commit()
 }
 
+func TestLearnerJoinsAfterLogCompaction(t *testing.T) {
+	c := startCluster(t)
+	leader, followers := c.findLeader()
+	followers[0].stop()
+	current := leader.member.current.Load()
+	c.checkError(parallel.Visit(t.Context(), 64, make([]byte, current.Server.Cfg.SnapshotCount+1), func(ctx context.Context, _ byte) error {
+		_, err := current.runTransaction(ctx, lock.NewSwap([]byte("key"), nil, []byte("value")))
+		return err
+	}))
+	c.startNode(followers[0])
+	c.waitForVoters()
+	leader.stop()
+	c.commit()
+}
+
 func TestListenAddressNeedsNoIPAddress(t *testing.T) {
-	address, err := resolveListenAddress(":8403")
-	member := &Member{options: Options{Name: "n1", AdvertisedAddress: "127.0.0.1:8403"}}
-	config := member.newConfig(t.TempDir(), address, "new", "n1=https://127.0.0.1:8403")
-	if err := errors.Join(err, config.Validate()); err != nil {
-		t.Fatal(err)
-	}
+	c := startCluster(t)
+	node, address := c.nodes[2], c.reserveAddress()
+	node.stop()
+	c.startNodeAt(node, strings.TrimPrefix(address, "127.0.0.1"), address)
+	c.waitForVoters()
 }
 
 func TestByteOrderMarkInTLSFileIsReported(t *testing.T) {

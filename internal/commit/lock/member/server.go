@@ -26,7 +26,7 @@ func (s *memberServer) GetStatus(ctx context.Context, _ *lockpb.StatusRequest) (
 	if current := s.member.current.Load(); current != nil && current.hasLeader() {
 		status = current.describeCluster()
 	}
-	status.BootId, status.IsIdle = s.member.bootID, s.member.isIdle()
+	status.BootId, status.IsIdle, status.YieldCount = s.member.bootID, s.member.isIdle(), s.member.yieldCount.Load()
 	return status, nil
 }
 
@@ -40,6 +40,13 @@ func (s *memberServer) Join(ctx context.Context, request *lockpb.JoinRequest) (*
 		return nil, status.Errorf(codes.Unavailable, "the caller does not answer at the registered address of %s", name)
 	}
 	return s.member.admitLearner(ctx, name, request.PeerUrl)
+}
+
+func (s *memberServer) Promote(ctx context.Context, request *lockpb.PromoteRequest) (*lockpb.PromoteResponse, error) {
+	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
+		return nil, err
+	}
+	return &lockpb.PromoteResponse{}, s.member.promoteLearner(ctx, request.MemberId)
 }
 
 func (s *memberServer) Collect(ctx context.Context, _ *lockpb.CollectRequest) (*lockpb.Records, error) {

@@ -23,6 +23,8 @@ type Link struct {
 	// BlockConnections stops both directions of the connections that the source
 	// opened, as a stateful firewall does.
 	BlockConnections bool
+	// BlockedAddress is BlockConnections for one advertised address of the destination.
+	BlockedAddress string
 	// Delay is added to the bytes that the source sends.
 	Delay time.Duration
 }
@@ -66,6 +68,7 @@ func (network *Network) SetLink(source, destination Host, link Link) {
 type flow struct {
 	getClient  func() Host
 	server     Host
+	address    string
 	fromClient bool
 }
 
@@ -86,7 +89,7 @@ func (network *Network) getState(flow flow) (blocked bool, delay time.Duration, 
 	if !flow.fromClient {
 		link = network.links[route{flow.server, client}]
 	}
-	return link.BlockPackets || outbound.BlockConnections, link.Delay, network.changed
+	return link.BlockPackets || outbound.BlockConnections || outbound.BlockedAddress == flow.address, link.Delay, network.changed
 }
 
 func (network *Network) waitUntilOpen(ctx context.Context, flow flow) error {

@@ -60,8 +60,9 @@ func (proxy *Proxy) serveConnection(ctx context.Context, client net.Conn) {
 	defer cancel()
 	defer client.Close()
 	getClient := sync.OnceValue(func() Host { return proxy.network.findClient(client) })
-	requests := flow{getClient: getClient, server: proxy.server, fromClient: true}
-	responses := flow{getClient: getClient, server: proxy.server}
+	responses := flow{getClient: getClient, server: proxy.server, address: proxy.listener.Addr().String()}
+	requests := responses
+	requests.fromClient = true
 	// A TCP handshake needs both directions.
 	if proxy.network.waitUntilOpen(ctx, requests) != nil || proxy.network.waitUntilOpen(ctx, responses) != nil {
 		return

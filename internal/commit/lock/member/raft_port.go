@@ -1,0 +1,74 @@
+package member
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// serveRaftPort serves etcd's peer protocol on listener until the result is closed.
+//
+// When etcd removes a member, it sends no Raft message to any other until its write to that
+// member has ended. On a silent member's full socket that takes up to 5 s, so such a write is aborted.
+func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *slog.Logger) *http.Server {
+	type connectionKey struct{}
+	handler := etcdhttp.NewPeerHandler(etcd.Logger(), etcd)
+	server := &http.Server{
+		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if recipient, err := types.IDFromString(path.Base(request.URL.Path)); err == nil && strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
+				response = streamWriter{response, func() {
+					if etcd.IsIDRemoved(uint64(recipient)) {
+						_ = request.Context().Value(connectionKey{}).(net.Conn).Close() // The write reports the error.
+					}
+				}}
+			}
+			handler.ServeHTTP(response, request)
+		}),
+	}
+	go func() { _ = server.Serve(listener) }() // It returns only after Close.
+	return server
+}
+
+// streamWriter calls handleBlockedWrite once per stepInterval while a write is blocked.
+type streamWriter struct {
+	http.ResponseWriter
+	handleBlockedWrite func()
+}
+
+func (w streamWriter) Write(data []byte) (int, error) {
+	defer w.watchWrite()()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w streamWriter) Flush() {
+	defer w.watchWrite()()
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+func (w streamWriter) watchWrite() (stop func()) {
+	var isDone atomic.Bool
+	timer := time.AfterFunc(stepInterval, func() {
+		for ; !isDone.Load(); time.Sleep(stepInterval) {
+			w.handleBlockedWrite()
+		}
+	})
+	return func() {
+		isDone.Store(true)
+		timer.Stop()
+	}
+}
