@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/unicode"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
@@ -18,6 +20,11 @@ import (
 
 // ContentType is the media type of a names tile.
 const ContentType = "application/jsonl; charset=utf-8"
+
+const (
+	tagNumericString asn1.Tag = 18
+	tagBMPString     asn1.Tag = 30
+)
 
 var (
 	tagDNSName   = asn1.Tag(2).ContextSpecific()
@@ -82,12 +89,28 @@ func (s *subject) addName(name cryptobyte.String) {
 	name.ReadASN1(&sequence, asn1.SEQUENCE)
 	for sequence.ReadASN1(&set, asn1.SET) {
 		for set.ReadASN1(&attribute, asn1.SEQUENCE) {
-			if attribute.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) && attribute.ReadAnyASN1(&value, &tag) &&
-				(tag == asn1.UTF8String || tag == asn1.PrintableString) && utf8.Valid(value) {
-				s.addAttribute(id, string(value))
+			if attribute.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) && attribute.ReadAnyASN1(&value, &tag) {
+				if text, isText := decodeString(tag, value); isText {
+					s.addAttribute(id, text)
+				}
 			}
 		}
 	}
+}
+
+// decodeString reads a T61String as Latin-1, as crypto/x509 does.
+func decodeString(tag asn1.Tag, value []byte) (text string, isText bool) {
+	var err error
+	switch tag {
+	case asn1.UTF8String, asn1.PrintableString, asn1.IA5String, tagNumericString:
+	case asn1.T61String:
+		value, err = charmap.ISO8859_1.NewDecoder().Bytes(value)
+	case tagBMPString:
+		value, err = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM).NewDecoder().Bytes(bytes.TrimSuffix(value, []byte{0, 0}))
+	default:
+		return "", false
+	}
+	return string(value), err == nil && utf8.Valid(value)
 }
 
 func (s *subject) addAttribute(id []byte, value string) {
