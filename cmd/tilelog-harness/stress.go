@@ -71,6 +71,35 @@ func newStressCommand(space *workspace) *cobra.Command {
 	}
 
 	addScenario("tls", "HTTP/1.1 over TLS, and the reconnections after a failure", runOnDev, benchmark.MeasureTLS)
+
+	var descriptorCount int
+	runLimited := func(command *cobra.Command, action func(*harness.Cluster) error) error {
+		benchmark.LimitResources(0)
+		return runOnDev(command, action)
+	}
+	var connectionCount, pollerCount int
+	streams := addScenario("unread-streams", "HTTP/2 streams that are never read, under a memory cap", runLimited,
+		func(ctx context.Context) error { return benchmark.MeasureUnreadStreams(ctx, connectionCount) })
+	streams.Flags().IntVar(&connectionCount, "connections", 1800, "connections of 250 streams to one node")
+
+	pollers := addScenario("descriptor-limit", "More pollers than file descriptors", func(command *cobra.Command, action func(*harness.Cluster) error) error {
+		benchmark.LimitResources(descriptorCount)
+		return runOnDev(command, action)
+	}, func(ctx context.Context) error { return benchmark.MeasurePollers(ctx, pollerCount) })
+	pollers.Flags().IntVar(&descriptorCount, "descriptors", 1024, "limit on each node's open files")
+	pollers.Flags().IntVar(&pollerCount, "pollers", 1500, "clients per node that read the checkpoint every second")
+
+	var large stress.LargeTileOptions
+	largeTile := addScenario("large-tile", "Readers of a tile of large precertificates, under a memory cap", runLimited,
+		func(ctx context.Context) error { return benchmark.MeasureLargeTile(ctx, large) })
+	largeTile.Flags().IntVar(&large.PaddingBytes, "leaf-padding", 190_000, "random bytes in each precertificate")
+	largeTile.Flags().IntVar(&large.ReaderCount, "readers", 64, "concurrent readers per node")
+
+	var link stress.LinkOptions
+	saturated := addScenario("saturated-link", "More readers than one node's link can serve, under a memory cap", runLimited,
+		func(ctx context.Context) error { return benchmark.MeasureSaturatedLink(ctx, link) })
+	saturated.Flags().IntVar(&link.ReaderCount, "readers", 640, "concurrent readers")
+	saturated.Flags().IntVar(&link.MegabitsPerSecond, "megabits", 1000, "bandwidth in Mbit/s that the readers share")
 	return parent
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/dirlock"
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 const (
@@ -34,6 +36,11 @@ func isDiskFault(err error) bool {
 	})
 }
 
+// isOutOfSpace compares text, which is all that remains of an error of etcd.
+func isOutOfSpace(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+}
+
 // reportDiskFault is every component's Fail function. It never returns, so the
 // caller cannot act on state that may not be durable.
 func (n *node) reportDiskFault(err error) {
@@ -41,24 +48,34 @@ func (n *node) reportDiskFault(err error) {
 	select {}
 }
 
-// acquireDataDirectory locks the data directory, once its disk works.
+// acquireDataDirectory locks the data directory, once its disk works. A node with the
+// read role serves from its peers meanwhile, and so needs a restart afterwards.
 func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 	directory := n.config.DataDirectory
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for {
+	for isServing := false; ; {
 		lock, err := dirlock.Acquire(directory)
 		if err == nil {
-			if err = probeDisk(n.options.FS, directory); err == nil {
+			if err = probeDisk(n.options.FS, directory); err == nil && !isServing {
 				return lock, nil
 			}
 			lock.Close()
+		}
+		if err == nil {
+			return nil, fmt.Errorf("%w: the disk of %s works again", errDiskFault, directory)
 		}
 		// These are configuration errors, which a retry cannot resolve.
 		if errors.Is(err, dirlock.ErrLocked) || errors.Is(err, syscall.EACCES) || errors.Is(err, syscall.ENOTDIR) {
 			return nil, err
 		}
-		n.setStartupStep(fmt.Sprintf("a working disk: %v", err))
+		n.setDiskStep(err)
 		warnings.Do(func() { slog.Warn("waiting for a working disk", "error", err) })
+		if !isServing && n.config.HasRole(topology.RoleRead) {
+			isServing = true
+			if err := n.serveFromPeers(ctx); err != nil {
+				slog.Warn("cannot serve reads without a working disk", "error", err)
+			}
+		}
 		if !wait.Sleep(ctx, diskProbeInterval) {
 			return nil, ctx.Err()
 		}
@@ -72,7 +89,7 @@ func probeDisk(fs vfs.FS, directory string) error {
 		return err
 	}
 	if usage.AvailBytes < minFreeBytes {
-		return fmt.Errorf("%s has %d MiB free, expected at least %d MiB", directory, usage.AvailBytes>>20, minFreeBytes>>20)
+		return fmt.Errorf("%w: %s has %d MiB free, expected at least %d MiB", syscall.ENOSPC, directory, usage.AvailBytes>>20, minFreeBytes>>20)
 	}
 	path := filepath.Join(directory, "disk-probe")
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)

@@ -44,6 +44,8 @@ type node struct {
 	// startupStep is what the node waits for until components is set.
 	startupStep atomic.Pointer[string]
 	components  atomic.Pointer[components]
+	// stopTasks is set before components.
+	stopTasks context.CancelFunc
 }
 
 // loadNode reads and checks the configuration, the keys and the certificate.
@@ -101,6 +103,7 @@ func (n *node) run(ctx context.Context) error {
 	// The components outlive ctx, because the handover needs them.
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTasks()
+	n.stopTasks = stopTasks
 	var tasks sync.WaitGroup
 	for name, task := range c.tasks {
 		tasks.Go(func() {

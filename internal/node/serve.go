@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/base/descriptors"
 )
 
 const (
@@ -42,6 +44,7 @@ func Serve(ctx context.Context, options Options) error {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
+	options.FS = descriptors.WaitingFS{FS: options.FS}
 	go manageHeap(ctx)
 	go limitMemory(ctx)
 	earliestRestart := time.After(minRestartInterval)
@@ -63,6 +66,9 @@ func Serve(ctx context.Context, options Options) error {
 		return nil
 	case !isDiskFault(err):
 		return err
+	}
+	if n.serveWhileDiskIsFull(ctx, err); ctx.Err() != nil && isOutOfSpace(err) {
+		return nil
 	}
 	slog.Error("restarting after a disk fault", "error", err)
 	<-earliestRestart

@@ -58,11 +58,11 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func() (V, error)) (V
 	return c.GetOrUpdate(ctx, key, func(V) bool { return true }, func(V) (V, error) { return load() })
 }
 
-// Contains reports whether key has a cached value.
-func (c *Cache[K, V]) Contains(key K) bool {
+// Peek returns the cached value of key, without loading it or marking it as used.
+func (c *Cache[K, V]) Peek(key K) (value V, isCached bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.entries.Contains(key)
+	return c.entries.Peek(key)
 }
 
 // GetOrUpdate returns the cached value of key if it satisfies isSufficient.

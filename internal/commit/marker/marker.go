@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/wait"
 )
 
@@ -66,7 +67,7 @@ func Refresh(directory string) error {
 func Run(ctx context.Context, directory string) error {
 	for {
 		isLast := ctx.Err() != nil
-		if err := Refresh(directory); err != nil || isLast {
+		if err := Refresh(directory); err != nil && !descriptors.IsShortage(err) || isLast {
 			return err
 		}
 		wait.Sleep(ctx, refreshInterval)

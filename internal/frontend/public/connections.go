@@ -3,6 +3,7 @@ package public
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
@@ -44,6 +45,8 @@ const (
 // the client, and a full pool may evict it by closing its connection.
 type limiter struct {
 	refusals *refusal.Writer
+	// handlerCount covers all HTTP/2 handlers, even those that have no slot yet, or no longer.
+	handlerCount atomic.Int64
 
 	// mutex guards both pools and their slots.
 	mutex                sync.Mutex

@@ -6,10 +6,12 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/frontend/read"
 )
 
@@ -20,13 +22,48 @@ const (
 	streamWindowBytes = 64 << 10
 )
 
-type socketKey struct{}
+const (
+	// From scarceStreamCount streams on a node, a connection with several reads in progress
+	// waits framePause for each of them before it reads again.
+	scarceStreamCount = maxStreams / 4
+	framePause        = 50 * time.Millisecond
+	maxFramePause     = time.Second
+)
+
+// http2Connection delays frames. net/http starts a goroutine for each new stream before the
+// handler can refuse it, and offers no limit across connections.
+type http2Connection struct {
+	// Conn is above TLS, since one record can hold hundreds of requests.
+	net.Conn
+	client *socket
+	// readStreamCount covers this connection's streams, apart from submissions.
+	readStreamCount atomic.Int64
+}
+
+type connectionKey struct{}
+
+func (c *http2Connection) Read(buffer []byte) (int, error) {
+	handlerCount, ctx := &c.client.slot.limiter.handlerCount, c.client.clientContext
+	if openCount := c.readStreamCount.Load(); openCount > 1 && handlerCount.Load() >= scarceStreamCount {
+		wait.Sleep(ctx, min(time.Duration(openCount)*framePause, maxFramePause))
+	}
+	for handlerCount.Load() > maxStreams+scarceStreamCount && ctx.Err() == nil {
+		wait.Sleep(ctx, framePause)
+	}
+	if ctx.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Read(buffer)
+}
 
 func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true) // An http2Connection hides its TLS.
 	return &http.Server{
-		Handler: http.HandlerFunc(s.serveStream),
+		Protocols: &protocols,
+		Handler:   http.HandlerFunc(s.serveStream),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, socketKey{}, getSocket(connection))
+			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
@@ -39,7 +76,10 @@ func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
 
 // serveHTTP2 returns once connection is closed.
 func (s *Server) serveHTTP2(connection net.Conn) error {
-	source := &acceptedListener{connection: connection.(tlsConnection).Conn}
+	if err := connection.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
+		return err
+	}
+	source := &acceptedListener{connection: &http2Connection{Conn: connection, client: getSocket(connection)}}
 	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
 	if err := s.http2.Serve(source); !source.isAccepted {
 		return err
@@ -50,16 +90,21 @@ func (s *Server) serveHTTP2(connection net.Conn) error {
 
 // serveStream holds a slot until the response has been sent.
 func (s *Server) serveStream(response http.ResponseWriter, request *http.Request) {
-	stream := request.Context().Value(socketKey{}).(*socket).slot.addStream()
+	connection := request.Context().Value(connectionKey{}).(*http2Connection)
+	s.limiter.handlerCount.Add(1)
+	defer s.limiter.handlerCount.Add(-1)
+	if request.Method != http.MethodPost {
+		connection.readStreamCount.Add(1)
+		defer connection.readStreamCount.Add(-1)
+		_ = request.Body.Close() // It cannot fail.
+	}
+	stream := connection.client.slot.addStream()
 	if stream == nil {
 		panic(http.ErrAbortHandler) // Unlike a response, a reset does not wait for the client.
 	}
 	defer stream.release()
 	// A waiting stream retains only what the handlers read.
 	request.Header = http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
-	if request.Method != http.MethodPost {
-		_ = request.Body.Close() // It cannot fail.
-	}
 	writer := &http2Response{response, stream, request.Body}
 	s.router.serveRequest(writer, request, stream)
 	// net/http would otherwise wait for the client after the slot has been released.

@@ -241,9 +241,12 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 	if tile.Kind == ct.DataTile {
 		result.header, result.workingBytes = dataTileHeader, tileWorkingBytes
 	}
-	if h.tiles.IsRecent(q.shard, tile) {
+	switch {
+	case tile.Kind == ct.DataTile && h.tiles.IsKnownToBeLarge(q.shard, tile):
+		result.budget, result.workingBytes = h.large, pagedWorkingBytes
+	case h.tiles.IsRecent(q.shard, tile):
 		result.budget = h.recent
-	} else if tile.Kind == ct.DataTile && tile.Width < ct.TileWidth {
+	case tile.Kind == ct.DataTile && tile.Width < ct.TileWidth:
 		result.budget, result.workingBytes = h.conversion, conversionWorkingBytes
 	}
 	return result, nil
@@ -258,7 +261,7 @@ func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
 	result := resource{header: namesTileHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: func() paged.Reader {
 		return paged.OpenCached(h.namesTiles, key, func() paged.Reader { return h.openNamesTile(key) })
 	}}
-	if h.namesTiles.Contains(key) {
+	if content, _ := h.namesTiles.Peek(key); content != nil {
 		result.budget = h.bulk
 	}
 	return result, nil

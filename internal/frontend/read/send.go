@@ -52,9 +52,13 @@ func (h *Handler) sendResource(response http.ResponseWriter, q query, source res
 		return nil
 	}
 	body := &download{resource: source, query: q, handler: h}
+	if q.isHead && source.budget == h.large {
+		sendDownload(response, &transfer{download: body, sentBytes: sentBytes})
+		return nil
+	}
 	timeout := time.Until(q.deadline)
 	err := body.loadFirstPage(newPriority, timeout)
-	if err == nil && !body.isLastPage && !q.isHead {
+	if err == nil && !body.isLastPage && !q.isHead && body.budget != h.large {
 		body.releaseMemory()
 		body.budget, body.workingBytes = h.large, pagedWorkingBytes
 		err = body.loadFirstPage(newPriority, timeout)

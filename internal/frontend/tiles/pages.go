@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -13,20 +14,30 @@ import (
 // OpenTile reads a committed tile as it is served: data tiles are gzip. It never
 // returns ErrNotFound; see CheckExistence.
 func (r *Reader) OpenTile(shard ct.ShardName, tile ct.Tile) paged.Reader {
-	served := r.sealed
-	if r.IsRecent(shard, tile) {
-		served = r.recent
-		if tile.Width < ct.TileWidth {
-			served = r.partial
-		}
-	}
-	return paged.OpenCached(served, tileKey{shard, tile}, func() paged.Reader {
+	return paged.OpenCached(r.selectCache(shard, tile), tileKey{shard, tile}, func() paged.Reader {
 		source := &cursor{reader: r, shard: shard, tile: tile}
 		if tile.Kind == ct.HashTile {
 			return source.readUncompressed
 		}
 		return source.readCompressed
 	})
+}
+
+func (r *Reader) selectCache(shard ct.ShardName, tile ct.Tile) *cache.Cache[tileKey, []byte] {
+	switch {
+	case !r.IsRecent(shard, tile):
+		return r.sealed
+	case tile.Width < ct.TileWidth:
+		return r.partial
+	default:
+		return r.recent
+	}
+}
+
+// IsKnownToBeLarge reports whether an earlier read of tile found several pages.
+func (r *Reader) IsKnownToBeLarge(shard ct.ShardName, tile ct.Tile) bool {
+	content, isCached := r.selectCache(shard, tile).Peek(tileKey{shard, tile})
+	return isCached && content == nil
 }
 
 // ReadTile returns all pages of OpenTile.
@@ -46,19 +57,25 @@ func (r *Reader) ReadEntry(ctx context.Context, shard ct.ShardName, index ct.Lea
 	return r.OpenUncompressed(shard, ct.Tile{Kind: ct.DataTile, Index: uint64(index / ct.TileWidth), Width: offset + 1}, offset).ReadAll(ctx)
 }
 
-// CompressPages reads what segment.CompressTile returns for the content of readPage.
+// CompressPages reads what segment.CompressTile returns for the content of readPage. It joins
+// pages that compress well, so that a response is cached whenever it is short as sent.
 func (r *Reader) CompressPages(readPage paged.Reader) paged.Reader {
+	// maxJoinedPages is the compression ratio of real tiles. It bounds the time of one call.
+	const maxJoinedPages = 4
 	var compressor segment.PageCompressor
-	return func(ctx context.Context) ([]byte, bool, error) {
-		page, isLast, err := readPage(ctx)
-		if err != nil {
-			return nil, false, err
+	return func(ctx context.Context) (joined []byte, isLast bool, err error) {
+		for count := 0; !isLast && count < maxJoinedPages && len(joined) < segment.PageBytes*3/4; count++ {
+			var page []byte
+			if page, isLast, err = readPage(ctx); err != nil {
+				return nil, false, err
+			}
+			if err := r.compressors.Acquire(ctx, 1); err != nil {
+				return nil, false, err
+			}
+			joined = compressor.AppendPage(joined, page, isLast)
+			r.compressors.Release(1)
 		}
-		if err := r.compressors.Acquire(ctx, 1); err != nil {
-			return nil, false, err
-		}
-		defer r.compressors.Release(1)
-		return compressor.CompressPage(page, isLast), isLast, nil
+		return joined, isLast, nil
 	}
 }
 

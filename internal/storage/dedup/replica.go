@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -145,7 +146,7 @@ func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 // runStores keeps a store open while the node holds partitions, and replaces a corrupt one.
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
-		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: vfs.Default,
+		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: descriptors.WaitingFS{FS: vfs.Default},
 		FileCache: r.index.fileCache, MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers,
 	}
 	for ctx.Err() == nil {

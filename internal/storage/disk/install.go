@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -99,7 +100,7 @@ func (d *Disk) CheckSpace() error {
 // checkFault reports the error of a file system change to Options.Fail, unless
 // it is nil or a shortage of file descriptors, and returns it.
 func (d *Disk) checkFault(err error) error {
-	if err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+	if err != nil && !descriptors.IsShortage(err) {
 		d.options.Fail(fmt.Errorf("segment storage: %w", err))
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
@@ -75,14 +76,14 @@ func (c *codec) decompress(compressed []byte) ([]byte, error) {
 
 // CompressTile returns the gzip bytes that a segment stores for a data tile.
 func CompressTile(content []byte) []byte {
-	return new(PageCompressor).CompressPage(content, true)
+	return new(PageCompressor).AppendPage(nil, content, true)
 }
 
 // PageCompressor compresses one tile, page by page. The zero value is ready.
 type PageCompressor struct{ gzipCodec *codec }
 
-// CompressPage returns the next part of what CompressTile returns for the whole tile.
-func (p *PageCompressor) CompressPage(page []byte, isLast bool) []byte {
+// AppendPage appends to output the next part of what CompressTile returns for the whole tile.
+func (p *PageCompressor) AppendPage(output, page []byte, isLast bool) []byte {
 	if p.gzipCodec == nil {
 		p.gzipCodec = codecs.Get().(*codec)
 		p.gzipCodec.writer.Reset(&p.gzipCodec.output)
@@ -90,7 +91,7 @@ func (p *PageCompressor) CompressPage(page []byte, isLast bool) []byte {
 	if isLast {
 		defer p.gzipCodec.release()
 	}
-	return bytes.Clone(p.gzipCodec.compressPage(page, isLast))
+	return slices.Concat(output, p.gzipCodec.compressPage(page, isLast))
 }
 
 // DecompressTile is the inverse of CompressTile, for up to MaxTileBytes.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxResponseBytes bounds a response body after decompression.
-	MaxResponseBytes = 64 << 20
+	MaxResponseBytes = 256 << 20
 	// UserAgent includes a URL because some logs throttle clients without one.
 	UserAgent = "tilelog-load (+https://navarretrust.example/tilelog)"
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -78,7 +79,7 @@ func (r *run) ReadAt(buffer []byte, offset int64) (length int, err error) {
 	switch {
 	case err != nil && r.isRemoved.Load():
 		err = errRunRemoved
-	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+	case descriptors.IsShortage(err):
 		err = errNoDescriptor
 	case errors.Is(err, syscall.EIO):
 		// This is damage, which a rebuild repairs and a restart does not.

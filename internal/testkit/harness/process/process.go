@@ -119,6 +119,15 @@ func (process *Process) LimitFileSize(limit uint64) error {
 	return unix.Prlimit(process.PID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: unix.RLIM_INFINITY}, nil)
 }
 
+// LimitDescriptors sets the soft limit on open files, and returns the previous one.
+func (process *Process) LimitDescriptors(limit uint64) (previous uint64, err error) {
+	var limits unix.Rlimit
+	if err := unix.Prlimit(process.PID(), unix.RLIMIT_NOFILE, nil, &limits); err != nil {
+		return 0, err
+	}
+	return limits.Cur, unix.Prlimit(process.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limits.Max}, nil)
+}
+
 // Usage is a process's resource use since its start.
 type Usage struct {
 	CPUSeconds        float64

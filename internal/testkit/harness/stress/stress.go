@@ -44,6 +44,8 @@ type Benchmark struct {
 
 	clientTLS   *tls.Config
 	corpusCount int
+	// nodePrefix is a program, with its arguments, that runs each node's command.
+	nodePrefix []string
 }
 
 // Run restarts each node on its cores, runs measure, and verifies every response.
@@ -51,11 +53,11 @@ func (b *Benchmark) Run(ctx context.Context, measure func(context.Context) error
 	if b.Duration < time.Second {
 		return fmt.Errorf("duration is %v, expected at least 1s", b.Duration)
 	}
-	if len(b.NodeCPUs) > 0 {
-		if len(b.NodeCPUs) != len(b.Cluster.Nodes) {
-			return fmt.Errorf("got %d lists of cores, expected one for each of %d nodes", len(b.NodeCPUs), len(b.Cluster.Nodes))
-		}
-		// A node sizes its queues by the cores that it has at its start.
+	if len(b.NodeCPUs) > 0 && len(b.NodeCPUs) != len(b.Cluster.Nodes) {
+		return fmt.Errorf("got %d lists of cores, expected one for each of %d nodes", len(b.NodeCPUs), len(b.Cluster.Nodes))
+	}
+	if len(b.NodeCPUs) > 0 || len(b.nodePrefix) > 0 {
+		// A node sizes its queues by the cores and descriptors that it has at its start.
 		if err := b.restartNodes(ctx); err != nil {
 			return err
 		}
@@ -89,9 +91,11 @@ func (b *Benchmark) restartNodes(ctx context.Context) error {
 
 // startNode starts node on its cores, and waits until all nodes are ready.
 func (b *Benchmark) startNode(ctx context.Context, node *harness.Node) error {
-	if command := node.Command; len(b.NodeCPUs) > 0 {
-		node.Command = append([]string{"taskset", "--cpu-list", b.NodeCPUs[slices.Index(b.Cluster.Nodes, node)]}, command...)
-		defer func() { node.Command = command }()
+	command := node.Command
+	defer func() { node.Command = command }()
+	node.Command = slices.Concat(b.nodePrefix, command)
+	if len(b.NodeCPUs) > 0 {
+		node.Command = append([]string{"taskset", "--cpu-list", b.NodeCPUs[slices.Index(b.Cluster.Nodes, node)]}, node.Command...)
 	}
 	if err := node.Start(); err != nil {
 		return err

@@ -1,0 +1,194 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/inject"
+)
+
+// readImmutableResources logs more than a tile of entries, and returns the tree size and
+// a resource of each kind by its path. They cover the last entry.
+func (cluster fixture) readImmutableResources() (treeSize int64, resources map[string][]byte) {
+	cluster.appendEntries(tileWidth + 10)
+	node, chain := cluster.Nodes[0], cluster.issueChain()
+	treeSize = cluster.logChain(node, chain) + 1
+	resources = cluster.readEdgeTiles(node, treeSize)
+	for _, path := range []string{
+		"tile/data/000", "tile/names/000", "log.v3.json", fmt.Sprintf("issuer/%x", sha256.Sum256(chain[1])),
+		fmt.Sprintf("ct/v1/get-entries?start=%d&end=%d", tileWidth, treeSize-1),
+	} {
+		resources[path] = cluster.readPath(node, path)
+	}
+	return treeSize, resources
+}
+
+// requireResources waits for each node's first tile, and then permits no refusal.
+func (cluster fixture) requireResources(expected map[string][]byte, nodes ...*harness.Node) {
+	for _, node := range nodes {
+		cluster.readPath(node, "tile/0/000")
+		for path, content := range expected {
+			actual, err := cluster.FetchBody(cluster.t.Context(), node.GetShardURL(path))
+			require.NoError(cluster.t, err, "%s on %s", path, node)
+			require.Equal(cluster.t, content, actual, "%s on %s", path, node)
+		}
+	}
+}
+
+func (cluster fixture) requireStatusCode(expected int, method, url string) {
+	response, err := cluster.SendRequest(cluster.t.Context(), method, url, nil)
+	require.NoError(cluster.t, err)
+	require.Equal(cluster.t, expected, response.StatusCode, "%s %s: %v", method, url, response)
+}
+
+func TestCommittedTilesAreServedAfterAPowerCutWithOneMachineAbsent(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	treeSize, resources := cluster.readImmutableResources()
+	absent, second, third := cluster.findRoles()
+	// This receipt directly precedes the power cut.
+	require.Equal(t, treeSize, cluster.logChain(absent, cluster.issueChain()))
+	cluster.killNodes(cluster.Nodes...)
+	cluster.Partition(nodeList{absent}, nodeList{second, third})
+	cluster.startNodes(second, third)
+	cluster.requireResources(resources, second, third)
+	for _, node := range (nodeList{second, third}) {
+		cluster.requireStatusCode(http.StatusOK, http.MethodGet, node.GetShardURL(fmt.Sprintf("tile/data/001.p/%d", treeSize+1-tileWidth)))
+		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, node.GetShardURL(fmt.Sprintf("tile/data/001.p/%d", treeSize+2-tileWidth)))
+	}
+	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, second.GetShardURL("checkpoint"))
+	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodOptions, second.URL+"/health")
+	cluster.HealNetwork()
+	cluster.startNodes(absent)
+	cluster.requireService()
+	cluster.waitUntil(func() error {
+		response, err := cluster.SendRequest(t.Context(), http.MethodOptions, second.URL+"/health", nil)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("expected a healthy node, got %v", response)
+		}
+		return err
+	})
+}
+
+func TestUncommittedEntriesStayUnreadableAfterAPowerCut(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{ExternalEtcd: true})
+	absent, second, third := cluster.findRoles()
+	require.Zero(t, cluster.logChain(absent, cluster.issueChain()))
+	// The members fsync the next entry, and its swap fails.
+	cluster.killNodes(cluster.EtcdMembers...)
+	uncommitted := cluster.submitRefusedChains(1, absent)[0]
+	cluster.killNodes(cluster.Nodes...)
+	require.True(t, containsBytes(t, second.DataDirectory+"/wal", uncommitted[0]), "the entry did not reach %s", second)
+	cluster.startNodes(append(nodeList{second, third}, cluster.EtcdMembers...)...)
+	cluster.readPath(second, "tile/data/000.p/1")
+	for _, path := range []string{"tile/data/000.p/2", "tile/0/000.p/2", "ct/v1/get-entries?start=1&end=1"} {
+		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, second.GetShardURL(path))
+	}
+}
+
+// containsBytes reports whether a file under directory contains expected.
+func containsBytes(t *testing.T, directory string, expected []byte) (isFound bool) {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		isFound = isFound || bytes.Contains(content, expected)
+		return err
+	}))
+	return isFound
+}
+
+func TestNodesWithFullDisksServeReads(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{NodeProgram: harness.FaultNode})
+	_, resources := cluster.readImmutableResources()
+	setDiskFault := func(fault inject.DiskFault, nodes ...*harness.Node) {
+		for _, node := range nodes {
+			require.NoError(t, node.SetFaults(inject.Faults{Disk: fault}))
+		}
+	}
+	waitForFullDisk := func(nodes ...*harness.Node) {
+		cluster.waitForStatus(nodes, "a wait for the disk", func(status harness.Status) bool { return strings.Contains(status.Text, "a working disk") })
+	}
+	full, second, third := cluster.findRoles()
+	requireCurrentReads := func() {
+		waitForFullDisk(full)
+		cluster.requireResources(resources, full)
+		leafIndex := cluster.logChain(second, cluster.issueChain())
+		require.Greater(t, cluster.readCheckpoint(full).TreeSize, leafIndex)
+		require.Equal(t, cluster.readEdgeTiles(third, leafIndex+1), cluster.readEdgeTiles(full, leafIndex+1))
+		cluster.submitRefusedChains(1, full)
+		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, full.URL+"/health")
+		cluster.requireStatusCode(http.StatusOK, http.MethodGet, full.URL+"/health/read")
+	}
+	setDiskFault(inject.NoSpace, full)
+	requireCurrentReads()
+	cluster.stopNodes(full)
+	cluster.startNodes(full)
+	requireCurrentReads()
+	setDiskFault("", full)
+	cluster.waitUntilReady(cluster.Nodes...)
+
+	setDiskFault(inject.NoSpace, cluster.Nodes...)
+	waitForFullDisk(cluster.Nodes...)
+	cluster.requireResources(resources, cluster.Nodes...)
+	setDiskFault("", cluster.Nodes...)
+	cluster.requireService()
+}
+
+func TestDescriptorShortageRestartsNoNode(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	var previous uint64
+	var err error
+	for _, node := range cluster.Nodes {
+		previous, err = node.Process().LimitDescriptors(3)
+		require.NoError(t, err)
+	}
+	// Each node creates a file every second.
+	time.Sleep(2500 * time.Millisecond)
+	for _, node := range cluster.Nodes {
+		_, err = node.Process().LimitDescriptors(previous)
+		require.NoError(t, err)
+	}
+	require.NotContains(t, cluster.FormatLogs(1000), "disk fault")
+	cluster.requireService()
+}
+
+func TestTileLargerThanAMessageIsReadOutsideTheWriteSet(t *testing.T) {
+	const entryCount, maxMessageBytes = 45, 16 << 20
+	cluster := startIdleCluster(t, harness.Options{NodeCount: 4})
+	for range entryCount {
+		chain, err := cluster.IssueCustomChain(harness.ChainOptions{Precertificate: true, LeafPaddingBytes: 190_000})
+		require.NoError(t, err)
+		cluster.waitUntil(func() error {
+			response, err := cluster.SendRequest(t.Context(), http.MethodPost, cluster.Nodes[0].GetShardURL("ct/v1/add-pre-chain"), harness.EncodeChain(chain))
+			if err == nil && response.StatusCode != http.StatusOK {
+				err = fmt.Errorf("expected a receipt, got %v", response)
+			}
+			return err
+		})
+	}
+	status, err := cluster.Nodes[0].ReadStatus(t.Context())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(cluster.Nodes, func(node *harness.Node) bool { return !slices.Contains(status.Shards[0].WriteSet, node.Name) }))
+	digests := map[[sha256.Size]byte]bool{}
+	for _, node := range cluster.Nodes {
+		tile := cluster.readPath(node, fmt.Sprintf("tile/data/000.p/%d", entryCount))
+		require.Greater(t, len(tile), maxMessageBytes)
+		digests[sha256.Sum256(tile)] = true
+	}
+	require.Len(t, digests, 1)
+	_, err = cluster.RunCommand(t.Context(), "fsck", "--operator", cluster.GetBundles().OperatorDirectory(), cluster.Target.Logs[0].Name)
+	require.NoError(t, err)
+}

@@ -1,0 +1,61 @@
+// Package descriptors treats a shortage of file descriptors as a delay. It is no disk
+// fault: nothing was written, and a restart would only add an outage.
+package descriptors
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+const retryDelay = 10 * time.Millisecond
+
+var warnings = rate.Sometimes{Interval: time.Minute}
+
+// IsShortage reports whether err says that the process or the system has no free file descriptor.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// WaitingFS waits for a free descriptor where its FS would fail for the lack of one.
+type WaitingFS struct{ vfs.FS }
+
+// Create implements vfs.FS.
+func (fs WaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+// Open implements vfs.FS.
+func (fs WaitingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+}
+
+// OpenReadWrite implements vfs.FS.
+func (fs WaitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+}
+
+// OpenDir implements vfs.FS.
+func (fs WaitingFS) OpenDir(name string) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+}
+
+// List implements vfs.FS.
+func (fs WaitingFS) List(directory string) ([]string, error) {
+	return retryOnShortage(func() ([]string, error) { return fs.FS.List(directory) })
+}
+
+func retryOnShortage[Result any](open func() (Result, error)) (Result, error) {
+	for {
+		result, err := open()
+		if !IsShortage(err) {
+			return result, err
+		}
+		warnings.Do(func() { slog.Warn("waiting for a free file descriptor", "error", err) })
+		time.Sleep(retryDelay)
+	}
+}

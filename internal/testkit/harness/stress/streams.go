@@ -1,0 +1,73 @@
+package stress
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+)
+
+// streamsPerConnection is the limit that a node announces.
+const streamsPerConnection = 250
+
+// MeasureUnreadStreams opens connectionCount HTTP/2 connections to one node, in the first half of
+// the phase. Each requests the checkpoint on every stream, and grants no flow control window.
+func (b *Benchmark) MeasureUnreadStreams(ctx context.Context, connectionCount int) error {
+	if err := b.enableTLS(ctx); err != nil {
+		return err
+	}
+	target, err := url.Parse(b.Cluster.Target.Logs[0].Endpoints[0].MonitoringPrefix + "checkpoint")
+	if err != nil {
+		return err
+	}
+	frames, err := encodeUnreadStreams(target)
+	if err != nil {
+		return err
+	}
+	dialer := tls.Dialer{Config: b.clientTLS.Clone()}
+	dialer.Config.NextProtos = []string{http2.NextProtoTLS}
+	var openedCount atomic.Int64
+	err = b.requireReceipts(ctx, connectionCount, func(ctx context.Context, index int) {
+		wait.Sleep(ctx, b.Duration/2*time.Duration(index)/time.Duration(connectionCount))
+		connection, err := dialer.DialContext(ctx, "tcp", target.Host)
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		defer context.AfterFunc(ctx, func() { connection.Close() })()
+		if _, err := connection.Write(frames); err == nil {
+			openedCount.Add(1)
+			_, _ = io.Copy(io.Discard, connection) // It ends when either side closes the connection.
+		}
+	})
+	fmt.Fprintf(b.Output, "%d connections opened, with %d streams each\n", openedCount.Load(), streamsPerConnection)
+	if err == nil && openedCount.Load() == 0 {
+		err = errors.New("no HTTP/2 connection was opened")
+	}
+	return err
+}
+
+func encodeUnreadStreams(target *url.URL) ([]byte, error) {
+	var header bytes.Buffer
+	frames := bytes.NewBufferString(http2.ClientPreface)
+	framer, encoder := http2.NewFramer(frames, nil), hpack.NewEncoder(&header)
+	err := errors.Join(framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}), framer.WriteSettingsAck())
+	for index := range uint32(streamsPerConnection) {
+		header.Reset()
+		for name, value := range map[string]string{":method": "GET", ":scheme": target.Scheme, ":authority": target.Host, ":path": target.Path} {
+			err = errors.Join(err, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
+		}
+		err = errors.Join(err, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: header.Bytes(), EndStream: true, EndHeaders: true}))
+	}
+	return frames.Bytes(), err
+}
