@@ -45,9 +45,9 @@ func TestLines(t *testing.T) {
 		``: []byte("not a certificate"),
 		`,"Subject":{"Country":["C"],"Organization":["O1","O2"],"OrganizationalUnit":["OU"],"Locality":["Zürich"],` +
 			`"Province":["ST"],"StreetAddress":["S"],"PostalCode":["1"],"CommonName":"CN"}`: issueWithNames(full, ""),
-		`,"IP":["192.0.2.1","::1"]`: issueWithNames(pkix.Name{}, "\x87\x04\xc0\x00\x02\x01\x87\x10"+strings.Repeat("\x00", 15)+"\x01"),
-		`,"DNS":["\"\n\u003c"]`:     issueWithNames(pkix.Name{}, "\x82\x03\"\n<"),
-		`,"DNS":["valid"]`:          issueWithNames(teletex, "\x82\x01\xff\x87\x01\x00\x81\x01a\x82\x05valid"),
+		`,"IP":["192.0.2.1","::1"]`:                     issueWithNames(pkix.Name{}, "\x87\x04\xc0\x00\x02\x01\x87\x10"+strings.Repeat("\x00", 15)+"\x01"),
+		`,"DNS":["\"\n\u003c"]`:                         issueWithNames(pkix.Name{}, "\x82\x03\"\n<"),
+		`,"Subject":{"CommonName":"a"},"DNS":["valid"]`: issueWithNames(teletex, "\x82\x01\xff\x87\x01\x00\x81\x01a\x82\x05valid"),
 	} {
 		if actual := testutil.Must(BuildTile(encodeTile(der))); string(actual) != `{"Timestamp":7`+expected+"}\n" {
 			t.Errorf("line is %s, expected the fields %s", actual, expected)
