@@ -71,6 +71,7 @@ func newStressCommand(space *workspace) *cobra.Command {
 	}
 
 	addScenario("tls", "HTTP/1.1 over TLS, and the reconnections after a failure", runOnDev, benchmark.MeasureTLS)
+	addScenario("tls-stall", "All nodes are paused while TLS clients reconnect and retry", runOnDev, benchmark.MeasureTLSStall)
 
 	var descriptorCount int
 	runLimited := func(command *cobra.Command, action func(*harness.Cluster) error) error {

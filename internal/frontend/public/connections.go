@@ -78,6 +78,8 @@ type slot struct {
 	// position is nil while the slot is protected, and once isRemoved.
 	position  *list.Element
 	isRemoved bool
+	// isDouble makes the slot count twice towards its pool's limit.
+	isDouble bool
 	// stallTimer is set while a download is being sent.
 	stallTimer *time.Timer
 }
@@ -121,6 +123,22 @@ func (l *limiter) addSlot(added *slot) *slot {
 		evicted.evict()
 	}
 	return added
+}
+
+// doubleWeight accounts for the goroutines and buffers of an HTTP/2 connection. It must be called at most once.
+func (s *slot) doubleWeight() {
+	s.limiter.mutex.Lock()
+	var evicted *slot
+	if s.isDouble = !s.isRemoved; s.isDouble {
+		if s.pool.count++; s.pool.count > s.pool.limit {
+			evicted = s.pool.removeEvictable()
+		}
+	}
+	s.limiter.mutex.Unlock()
+	if evicted != nil {
+		s.limiter.refusals.Count(refusal.OtherEndpoint, errEvicted)
+		evicted.evict()
+	}
 }
 
 // removeEvictable takes the oldest slot of the most numerous kind, so that pollers
@@ -232,6 +250,9 @@ func (s *slot) removeFromPool() {
 	if !s.isRemoved {
 		s.isRemoved = true
 		s.pool.count--
+		if s.isDouble {
+			s.pool.count--
+		}
 		s.updatePosition(s.latestKind)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -44,8 +45,11 @@ type connectionKey struct{}
 
 func (c *http2Connection) Read(buffer []byte) (int, error) {
 	handlerCount, ctx := &c.client.slot.limiter.handlerCount, c.client.clientContext
-	if openCount := c.readStreamCount.Load(); openCount > 1 && handlerCount.Load() >= scarceStreamCount {
-		wait.Sleep(ctx, min(time.Duration(openCount)*framePause, maxFramePause))
+	if handlerCount.Load() >= scarceStreamCount {
+		runtime.Gosched() // The handler of the previous frame starts, and is counted.
+		if openCount := c.readStreamCount.Load(); openCount > 1 {
+			wait.Sleep(ctx, min(time.Duration(openCount)*framePause, maxFramePause))
+		}
 	}
 	for handlerCount.Load() > maxStreams+scarceStreamCount && ctx.Err() == nil {
 		wait.Sleep(ctx, framePause)
@@ -79,6 +83,7 @@ func (s *Server) serveHTTP2(connection net.Conn) error {
 	if err := connection.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
 		return err
 	}
+	getSocket(connection).slot.doubleWeight()
 	source := &acceptedListener{connection: &http2Connection{Conn: connection, client: getSocket(connection)}}
 	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
 	if err := s.http2.Serve(source); !source.isAccepted {

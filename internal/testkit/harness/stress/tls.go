@@ -106,6 +106,44 @@ func (b *Benchmark) measureReconnection(ctx context.Context, name string, fail f
 	return sequencer, nil
 }
 
+// MeasureTLSStall pauses all nodes for b.Duration. Each attempt that times out closes its
+// connection, and its retry needs a full handshake.
+func (b *Benchmark) MeasureTLSStall(ctx context.Context) error {
+	const observedPeriod = 15 * time.Second
+	if err := b.enableTLS(ctx); err != nil {
+		return err
+	}
+	options := b.newWorkload("p256", b.Rate)
+	options.Duration, options.AttemptTimeout = healthyPeriod+b.Duration+observedPeriod, load.ReceiptDeadline
+	options.RetryTimeout = attemptTimeout
+	if err := b.writeCorpus(ctx, &options, countLeaves(options)); err != nil {
+		return err
+	}
+	result, err := b.runPhase(ctx, options, func(ctx context.Context) (err error) {
+		wait.Sleep(ctx, healthyPeriod)
+		for _, node := range b.Cluster.Nodes {
+			err = errors.Join(err, node.Process().Pause())
+		}
+		wait.Sleep(ctx, b.Duration)
+		for _, node := range b.Cluster.Nodes {
+			err = errors.Join(err, node.Process().Resume())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var lostPercents []int64
+	for _, second := range result.Series[min(int((healthyPeriod+b.Duration).Seconds()), len(result.Series)):] {
+		if second.Scheduled > 0 {
+			lostPercents = append(lostPercents, 100*second.Lost/second.Scheduled)
+		}
+	}
+	fmt.Fprintf(b.Output, "by second after the stall: percent without a receipt in time %v, p99 ms %v\n%d refusals, %d transport errors; %s\n",
+		lostPercents, listP99(result.Summary, healthyPeriod+b.Duration), result.Refusals, result.TransportErrors, result.formatUsage())
+	return nil
+}
+
 // enableTLS restarts the nodes with a self-signed certificate, which later workloads trust.
 func (b *Benchmark) enableTLS(ctx context.Context) (err error) {
 	path := filepath.Join(b.Cluster.Directory, "public.pem")
