@@ -43,6 +43,8 @@ type Cluster struct {
 	EtcdMembers []*Node
 	// Servers are the other programs, such as a witness and the mirror.
 	Servers []*Node
+	// Balancers are the HAProxy processes.
+	Balancers []*Node
 	// Target describes the shards and their endpoints.
 	Target load.Target
 

@@ -2,67 +2,112 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"navarretrust.example/tilelog/deploy"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
-// HAProxyEndpoint names the load balancer in load reports.
+// HAProxyEndpoint names the first load balancer in load reports.
 const HAProxyEndpoint = "haproxy"
 
-// serverLine captures the node number, the name's suffix and the options.
-var serverLine = regexp.MustCompile(`^ +server n(\d+)(\S*) \S+(.*)`)
+var (
+	// serverLine captures the node number, the name's suffix and the options.
+	serverLine = regexp.MustCompile(`^ +server n(\d+)(\S*) \S+(.*)`)
+	// privilegedLine matches the settings that only root can apply.
+	privilegedLine = regexp.MustCompile(`^ +(user|group|chroot) `)
+)
 
-// StartHAProxy runs haproxy from PATH with the shipped configuration and returns
-// its URL. All later load goes through it. With isTLS, it terminates TLS.
+// StartHAProxy runs haproxy from PATH with the shipped configuration, adds it to cluster.Balancers and
+// returns its URL. All later load goes through the balancers. With isTLS, it terminates TLS.
 func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, error) {
 	addresses, err := cluster.reserveAddresses(1)
 	if err != nil {
 		return "", err
 	}
-	pathPrefix := filepath.Join(cluster.Directory, "haproxy")
-	url, bind := "http://"+addresses[0], addresses[0]
-	if isTLS {
-		if cluster.clientTLS, err = WriteLoopbackCertificate(pathPrefix + ".pem"); err != nil {
-			return "", err
-		}
-		cluster.client.Transport.(*http.Transport).TLSClientConfig = cluster.clientTLS
-		url, bind = "https://"+addresses[0], fmt.Sprintf("%s ssl crt %q", addresses[0], pathPrefix+".pem")
-	}
-	if err := os.WriteFile(pathPrefix+".cfg", []byte(FormatHAProxyConfig(bind, cluster.Nodes)), 0o600); err != nil {
+	certificateFile, err := cluster.preparePublicCertificate()
+	if err != nil {
 		return "", err
 	}
-	if _, err := cluster.group.Start([]string{"haproxy", "-db", "-dW", "-f", pathPrefix + ".cfg"}, nil, pathPrefix+".log"); err != nil {
+	name, url, bind := HAProxyEndpoint, "http://"+addresses[0], addresses[0]
+	if len(cluster.Balancers) > 0 {
+		name = fmt.Sprint(name, len(cluster.Balancers)+1)
+	}
+	if isTLS {
+		url, bind = "https://"+addresses[0], fmt.Sprintf("%s ssl crt %q", addresses[0], certificateFile)
+	}
+	text := FormatHAProxyConfig(bind, cluster.Nodes)
+	if strings.HasPrefix(cluster.Nodes[0].URL, "https:") {
+		text = strings.ReplaceAll(text, "    default-server ", fmt.Sprintf("    default-server ssl ca-file %q ", certificateFile))
+	}
+	balancer := cluster.addHost(&Node{Name: name, URL: url}, name)
+	balancer.Command = []string{"haproxy", "-db", "-dW", "-f", balancer.getPath(".cfg")}
+	if err := os.WriteFile(balancer.getPath(".cfg"), []byte(text), 0o600); err != nil {
+		return "", err
+	}
+	if err := balancer.Start(); err != nil {
 		return "", err
 	}
 	for index, log := range cluster.Target.Logs {
 		prefix := url + "/" + log.Name + "/"
-		cluster.Target.Logs[index].Endpoints = []history.Endpoint{{Name: HAProxyEndpoint, SubmissionPrefix: prefix, MonitoringPrefix: prefix}}
+		endpoint := history.Endpoint{Name: name, SubmissionPrefix: prefix, MonitoringPrefix: prefix}
+		cluster.Target.Logs[index].Endpoints = append(slices.Clip(log.Endpoints[:len(cluster.Balancers)]), endpoint)
 	}
+	cluster.Balancers = append(cluster.Balancers, balancer)
 	return url, WaitUntil(ctx, func() error {
 		_, err := cluster.FetchBody(ctx, url+"/health")
 		return err
 	})
 }
 
-// FormatHAProxyConfig makes the edits that haproxy.cfg asks of an operator, and no others.
+// preparePublicCertificate returns the file with the certificate and key that the cluster's clients trust.
+func (cluster *Cluster) preparePublicCertificate() (path string, err error) {
+	path = filepath.Join(cluster.Directory, "loopback.pem")
+	if cluster.clientTLS == nil {
+		cluster.clientTLS, err = WriteLoopbackCertificate(path)
+		cluster.client.Transport.(*http.Transport).TLSClientConfig = cluster.clientTLS
+	}
+	return path, err
+}
+
+// EnablePublicTLS restarts all nodes with public_tls, and waits for receipts. Later load needs StartHAProxy.
+func (cluster *Cluster) EnablePublicTLS(ctx context.Context) error {
+	path, err := cluster.preparePublicCertificate()
+	if err == nil {
+		err = cluster.EditConfigurations(func(node *config.Node) { node.PublicTLS = config.PublicTLS{CertificateFile: path, KeyFile: path} })
+	}
+	for _, node := range cluster.Nodes {
+		node.URL = strings.Replace(node.URL, "http:", "https:", 1)
+	}
+	if err := errors.Join(err, KillNodes(cluster.Nodes...), StartNodes(cluster.Nodes...)); err != nil {
+		return err
+	}
+	return WaitForWrites(ctx, cluster.Nodes...)
+}
+
+// FormatHAProxyConfig makes the edits that haproxy.cfg asks of an operator. If the
+// caller is not root, it also omits the settings that give up root's privileges.
 func FormatHAProxyConfig(bind string, nodes []*Node) string {
 	var text strings.Builder
 	for line := range strings.Lines(deploy.HAProxyConfig) {
 		switch server := serverLine.FindStringSubmatch(line); {
 		case strings.HasPrefix(line, "    bind "):
 			fmt.Fprintln(&text, "    bind", bind)
+		case privilegedLine.MatchString(line) && os.Geteuid() != 0:
 		case server == nil:
 			text.WriteString(line)
 		case server[1] == "1":
 			for _, node := range nodes {
-				fmt.Fprintln(&text, "    server", node.Name+server[2], strings.TrimPrefix(node.URL, "http://")+server[3])
+				_, address, _ := strings.Cut(node.URL, "://")
+				fmt.Fprintln(&text, "    server", node.Name+server[2], address+server[3])
 			}
 		}
 	}
