@@ -33,11 +33,33 @@ interrupted; "tilelog node add" reverses it.`,
 			Long: `Drop a stopped or dead node from the cluster. It is refused if the lock or a write
 set has no majority without the node, or if it has the last copy of a segment.`,
 		}),
-		newNodeProcedure((*operator.Connection).WaitForNode, "is ready", &cobra.Command{Use: "wait NAME", Short: "Wait until a node is ready"}),
+		newNodeWaitCommand(),
 	)
 }
 
+func newNodeWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "wait NAME",
+		Short: "Wait until a node is ready, or only until it is serving",
+		Long: `Wait until a node is ready: it serves, has every shard, and has read and verified
+its whole disk since it started. Only then may the next node be restored or replaced.`,
+	}
+	isServingEnough := command.Flags().Bool("serving", false, "wait only until the node serves, which suffices between restarts and upgrades")
+	return configureNodeProcedure(command, func(ctx context.Context, connection *operator.Connection, progress io.Writer, name topology.NodeName) (string, error) {
+		if *isServingEnough {
+			return "is serving", connection.WaitUntilServing(ctx, progress, name)
+		}
+		return "is ready", connection.WaitUntilReady(ctx, progress, name)
+	})
+}
+
 func newNodeProcedure(run func(*operator.Connection, context.Context, io.Writer, topology.NodeName) error, outcome string, command *cobra.Command) *cobra.Command {
+	return configureNodeProcedure(command, func(ctx context.Context, connection *operator.Connection, progress io.Writer, name topology.NodeName) (string, error) {
+		return outcome, run(connection, ctx, progress, name)
+	})
+}
+
+func configureNodeProcedure(command *cobra.Command, run func(context.Context, *operator.Connection, io.Writer, topology.NodeName) (outcome string, _ error)) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	timeout := command.Flags().Duration("timeout", 0, "stop waiting after this `duration` (default: no limit)")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
@@ -47,10 +69,11 @@ func newNodeProcedure(run func(*operator.Connection, context.Context, io.Writer,
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		if err := run(connection, ctx, command.ErrOrStderr(), topology.NodeName(arguments[0])); err != nil {
+		outcome, err := run(ctx, connection, command.ErrOrStderr(), topology.NodeName(arguments[0]))
+		if err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Node %s %s.\n", arguments[0], outcome)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Node %s %s.\n", arguments[0], outcome)
 		return err
 	})
 }

@@ -73,9 +73,11 @@ type components struct {
 	tasks      map[string]func(context.Context) error
 	waitLists  []func() []string
 	isStopping atomic.Bool
+
+	verificationLists []func() []string
 }
 
-// component works in the background, and lists what keeps the node from being ready.
+// component works in the background, and lists what keeps the node from serving.
 type component interface {
 	Run(context.Context) error
 	Waiting() []string
@@ -106,7 +108,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	for _, open := range []func(*components) error{
 		n.startPublicServer,
 		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
-		n.openOperatorService, n.openActivityService,
+		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
 			return nil, err

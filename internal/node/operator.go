@@ -28,6 +28,7 @@ func (n *node) openOperatorService(c *components) error {
 
 func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	description := operatorpb.NodeDescription{WriteSetSize: n.config.WriteSetSize, CertificateExpiry: n.credentials.Certificate().NotAfter}
+	description.Unverified = c.listUnverified()
 	_, description.Waiting = c.refreshState()
 	for _, log := range n.keys.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])

@@ -16,20 +16,10 @@ import (
 // changeTimeout bounds one node's attempt to change the membership table.
 const changeTimeout = 10 * time.Second
 
-// WaitForNode returns once the named node is a member and is ready.
-func (c *Connection) WaitForNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
-	return waitUntilDone(ctx, progress, func() ([]string, error) {
-		if node, err := c.Table.FindNode(name); err == nil {
-			return c.describeNode(ctx, node).listWaits(), nil
-		}
-		return []string{fmt.Sprintf("node %s has not joined; list it in the cluster file and run `tilelog apply`", name)}, nil
-	})
-}
-
 // AddNode puts a new or drained node into service. It returns once the node is
 // ready, has the cluster's configuration, and every shard has full redundancy.
 func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
-	if err := c.WaitForNode(ctx, progress, name); err != nil {
+	if err := c.WaitUntilReady(ctx, progress, name); err != nil {
 		return err
 	}
 	if err := c.setDraining(ctx, name, false); err != nil {
