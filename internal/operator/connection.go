@@ -75,7 +75,7 @@ func (c *Connection) openClients(clusterTLS pki.Files) (err error) {
 		Logs: c.Logs, Registry: c.Table, Pool: c.Pool, Etcd: c.Lock.Etcd(), WriteSetSize: c.Config.WriteSetSize,
 	})
 	if err == nil {
-		c.Index, err = dedup.New(dedup.Options{Logs: c.Logs, Registry: c.Table, Pool: c.Pool})
+		c.Index, err = dedup.New(dedup.Options{Logs: c.Logs, Registry: c.Table, Pool: c.Pool, GetRequiredCopies: c.Segments.GetRequiredCopies})
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func TestBuildsShareARateThatFollowsReceiptLatency(t *testing.T) {
 			congestion.RecordLatency(testShard, 10*time.Millisecond)
 			time.Sleep(time.Second)
 			congestion.RecordLatency(testShard, latency)
-			index, err := New(Options{Segments: syntheticSegments{}, Congestion: &congestion})
+			index, err := New(Options{GetRequiredCopies: getRequiredCopies, Segments: syntheticSegments{}, Congestion: &congestion})
 			require.NoError(t, err)
 			require.True(t, index.buildPacer.Limiter.AllowN(time.Now(), ct.SegmentSize))
 

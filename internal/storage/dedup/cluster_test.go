@@ -150,7 +150,7 @@ func newCluster(t testing.TB, nodeCount int) *testCluster {
 		c.nodes = append(c.nodes, &testNode{peer: member, directory: t.TempDir()})
 	}
 	var err error
-	c.client, err = New(Options{Logs: []*ct.Log{testLog}, Registry: c, Pool: peers.Add("operator", pki.RoleOperator).Pool, WriteSet: c.log})
+	c.client, err = New(Options{GetRequiredCopies: getRequiredCopies, Logs: []*ct.Log{testLog}, Registry: c, Pool: peers.Add("operator", pki.RoleOperator).Pool, WriteSet: c.log})
 	require.NoError(t, err)
 	return c
 }
@@ -158,10 +158,11 @@ func newCluster(t testing.TB, nodeCount int) *testCluster {
 func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		index, err := New(Options{
-			Logs: []*ct.Log{testLog}, Registry: c, Pool: node.peer.Pool, Name: node.peer.Name, WriteSet: c.log,
+			GetRequiredCopies: getRequiredCopies,
+			Logs:              []*ct.Log{testLog}, Registry: c, Pool: node.peer.Pool, Name: node.peer.Name, WriteSet: c.log,
 			Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 			Directory: node.directory, Server: node.peer.Server, Segments: c.segments,
-			GetRequiredCopies: func() int { return 2 }, Fail: func(err error) { c.t.Error(err) },
+			Fail: func(err error) { c.t.Error(err) },
 		})
 		require.NoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
@@ -255,3 +256,5 @@ func (c *testCluster) verifyReplicas(size int) error {
 }
 
 const waitTimeout = time.Minute
+
+func getRequiredCopies() int { return 2 }

@@ -68,11 +68,13 @@ type Segments interface {
 	ReadKeys(context.Context, ct.ShardName, ct.SegmentIndex, segment.KeyRange) ([]segment.IndexedKey, error)
 }
 
-// Options configures an Index. Operator commands need only Logs, Registry and Pool.
+// Options configures an Index. Operator commands need only the first four fields.
 type Options struct {
 	Logs     []*ct.Log
 	Registry Registry
 	Pool     Pool
+	// GetRequiredCopies returns f+1.
+	GetRequiredCopies func() int
 
 	// Name and Zone are this node's. Lookups prefer replicas in the same zone.
 	Name       topology.NodeName
@@ -88,8 +90,6 @@ type Options struct {
 	Segments  Segments
 	// Congestion, if not nil, slows builds while new entries are delayed.
 	Congestion *admission.Congestion
-	// GetRequiredCopies returns f+1.
-	GetRequiredCopies func() int
 	// Fail is called after an unrecoverable disk error.
 	Fail func(error)
 }
@@ -107,11 +107,11 @@ type Index struct {
 	// replicas has one element for each log on a storage node, and none elsewhere.
 	replicas map[ct.LogID]*replica
 	// largeChunks limits the memory and CPU of building, over all shards.
-	largeChunks                *semaphore.Weighted
-	readers                    *semaphore.Weighted
-	fileCache                  *keystore.FileCache
-	mergeLimiter, scrubLimiter *rate.Limiter
-	buildPacer, verifyPacer    admission.Pacer
+	largeChunks                         *semaphore.Weighted
+	readers                             *semaphore.Weighted
+	fileCache                           *keystore.FileCache
+	mergeLimiter                        *rate.Limiter
+	buildPacer, verifyPacer, scrubPacer admission.Pacer
 	// verifySlot admits one store at a time to its first scrub.
 	verifySlot *semaphore.Weighted
 }
@@ -119,16 +119,18 @@ type Index struct {
 // New returns an Index and, on a storage node, registers its service.
 func New(options Options) (*Index, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	// With 2f+1 replicas, each node of the smallest cluster answers every lookup itself. See journal/index-locality.md.
+	replicaCount := max(2*options.GetRequiredCopies()-1, topology.CopyCount)
 	x := &Index{
 		options:      options,
 		logIDs:       map[ct.ShardName]ct.LogID{},
-		assignments:  assignment.NewCache(options.Registry),
+		assignments:  assignment.NewCache(options.Registry, replicaCount),
 		metrics:      newMetrics(options.Registerer),
 		sources:      map[sourceID]*source{},
 		replicas:     map[ct.LogID]*replica{},
 		largeChunks:  semaphore.NewWeighted(1),
 		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
-		scrubLimiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes),
+		scrubPacer:   admission.Pacer{Limiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
 		buildPacer:   admission.Pacer{Limiter: rate.NewLimiter(buildKeysPerSecond, ct.SegmentSize), Congestion: options.Congestion},
 		verifyPacer:  admission.Pacer{Limiter: rate.NewLimiter(mergeBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
 		verifySlot:   semaphore.NewWeighted(1),

@@ -112,6 +112,7 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 	if err != nil {
 		return nil
 	}
+	r.recordLookups(len(keys))
 	results := make([]Result, len(keys))
 	for i, match := range matches {
 		results[i] = newResult(match, watermarks[keystore.PartitionOf(keys[i])], local)

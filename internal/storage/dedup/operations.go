@@ -17,7 +17,6 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/dedup/assignment"
 	"navarretrust.example/tilelog/internal/storage/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
@@ -27,7 +26,7 @@ const (
 	// catchUpTimeout lets a replica learn that its shard was just created.
 	catchUpTimeout = 2 * absentShardInterval
 	// maxConcurrentCalls covers every target of one shard.
-	maxConcurrentCalls = assignment.ReplicaCount * keystore.PartitionCount
+	maxConcurrentCalls = 5 * keystore.PartitionCount
 )
 
 // partitionsByNode lists nodes and the partitions that concern each.
@@ -115,7 +114,7 @@ func (x *Index) addRedundancy(ctx context.Context, redundancy *topology.Redundan
 	delete(targets, excluded)
 	statuses := x.readStatuses(ctx, logID, targets)
 	for partition := range partitions.All() {
-		redundancy[countCurrentCopies(shard, partition, statuses)]++
+		redundancy[min(countCurrentCopies(shard, partition, statuses), topology.CopyCount)]++
 	}
 }
 
@@ -146,7 +145,7 @@ func (x *Index) VerifyReplicas(ctx context.Context, shard ct.ShardName, size ct.
 		for partition := range partitions.All() {
 			request := &deduppb.DigestRequest{LogId: logID[:], Partition: uint32(partition), TreeSize: uint64(size)}
 			digest, err := node.ComputeDigest(ctx, request)
-			for status.Code(err) == codes.FailedPrecondition && time.Now().Before(deadline) && wait.Sleep(ctx, maxTailInterval) {
+			for status.Code(err) == codes.FailedPrecondition && time.Now().Before(deadline) && wait.Sleep(ctx, 5*minTailInterval) {
 				digest, err = node.ComputeDigest(ctx, request)
 			}
 			if actual := (keystore.Digest{Count: digest.GetCount(), Sum: digest.GetSum()}); err == nil && actual != expected[partition] {

@@ -36,9 +36,10 @@ func TestVerifyReplicasWaitsForALaggingReplica(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		started := time.Now()
 		index, err := New(Options{
-			Logs:     []*ct.Log{testLog},
-			Registry: &testCluster{table: []topology.Node{{Name: "n1", Roles: []topology.Role{topology.RoleStorage}}}, changed: make(chan struct{})},
-			Pool:     &laggingPool{catchUpTime: started.Add(catchUpTimeout + absentShardInterval)},
+			GetRequiredCopies: getRequiredCopies,
+			Logs:              []*ct.Log{testLog},
+			Registry:          &testCluster{table: []topology.Node{{Name: "n1", Roles: []topology.Role{topology.RoleStorage}}}, changed: make(chan struct{})},
+			Pool:              &laggingPool{catchUpTime: started.Add(catchUpTimeout + absentShardInterval)},
 		})
 		require.NoError(t, err)
 		require.ErrorContains(t, index.VerifyReplicas(t.Context(), testShard, 1, new(keystore.Digests)), "watermark 0 is below")

@@ -38,8 +38,9 @@ type replica struct {
 	store atomic.Pointer[keystore.Store]
 	// isVerified is set once no unread file from before this boot remains.
 	isVerified atomic.Bool
-	// lookupSeen reports a lookup in a shard that is not known to be created.
-	lookupSeen chan struct{}
+	// readRequested ends the pause before the next read from the write set.
+	readRequested chan struct{}
+	lookupCount   atomic.Int64
 	// checkMutex admits one checkKey at a time.
 	checkMutex sync.Mutex
 
@@ -73,7 +74,7 @@ func newReplica(index *Index, log *ct.Log) *replica {
 	r := &replica{
 		index: index, log: log, writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
 		state: replicaState{unrecovered: keystore.AllPartitions}, formerHolders: map[topology.NodeName]formerHolder{},
-		lookupSeen: make(chan struct{}, 1),
+		readRequested: make(chan struct{}, 1),
 	}
 	r.changed, r.signalChange = context.WithCancel(context.Background())
 	return r
@@ -129,11 +130,9 @@ func subtractMaxLag(size ct.TreeSize) ct.TreeSize { return size - min(size, maxL
 // lookup answers from the local store. Without one, every key is a miss at watermark 0.
 func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
 	if state, _ := r.getState(); state.hasCheckpoint && !state.isCreated {
-		select {
-		case r.lookupSeen <- struct{}{}:
-		default:
-		}
+		wait.Signal(r.readRequested)
 	}
+	r.recordLookups(len(keys))
 	result.knownSize, result.formerHolders = r.getKnownSize(), r.listFormerHolders()
 	if store := r.store.Load(); store != nil {
 		result.matches, result.watermarks, err = store.Lookup(keys)

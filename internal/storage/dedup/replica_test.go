@@ -182,7 +182,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 func TestNewerFormatIsRefusedAndKept(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "v2-00")
 	require.NoError(t, os.Mkdir(path, 0o700))
-	if _, err := New(Options{Directory: filepath.Dir(path)}); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	if _, err := New(Options{GetRequiredCopies: getRequiredCopies, Directory: filepath.Dir(path)}); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Errorf("New returned %v", err)
 	}
 	_, err := os.Stat(path)

@@ -50,7 +50,7 @@ func (r *replica) verifyStore(ctx context.Context, store *keystore.Store) {
 func (x *Index) runScrubber(ctx context.Context, store *keystore.Store) {
 	for nextPass := time.Now(); wait.Sleep(ctx, time.Until(nextPass)); {
 		nextPass = time.Now().Add(scrubInterval)
-		if !x.scrubStore(ctx, store, x.scrubLimiter.WaitN) {
+		if !x.scrubStore(ctx, store, x.scrubPacer.WaitForBudget) {
 			return
 		}
 	}

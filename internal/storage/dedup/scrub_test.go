@@ -41,7 +41,7 @@ func TestScrubIsPeriodicAndRateLimitedOverAllStores(t *testing.T) {
 		// A run without records has one byte of buckets per 8 entries.
 		const storeCount, runBytes = 2, 2 * scrubStepBytes
 		const stepDuration = time.Second * scrubStepBytes / scrubBytesPerSecond
-		index, err := New(Options{})
+		index, err := New(Options{GetRequiredCopies: getRequiredCopies})
 		require.NoError(t, err)
 		var filesystem vfs.FS
 		var store *keystore.Store

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -111,6 +112,7 @@ func (s *server) ComputeDigest(ctx context.Context, request *deduppb.DigestReque
 	}
 	partition, size, store := keystore.Partition(request.GetPartition()), ct.TreeSize(request.GetTreeSize()), r.store.Load()
 	if store == nil || store.Watermarks()[partition] < size {
+		wait.Signal(r.readRequested)
 		return nil, status.Errorf(codes.FailedPrecondition, "watermark %d is below tree_size %d", r.getWatermarks()[partition], size)
 	}
 	digest, err := store.ComputeDigest(ctx, partition, size)

@@ -17,7 +17,10 @@ const (
 	// caught up reads about preferredTailKeys at a time, which is far below maxLag.
 	preferredTailKeys = 1024
 	minTailInterval   = 20 * time.Millisecond
-	maxTailInterval   = 250 * time.Millisecond
+	maxTailInterval   = 2 * time.Second
+	// After lookups of lookupsPerTailRead keys, a replica reads before its interval ends, so that
+	// it follows a sudden rise in load. That holds if it gets at least 1% of the lookups.
+	lookupsPerTailRead = maxLag / 128
 	// absentShardInterval is the polling period of a shard that is not created, imported or looked up.
 	absentShardInterval = 5 * time.Second
 	maxTailKeys         = 16384
@@ -26,7 +29,7 @@ const (
 
 // followLog indexes unsealed entries as they are published, until ctx ends.
 func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
-	for delay := time.Duration(0); wait.SleepOrWake(ctx, delay, r.lookupSeen); {
+	for delay := time.Duration(0); wait.SleepOrWake(ctx, delay, r.readRequested); {
 		if err := r.readBounds(ctx); err != nil {
 			maxDelay := retryInterval
 			if errors.Is(err, writeset.ErrNotCreated) {
@@ -92,7 +95,15 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
 	*lastReadTime = time.Now()
 	if len(entries) < maxTailKeys {
-		wait.SleepOrWake(ctx, min(max(interval, minTailInterval), maxTailInterval), changed.Done())
+		wait.Sleep(readContext, minTailInterval)
+		wait.SleepOrWake(readContext, min(interval, maxTailInterval)-minTailInterval, r.readRequested)
 	}
 	return nil
+}
+
+func (r *replica) recordLookups(keyCount int) {
+	if r.lookupCount.Add(int64(keyCount)) >= lookupsPerTailRead {
+		r.lookupCount.Store(0)
+		wait.Signal(r.readRequested)
+	}
 }

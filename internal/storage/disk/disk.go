@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -56,6 +57,8 @@ type Options struct {
 type Disk struct {
 	options Options
 	changed chan struct{}
+	// lossFound has a channel for each configured log.
+	lossFound map[ct.LogID]chan struct{}
 
 	// nameMutex makes a change of file names and the matching inventory update
 	// atomic. It is held across I/O, and taken before mutex.
@@ -72,7 +75,7 @@ type Disk struct {
 // Open lists the segment files without opening any of them.
 func Open(options Options) (*Disk, error) {
 	d := &Disk{
-		options: options, changed: make(chan struct{}, 1),
+		options: options, changed: make(chan struct{}, 1), lossFound: make(map[ct.LogID]chan struct{}),
 		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*openCopy),
 	}
 	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
@@ -85,6 +88,7 @@ func Open(options Options) (*Disk, error) {
 			return nil, err
 		}
 		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
+		d.lossFound[logID] = make(chan struct{}, 1)
 	}
 	return d, errors.Join(durable.SyncDirectory(vfs.Default, options.Directory), durable.SyncDirectory(vfs.Default, filepath.Dir(options.Directory)))
 }
@@ -110,6 +114,9 @@ func listSegments(path string) (*roaring.Bitmap, error) {
 
 // Changed receives a value after an inventory changes. It is for one receiver.
 func (d *Disk) Changed() <-chan struct{} { return d.changed }
+
+// LossFound receives a value after a segment of the log becomes lost. It is for one receiver.
+func (d *Disk) LossFound(logID ct.LogID) <-chan struct{} { return d.lossFound[logID] }
 
 // GetInventory returns a snapshot, which is empty for a log that is not configured.
 func (d *Disk) GetInventory(logID ct.LogID) catalog.Inventory {
@@ -197,9 +204,9 @@ func (d *Disk) updateInventory(logID ct.LogID, modify func(catalog.Inventory)) {
 		return
 	}
 	d.inventories[logID] = inventory
-	select {
-	case d.changed <- struct{}{}:
-	default:
+	wait.Signal(d.changed)
+	if inventory.Lost.GetCardinality() > previous.Lost.GetCardinality() {
+		wait.Signal(d.lossFound[logID])
 	}
 }
 

@@ -20,15 +20,15 @@ import (
 )
 
 const (
-	restoreConcurrency = 4
-	lossPollInterval   = 250 * time.Millisecond
+	restoreConcurrency   = 4
+	restoreRetryInterval = 250 * time.Millisecond
 	// restoreTransferTimeout replaces an unresponsive target. A segment too
 	// large for it is copied by the log's repair coordinator instead.
 	restoreTransferTimeout = time.Minute
 )
 
 func (s *shard) runRestorer(ctx context.Context) {
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = lossPollInterval {
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = restoreRetryInterval {
 		var hasFailed atomic.Bool
 		var group errgroup.Group
 		group.SetLimit(restoreConcurrency)
@@ -48,6 +48,7 @@ func (s *shard) runRestorer(ctx context.Context) {
 		_ = group.Wait() // The tasks report through restoreFailure.
 		if !hasFailed.Load() {
 			s.restoreFailure.Store(nil)
+			wait.Receive(ctx, s.options.Disk.LossFound(s.log.ID))
 		}
 	}
 }

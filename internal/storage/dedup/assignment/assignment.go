@@ -16,9 +16,6 @@ import (
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
-// ReplicaCount is the number of hosts that store each partition.
-const ReplicaCount = topology.CopyCount
-
 // Reasons not to choose a node. Each outweighs all of those before it.
 const (
 	penaltyOverloaded = 1 << iota
@@ -61,14 +58,14 @@ func (s *Shard) ListUsualPartitions(name topology.NodeName) (partitions keystore
 	return partitions
 }
 
-// Compute assigns a log's partitions by rendezvous hashing with bounded load.
+// Compute assigns a log's partitions to replicaCount hosts each, by rendezvous hashing with bounded load.
 // It first ignores node states and then replaces the unavailable nodes, so that a
 // failure or a drain moves no replica of any other node.
-func Compute(logID ct.LogID, storageNodes []topology.Node) *Shard {
-	const replicasPerShard = ReplicaCount * keystore.PartitionCount
+func Compute(logID ct.LogID, storageNodes []topology.Node, replicaCount int) *Shard {
+	replicasPerShard := replicaCount * keystore.PartitionCount
 	c := chooser{
 		nodes: storageNodes, seeds: make([]uint64, len(storageNodes)), loads: make([]int, len(storageNodes)),
-		maxLoad: (replicasPerShard-1)/max(len(storageNodes), 1) + 2,
+		maxLoad: (replicasPerShard-1)/max(len(storageNodes), 1) + 2, replicaCount: replicaCount,
 	}
 	for i := range storageNodes {
 		c.seeds[i] = xxhash.Sum64String(string(storageNodes[i].Name)) ^ binary.BigEndian.Uint64(logID[:])
@@ -109,12 +106,13 @@ type chooser struct {
 	seeds []uint64
 	loads []int
 	// maxLoad is one more than the mean number of replicas per node, rounded up.
-	maxLoad int
+	maxLoad      int
+	replicaCount int
 }
 
-// addReplicas extends chosen to ReplicaCount nodes, if there are enough hosts.
+// addReplicas extends chosen to replicaCount nodes, if there are enough hosts.
 func (c *chooser) addReplicas(partition keystore.Partition, chosen []int, getPenalty func(*topology.Node) int) []int {
-	for len(chosen) < ReplicaCount {
+	for len(chosen) < c.replicaCount {
 		best, bestPenalty, bestHash := -1, penaltySameHost, uint64(0)
 		for i := range c.nodes {
 			penalty := getPenalty(&c.nodes[i]) | c.getPlacementPenalty(i, chosen)

@@ -28,6 +28,7 @@ func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
 			nodes[i].Draining = rapid.IntRange(0, 5).Draw(t, "draining") == 5
 			nodes[i].State = rapid.SampledFrom([]topology.State{topology.StateReady, topology.StateRecovering, topology.StateDown}).Draw(t, "state")
 		}
+		replicaCount := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicaCount")
 		countDomains := func(nodes []topology.Node) [3]int {
 			hosts, availableHosts, availableZones := map[string]bool{}, map[string]bool{}, map[string]bool{}
 			for _, node := range nodes {
@@ -36,9 +37,9 @@ func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
 					availableHosts[node.Host], availableZones[node.Zone] = true, true
 				}
 			}
-			return [3]int{min(len(hosts), ReplicaCount), min(len(availableHosts), ReplicaCount), min(len(availableZones), ReplicaCount)}
+			return [3]int{min(len(hosts), replicaCount), min(len(availableHosts), replicaCount), min(len(availableZones), replicaCount)}
 		}
-		for _, replicas := range Compute(ct.LogID{rapid.Byte().Draw(t, "logID")}, nodes) {
+		for _, replicas := range Compute(ct.LogID{rapid.Byte().Draw(t, "logID")}, nodes, replicaCount) {
 			if expected := countDomains(nodes); countDomains(replicas.Targets) != expected || len(replicas.Targets) != expected[0] {
 				t.Fatalf("chose %v from %v", replicas.Targets, nodes)
 			}
@@ -49,14 +50,14 @@ func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
 func TestLoadIsBoundedAndAFailureMovesNoOtherReplica(t *testing.T) {
 	for nodeCount, maxLoad := range map[int]int{9: 7, 60: 2, 3000: 2} {
 		nodes := makeNodes(nodeCount)
-		before := Compute(ct.LogID{}, nodes)
+		before := Compute(ct.LogID{}, nodes, topology.CopyCount)
 		failed := before[0].Targets[0].Name
 		for i := range nodes {
 			if nodes[i].Name == failed {
 				nodes[i].State = topology.StateDown
 			}
 		}
-		after := Compute(ct.LogID{}, nodes).GroupByTarget(keystore.AllPartitions)
+		after := Compute(ct.LogID{}, nodes, topology.CopyCount).GroupByTarget(keystore.AllPartitions)
 		for name, partitions := range before.GroupByTarget(keystore.AllPartitions) {
 			if partitions.Len() > maxLoad {
 				t.Errorf("node %s of %d has %d partitions, expected at most %d", name, nodeCount, partitions.Len(), maxLoad)
@@ -75,13 +76,13 @@ func BenchmarkCompute(b *testing.B) {
 			const logCount = 100
 			nodes, movedCount := makeNodes(nodeCount), 0
 			for i := range byte(logCount) {
-				before := Compute(ct.LogID{i}, nodes[:nodeCount-1]).GroupByTarget(keystore.AllPartitions)
-				for name, partitions := range Compute(ct.LogID{i}, nodes).GroupByTarget(keystore.AllPartitions) {
+				before := Compute(ct.LogID{i}, nodes[:nodeCount-1], topology.CopyCount).GroupByTarget(keystore.AllPartitions)
+				for name, partitions := range Compute(ct.LogID{i}, nodes, topology.CopyCount).GroupByTarget(keystore.AllPartitions) {
 					movedCount += (partitions &^ before[name]).Len()
 				}
 			}
 			for b.Loop() {
-				Compute(ct.LogID{}, nodes)
+				Compute(ct.LogID{}, nodes, topology.CopyCount)
 			}
 			b.ReportMetric(float64(movedCount)/logCount, "moved-replicas")
 		})

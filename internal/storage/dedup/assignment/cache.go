@@ -19,7 +19,8 @@ type Registry interface {
 // Cache computes assignments on demand, and keeps them until a change of the
 // membership table affects them. It is safe for concurrent use.
 type Cache struct {
-	registry Registry
+	registry     Registry
+	replicaCount int
 
 	mutex        sync.Mutex
 	changed      <-chan struct{}
@@ -28,10 +29,10 @@ type Cache struct {
 }
 
 // NewCache returns a cache of the assignments that follow from registry.
-func NewCache(registry Registry) *Cache {
+func NewCache(registry Registry, replicaCount int) *Cache {
 	closed := make(chan struct{})
 	close(closed)
-	return &Cache{registry: registry, changed: closed, shards: map[ct.LogID]*Shard{}}
+	return &Cache{registry: registry, replicaCount: replicaCount, changed: closed, shards: map[ct.LogID]*Shard{}}
 }
 
 // Get returns the current assignment of a log's partitions.
@@ -45,7 +46,7 @@ func (c *Cache) Get(logID ct.LogID) *Shard {
 	}
 	shard := c.shards[logID]
 	if shard == nil {
-		shard = Compute(logID, c.storageNodes)
+		shard = Compute(logID, c.storageNodes, c.replicaCount)
 		c.shards[logID] = shard
 	}
 	return shard
