@@ -100,3 +100,6 @@ The default credential sources need `default_credentials: true`, so that a forgo
 
 The library's ML-DSA signer uses the current time. On the empty tree that asks a witness for its size, that would state that the log is empty now, so
 the signature takes the checkpoint's timestamp. A separate key file would resist a quantum attacker, but the SCTs do not either, and every existing shard would need a new secret.
+
+The end-to-end tests register the ML-DSA-44 key with omniwitness. In one run outside the suite, Sunlight's witness (September 2026) accepted that key,
+cosigned across two cold starts, and revealed a rollback of all nodes.
