@@ -118,13 +118,14 @@ func TestNodesShareAndRenewOneACMECertificate(t *testing.T) {
 	directoryURL := s.startPebble(s.startBalancer("n2", "n3"), 30)
 	s.replaceLine("public_tls", strings.Replace(s.readBlocks("Public TLS", "yaml")[0], "https://acme.example.com/directory", directoryURL, 1))
 	require.Contains(t, s.clusterFile, directoryURL)
+	s.setClusterFile(strings.Replace(s.clusterFile, "acme: {", "acme: {additional_domains: [log2027h1.ct.example], ", 1))
 	s.runSection("Describe the cluster")
-	s.runScript("install_bundles n1 n2 n3")
-	s.controlNodes("start", "n3 n2 n1")
+	s.runScript(applyCommand)
 	first := s.waitForSharedCertificate("")
 	require.Equal(t, 1, strings.Count(s.readFile(s.join("pebble.log")), "Issued certificate serial"))
 
 	s.runScript("ssh n1 'systemctl kill; rm -r /var/lib/tilelog; systemctl start'; tilelog node wait n1")
+	s.clientTLS.ServerName = "log2027h1.ct.example"
 	s.waitForSharedCertificate(first)
 	require.Equal(t, 2, strings.Count(s.readFile(s.join("pebble.log")), "Issued certificate serial"))
 }

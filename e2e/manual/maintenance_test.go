@@ -53,11 +53,11 @@ func TestKeysAreRestoredAndRotated(t *testing.T) {
 func TestInstallationNeverReplacesALogKey(t *testing.T) {
 	s := newSite(t)
 	s.runSection("Describe the cluster")
-	s.runScript("install_bundles n1; cp -r ../hosts/n1/etc expected; rm -r log-keys nodes operator")
+	s.runScript("mkdir -p ../hosts/n1; cp -r nodes/n1 ../hosts/n1/etc; cp -r ../hosts/n1/etc expected; rm -r log-keys nodes operator")
 	s.requireRefusal("tilelog init cluster.yaml", "restore it from the backup")
 	// Without ca/, init has no evidence of the earlier run.
 	s.runScript("rm -r ca; tilelog init cluster.yaml")
-	s.requireRefusal("install_bundles n1", "log-keys/2027h1.key.pem")
+	s.requireRefusal(applyCommand, "log-keys/2027h1.key.pem")
 	s.runScript("diff -r expected ../hosts/n1/etc")
 }
 
@@ -93,6 +93,11 @@ func TestShardLifecycle(t *testing.T) {
 		s.runScript(retirement[1])
 	})
 	require.Regexp(t, `2027h1 +retired`, s.runScript("tilelog status --wait 1m; tilelog shard list"))
+	require.Contains(t, s.readPath("n1", "/operator-list.json"), "ct.example.com/2027h1/log.v3.json")
+	finalHead := getTreeHead(s.readFile(filepath.Join(s.workstation, "2027h1.final-checkpoint")))
+	for _, expected := range []string{`"status": "inactive"`, `"tree_size": ` + finalHead[1], finalHead[2]} {
+		require.Contains(t, s.readPath("n1", "/2027h1/log.v3.json"), expected)
+	}
 	require.Empty(t, s.runScript(`id=$(ls ../hosts/n1/data/retired); find ../hosts -name retired -prune -o \( -name "2027h1*" -o -name "${id:0:16}*" \) -print`))
 	s.controlNodes("stop", "n1")
 	s.requireRefusal("tilelog serve --config old-n1/config.yaml", "retired and deleted")

@@ -64,10 +64,12 @@ type site struct {
 	basePorts   map[string]int
 	// publicAddresses is by node name.
 	publicAddresses map[string]string
-	environment     []string
-	clientTLS       *tls.Config
-	group           *process.Group
-	ports           ports.Allocator
+	// hostField, if set, is the Host field of fetchPath's requests.
+	hostField   string
+	environment []string
+	clientTLS   *tls.Config
+	group       *process.Group
+	ports       ports.Allocator
 }
 
 // newSite marks the test as parallel, and writes the files that the deployment starts from.
@@ -78,8 +80,10 @@ func newSite(t *testing.T) *site {
 	s := &site{t: t, directory: t.ArtifactDir(), group: group, basePorts: map[string]int{}, publicAddresses: map[string]string{}}
 	t.Cleanup(s.close)
 	s.workstation = s.join("workstation")
+	substitutes, err := filepath.Abs("testdata/bin")
+	require.NoError(t, err)
 	s.environment = append(os.Environ(), "HOSTS="+s.join("hosts"), "XDG_STATE_HOME="+s.join("state"),
-		"PATH="+filepath.Dir(binaries[harness.Tilelog])+":"+os.Getenv("PATH"))
+		"PATH="+substitutes+":"+filepath.Dir(binaries[harness.Tilelog])+":"+os.Getenv("PATH"))
 	require.NoError(t, testca.Create(s.join("test-ca")))
 	s.writeFile("roots.pem", s.readFile(s.join("test-ca", testca.RootsFile)))
 	s.issuePublicCertificate("public-ca")
@@ -168,7 +172,7 @@ func (s *site) replaceLine(text, replacement string) {
 func (s *site) tryScript(script string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", s.readFile("testdata/hosts.sh")+s.readBlocks("Set up the shell", "sh")[0]+script)
+	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", s.readFile("testdata/prompts.sh")+s.readBlocks("Set up the shell", "sh")[0]+script)
 	command.Dir, command.Env, command.WaitDelay = s.workstation, s.environment, 5*time.Second
 	s.group.Attach(command)
 	startTime := time.Now()
@@ -225,7 +229,10 @@ func (s *site) controlNodes(action, names string) {
 
 func (s *site) fetchPath(node, path string) (string, error) {
 	client := http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: s.clientTLS.Clone(), DisableKeepAlives: true}}
-	response, err := client.Get("https://" + s.publicAddresses[node] + path)
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, "https://"+s.publicAddresses[node]+path, nil)
+	require.NoError(s.t, err)
+	request.Host = s.hostField
+	response, err := client.Do(request)
 	if err != nil {
 		return "", err
 	}
