@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/operator/importer"
@@ -28,7 +27,7 @@ func newImportCommand() *cobra.Command {
 			"the log serves, then `cutover`. SOURCE is the log's monitoring URL, its directory,\n" +
 			"or s3://BUCKET/PREFIX.",
 	}
-	command.AddCommand(newImportCopyCommand(), newImportCutoverCommand(), newImportKeyCommand())
+	command.AddCommand(newImportDescribeCommand(), newImportCopyCommand(), newImportCutoverCommand(), newImportKeyCommand())
 	return command
 }
 
@@ -103,9 +102,15 @@ func newImportCutoverCommand() *cobra.Command {
 	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source is stopped for good")
 	minCheckpointAge := flags.Duration("min-checkpoint-age", fence.DefaultMinCheckpointAge,
 		"with --read-only and no fence: must exceed the source's idle checkpoint interval plus any cache lifetime")
+	isDryRun := flags.Bool("dry-run", false, "copy and check, but do not fence the source; needs --load-balancer")
+	checkPublicSide := addPublicCheckFlags(command)
 	command.MarkFlagsRequiredTogether("source-key", "source-address")
 	command.MarkFlagsMutuallyExclusive("sunlight-lock", "tesseract-directory", "source-key")
 	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
+		if *isDryRun && command.Flag("load-balancer").Value.String() == "" {
+			return errors.New("--dry-run needs --load-balancer, the address to which the shard's host names will point")
+		}
+		var checkFence fence.Check
 		cutover := importer.Cutover{IsFrozen: *readOnly}
 		if key.FinalCheckpointFile != "" {
 			var err error
@@ -115,18 +120,28 @@ func newImportCutoverCommand() *cobra.Command {
 		}
 		switch {
 		case *sunlightLock != "":
-			cutover.ApplyFence = fence.NewSunlightFence(*sunlightLock)
+			cutover.ApplyFence, checkFence = fence.NewSunlightFence(*sunlightLock), fence.NewSunlightCheck(*sunlightLock)
 		case *tesseractDirectory != "":
-			cutover.ApplyFence = fence.NewTesseraCTFence(*tesseractDirectory)
+			cutover.ApplyFence, checkFence = fence.NewTesseraCTFence(*tesseractDirectory), fence.NewTesseraCTCheck(*tesseractDirectory)
 		case key.File != "" && key.FinalCheckpointFile == "":
 			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":
-			cutover.ApplyFence = key.Apply
+			cutover.ApplyFence, checkFence = key.Apply, key.Check
 		case *readOnly:
 			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
 			cutover.ApplyFence, cutover.IsPinned = fence.NewObservationFence(*minCheckpointAge), true
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
+		}
+		if err := checkPublicSide(ctx, migration); err != nil {
+			return err
+		}
+		if *isDryRun {
+			err := migration.Rehearse(ctx, cutover, checkFence)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Shard %s can take over, and the load balancer serves its URLs. The source is not fenced.\n", migration.Log.Name)
+			}
+			return err
 		}
 		outcome, err := migration.CutOver(ctx, cutover)
 		if err == nil {
@@ -138,7 +153,8 @@ func newImportCutoverCommand() *cobra.Command {
 }
 
 func newImportKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	var recipients []config.AgeRecipient
+	command := &cobra.Command{
 		Use:   "sunlight-key SECRET_FILE NEW_PEM_FILE",
 		Short: "Derive the PEM log key from a Sunlight secret",
 		Args:  cobra.ExactArgs(2),
@@ -147,7 +163,7 @@ func newImportKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			der, err := x509.MarshalPKCS8PrivateKey(key)
+			content, err := config.EncodePrivateKey(key, recipients...)
 			if err != nil {
 				return err
 			}
@@ -155,7 +171,13 @@ func newImportKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(pem.Encode(file, &pem.Block{Type: "PRIVATE KEY", Bytes: der}), file.Close())
+			_, err = file.Write(content)
+			return errors.Join(err, file.Close())
 		},
 	}
+	command.Flags().Func("age-recipient", "encrypt the file for this age public `key`", func(value string) error {
+		recipients = append(recipients, config.AgeRecipient(value))
+		return nil
+	})
+	return command
 }

@@ -28,18 +28,11 @@ import (
 // that database, so the fence also stops a running process.
 func NewSunlightFence(databaseFile string) Fence {
 	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
-		published, err := source.ReadCheckpoint(ctx, log)
-		if err != nil {
+		if err := NewSunlightCheck(databaseFile)(ctx, log, source); err != nil {
 			return FinalTree{}, err
 		}
-		committed, err := querySunlightLock(ctx, databaseFile, log, "")
-		if err == nil {
-			err = verifyCovers(committed, published.TreeHead)
-		}
-		if err == nil {
-			committed, err = querySunlightLock(ctx, databaseFile, log, fmt.Sprintf(
-				"UPDATE checkpoints SET body = CAST(x'%[1]x' || body AS BLOB) WHERE logID = x'%[2]x' AND instr(body, x'%[1]x') != 1;", Marker, log.ID))
-		}
+		committed, err := querySunlightLock(ctx, databaseFile, log, fmt.Sprintf(
+			"UPDATE checkpoints SET body = CAST(x'%[1]x' || body AS BLOB) WHERE logID = x'%[2]x' AND instr(body, x'%[1]x') != 1;", Marker, log.ID))
 		if err != nil {
 			return FinalTree{}, fmt.Errorf("lock database %s: %w", databaseFile, err)
 		}
