@@ -78,11 +78,11 @@ func (d Directory) assignRevision(nodes []config.Node) (Revision, error) {
 		return Revision{}, err
 	}
 	next := Revision{Number: 1, Digest: fmt.Sprintf("%x", hash.Sum(nil))}
-	if len(history) > 0 && history[len(history)-1].Digest == next.Digest {
-		return history[len(history)-1], nil
-	}
 	for _, revision := range history {
 		next.Number = max(next.Number, revision.Number+1)
+	}
+	if current := (Revision{next.Number - 1, next.Digest}); len(history) > 0 && history[len(history)-1] == current {
+		return current, nil
 	}
 	return next, d.ExtendHistory(next)
 }

@@ -73,7 +73,7 @@ func (s *acmeSource) completeAuthorization(ctx context.Context, url string) erro
 	if index < 0 {
 		return errors.New("the CA offers no tls-alpn-01 challenge")
 	}
-	response, err := s.client.TLSALPN01ChallengeCert(authorization.Challenges[index].Token, s.options.Domain)
+	response, err := s.client.TLSALPN01ChallengeCert(authorization.Challenges[index].Token, authorization.Identifier.Value)
 	if err != nil {
 		return err
 	}
