@@ -22,5 +22,5 @@ func (d Directory) describeRetiredShard(shard config.Shard) (config.RetiredShard
 	if err != nil {
 		return retired, err
 	}
-	return retired, retired.Retirement.Save(d.join(path))
+	return retired, retired.Save(d.join(path))
 }
