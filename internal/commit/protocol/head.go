@@ -46,6 +46,8 @@ type Head struct {
 	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
 	// the last head of Epoch that it had fsynced, or zero. It may be empty.
 	AcceptedTimestamps []ct.Timestamp
+	// EmptyMembers had acknowledged no head since the creation, so their empty directories prove no loss.
+	EmptyMembers WriteSet
 	// Encoded is the authenticated form of the other fields, or nil for no head.
 	Encoded []byte
 }
@@ -75,6 +77,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		Generation:         parseGeneration(message.Generation),
 		PinnedCheckpoint:   ParseCheckpoint(message.PinnedCheckpoint),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
+		EmptyMembers:       convertStrings[topology.NodeName](message.EmptyMembers),
 		Settings:           parseSettings(message.Settings),
 		Encoded:            encoded,
 	}, nil
@@ -90,6 +93,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
+		EmptyMembers:       convertStrings[string](h.EmptyMembers),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 		Generation: h.Generation.encode(), PinnedCheckpoint: pinned,
 	})

@@ -22,8 +22,8 @@ func (r LockRecord) ProvesOutside(node topology.NodeName, latest Head, published
 }
 
 // ProvesAbsence reports whether the shard has yet to be created, as opposed to lost by the lock.
-// That takes reports from f+1 storage nodes, none of which knows more than the record.
-func (r LockRecord) ProvesAbsence(reports Reports, writeSetSize int) bool {
-	return len(reports) > writeSetSize/2 && !reports.FindLatestHead(r.Head).IsCreated() &&
+// That takes reports from all but f of nodeCount storage nodes, none of which knows more than the record.
+func (r LockRecord) ProvesAbsence(reports Reports, nodeCount, writeSetSize int) bool {
+	return len(reports) >= max(nodeCount, writeSetSize)-writeSetSize/2 && !reports.FindLatestHead(r.Head).IsCreated() &&
 		!slices.ContainsFunc(reports, func(report Report) bool { return report.Promised.Counter > r.Epoch.Counter })
 }

@@ -104,7 +104,11 @@ func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previ
 	case err != nil:
 		return unconfirmed, "the lock, to learn the write set"
 	case !record.Head.IsCreated():
-		if !record.ProvesAbsence(s.awaitQuery(ctx).reports, w.writeSetSize) {
+		nodeCount := len(topology.SelectByRole(s.Nodes(), topology.RoleStorage))
+		if nodeCount > searchWidth {
+			nodeCount = w.writeSetSize // A sample suffices, because every storage node stores a created shard's head.
+		}
+		if !record.ProvesAbsence(s.awaitQuery(ctx).reports, nodeCount, w.writeSetSize) {
 			return unconfirmed, "a record in the lock, or the storage nodes to confirm that the shard is not created; " +
 				"if the lock was wiped, run `tilelog recover`"
 		}

@@ -46,10 +46,13 @@ func (h *host) submitNew() {
 
 // readCheckpoint acts as a read node, and gives the result to the checker.
 func (h *host) readCheckpoint() {
-	if !h.isRunning() {
-		return
+	if h.isRunning() {
+		h.process.runCheckpointRead(func(protocol.CheckpointRead) { h.readCount++ })
 	}
-	p, w := h.process, h.world
+}
+
+func (p *process) runCheckpointRead(onSuccess func(protocol.CheckpointRead)) {
+	w := p.world
 	read := protocol.CheckpointRead{Log: getSigner().Log, Head: p.lastRead.Head, Verified: p.lastRead.Verified}
 	checkResult, isDone := w.checker.beginRead(), false
 	var startCalls func([]protocol.Call)
@@ -62,8 +65,8 @@ func (h *host) readCheckpoint() {
 				startCalls(read.HandleResponse(call, response))
 				if isDone = read.IsComplete(); isDone {
 					p.lastRead = read
-					h.readCount++
 					checkResult(read.Verified.TreeHead)
+					onSuccess(read)
 				}
 			})
 		}

@@ -58,6 +58,8 @@ type process struct {
 	// lastRead carries the write set from one checkpoint read to the next.
 	lastRead           protocol.CheckpointRead
 	pendingSubmitCount int
+	// isReady is set only if the world watches readiness.
+	isReady bool
 }
 
 func (h *host) start() {
@@ -101,6 +103,9 @@ func (h *host) start() {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},
 	})
+	if w.watchesReadiness {
+		p.watchReadiness()
+	}
 	w.tracef("%s starts with %d entries", h.name, h.getReplica().Head().Size)
 }
 

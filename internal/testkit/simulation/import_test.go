@@ -24,9 +24,10 @@ type importSource struct {
 }
 
 // startImport returns a world with a reserved shard, whose checker knows the source's entries.
-func startImport(seed uint64) *importSource {
+func startImport(seed uint64) *importSource { return reserveImport(newWorld(seed, 4, 3)) }
+
+func reserveImport(w *world) *importSource {
 	const segmentSize, baseSize, signedSize, finalSize = 16, 32, 34, 36
-	w := newWorld(seed, 4, 3)
 	base := &protocolpb.Chunk{Base: &protocolpb.Base{}, Start: baseSize}
 	source := &importSource{world: w, chunks: []*protocolpb.Chunk{base}}
 	timestamp := ct.NewTimestamp(w.now().Add(900 * time.Millisecond))

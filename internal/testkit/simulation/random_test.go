@@ -13,8 +13,10 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults and TestRandomOperations")
 	seedCount = flag.Uint64("seeds", 3000, "number of seeds of TestRandomFaults; a tenth with -short")
+
+	operationSeedCount = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
 )
 
 // repeatRandomly runs action on a random host at random intervals until deadline.
@@ -66,8 +68,9 @@ func runSeed(seed uint64) *world {
 	return w
 }
 
-func TestRandomFaults(t *testing.T) {
-	count := *seedCount
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, runSeed) }
+
+func runSeeds(t *testing.T, count uint64, runSeed func(uint64) *world) {
 	if testing.Short() {
 		count /= 10
 	}

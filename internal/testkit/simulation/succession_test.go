@@ -57,3 +57,46 @@ func TestStoredWriteSetOfOneMemberGrows(t *testing.T) {
 	c.start()
 	w.expectRecovery()
 }
+
+func TestRestoredFormerMembersKnowOfTheSuccessor(t *testing.T) {
+	w, a, b, c := startSchedule(t, 5)
+	w.watchesReadiness = true
+	o := &operator{world: w}
+	o.takeBackup()
+	w.nodes[0].Draining, w.nodes[1].Draining = true, true
+	w.expectWriteSet("C", "D", "E")
+	w.runFor(time.Second)
+	for _, h := range []*host{a, b} {
+		h.rollBack(o.backups[0].disks[h])
+		w.expect(w.runUntil(5*time.Second, func() bool { return h.process.isReady }), "a ready former member")
+	}
+	w.expectReceipts(3)
+	o.cutAllPower()
+	w.lock.value = o.backups[0].record
+	c.rollBack(o.backups[0].disks[c])
+	a.start()
+	b.start()
+	w.expectNoSignature()
+	w.restartAllHosts()
+	w.expectRecovery()
+}
+
+func TestEmptyMemberIsNotReadyWhileTheLockHasNoRecord(t *testing.T) {
+	w, a, _, _ := startSchedule(t, 3)
+	w.watchesReadiness, w.lock.value = true, nil
+	a.rollBack(vfs.NewCrashableMem())
+	w.expect(!w.runUntil(5*time.Second, func() bool { return a.process.isReady }), "an empty member that is not ready")
+}
+
+func TestMemberThatMissedTheFirstHeadIsNotStale(t *testing.T) {
+	w := newWorld(1, 3, 3)
+	defer w.close()
+	a, c := w.hosts[0], w.hosts[2]
+	w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	w.createShard()
+	w.expectReceipts(3)
+	a.rollBack(vfs.NewCrashableMem())
+	if w.expectRecovery(); w.violation != nil {
+		t.Error(w.violation)
+	}
+}

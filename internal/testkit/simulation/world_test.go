@@ -55,6 +55,8 @@ type world struct {
 	network network
 	lock    lock
 	checker checker
+	// watchesReadiness makes each process that starts run watchReadiness.
+	watchesReadiness bool
 	// evidence and evidenceError answer FetchEvidence.
 	evidence      ct.TreeHead
 	evidenceError error

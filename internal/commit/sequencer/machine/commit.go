@@ -116,6 +116,7 @@ func (t *term) cutBatch() {
 		Generation:         cmp.Or(t.claim.proposed, t.head.Generation),
 		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
+		EmptyMembers:       t.listEmptyMembers(),
 	}.Authenticate(t.signer)
 	b.head, t.latestHead = t.head, t.head
 	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()

@@ -127,7 +127,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 		for i, s := range shards {
 			if report, err := protocol.ParseReport(name, response, i); err == nil {
 				p.reports[s.signer.Name] = report
-				s.observe(report.Promised, report.Head)
+				s.observe(report.Promised, report.GetLatestHead())
 			}
 		}
 	})

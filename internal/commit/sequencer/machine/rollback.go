@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -42,7 +43,8 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	// No running majority remembers the log, so the disks are all there is.
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
-		return reports.Contains(member) && (isNew || !report.Suspect && report.Head.Exists() && !reports.IsRolledBack(member))
+		wasEmptied := !report.Head.Exists() && !slices.Contains(adopted.EmptyMembers, member)
+		return reports.Contains(member) && (isNew || !report.Suspect && !wasEmptied && !reports.IsRolledBack(member))
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return newRollbackError(reports, adopted, "a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")
@@ -74,6 +76,18 @@ func (t *term) listAcceptedTimestamps(writeSet protocol.WriteSet) []ct.Timestamp
 		}
 	}
 	return timestamps
+}
+
+// listEmptyMembers returns the value of Head.EmptyMembers.
+func (t *term) listEmptyMembers() protocol.WriteSet {
+	writeSet := t.head.Membership.Current
+	if t.head.Epoch.Counter == 0 {
+		return writeSet
+	}
+	return slices.DeleteFunc(slices.Clone(t.head.EmptyMembers), func(member topology.NodeName) bool {
+		f := t.findFollower(member)
+		return f != nil && f.acceptedTimestamp != 0 || !slices.Contains(writeSet, member)
+	})
 }
 
 func describeMembers(reports protocol.Reports, membership protocol.Membership) string {

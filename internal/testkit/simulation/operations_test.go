@@ -1,0 +1,236 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// operator applies a random sequence of long outages, restores and commands. Unlike an
+// injector, it learns that a disk is no longer stale only from the node's own readiness.
+type operator struct {
+	*world
+	// startCreation creates or imports the shard.
+	startCreation func(*host, func(error))
+	backups       []backup
+	// staleHosts have been restored, and have not been ready since.
+	staleHosts map[*host]bool
+}
+
+// backup is the whole cluster at one instant.
+type backup struct {
+	record []byte
+	disks  map[*host]*vfs.MemFS
+}
+
+type operation struct {
+	name  string
+	apply func(*operator, *host)
+}
+
+var allOperations = []operation{
+	{"outage", func(o *operator, h *host) { o.endSomeOutages(); h.crash() }},
+	{"isolation", func(o *operator, h *host) { o.endSomeOutages(); o.setPartition(true, h, o.hosts...) }},
+	{"restart", func(_ *operator, h *host) { h.restart() }},
+	{"drain", func(o *operator, _ *host) {
+		o.nodes = slices.Clone(o.nodes)
+		for rank, index := range o.random.Perm(len(o.nodes)) {
+			o.nodes[index].Draining = rank >= o.writeSetSize
+		}
+	}},
+	{"restore", func(o *operator, h *host) { o.restoreHost(h, o.drawBackup()); h.start() }},
+	{"rolling restore", func(o *operator, _ *host) {
+		o.endSomeOutages()
+		restored := o.drawBackup()
+		for _, h := range o.hosts {
+			o.restoreHost(h, restored)
+			h.start()
+			if !o.runUntil(2*time.Second, func() bool { return h.process.isReady }) {
+				return
+			}
+		}
+	}},
+	{"power loss", func(o *operator, _ *host) { o.cutAllPower(); o.endSomeOutages() }},
+	{"power loss and restore", func(o *operator, h *host) {
+		restored := o.drawBackup()
+		o.cutAllPower()
+		o.lock.value = restored.record
+		o.restoreHost(h, restored)
+		o.restoreHost(drawElement(o.world, o.hosts), restored)
+		o.endSomeOutages()
+	}},
+	{"lock restore", func(o *operator, _ *host) { o.lock.value = o.drawBackup().record }},
+	{"lock wipe", func(o *operator, _ *host) { o.lock.value = nil }},
+	{"repeated creation", func(o *operator, h *host) { o.runWithinFaultModel(h, o.startCreation) }},
+	{"configuration drift", func(o *operator, _ *host) {
+		drifted := protocol.Settings{Revision: 9, WriteSetSize: drawElement(o.world, []int{1, 3, 5}), FreezeTime: ct.Timestamp(o.random.IntN(2))}
+		if o.checker.receiptCount > 0 { // Before the creation, no file is the wrong one.
+			configureHosts(drifted, drawElement(o.world, o.hosts[:o.writeSetSize/2]))
+		}
+	}},
+	{"mirror outage", func(o *operator, _ *host) {
+		if o.mirror != nil {
+			o.mirror.isDown = !o.mirror.isDown
+		}
+	}},
+}
+
+func (o *operator) takeBackup() {
+	taken := backup{o.lock.value, map[*host]*vfs.MemFS{}}
+	for _, h := range o.hosts {
+		taken.disks[h] = h.snapshotDisk()
+	}
+	o.backups = append(o.backups, taken)
+}
+
+// drawBackup favors the first backup after the creation, so that separate restores return to one era.
+func (o *operator) drawBackup() backup {
+	if o.drawChance(0.5) {
+		return o.backups[1]
+	}
+	return drawElement(o.world, o.backups)
+}
+
+// isWithinFaultModel reports whether at most f hosts are stale or satisfy isFailed.
+func (o *operator) isWithinFaultModel(isFailed func(*host) bool) bool {
+	o.forgetReadyHosts()
+	return len(slices.DeleteFunc(slices.Clone(o.hosts), func(h *host) bool { return !o.staleHosts[h] && !isFailed(h) })) <= o.writeSetSize/2
+}
+
+func (o *operator) forgetReadyHosts() {
+	maps.DeleteFunc(o.staleHosts, func(h *host, _ bool) bool { return h.process != nil && h.process.isReady })
+}
+
+func (o *operator) restoreHost(h *host, restored backup) {
+	if !o.isWithinFaultModel(func(other *host) bool { return other == h }) {
+		return
+	}
+	disk := restored.disks[h]
+	if o.drawChance(0.2) {
+		disk = vfs.NewCrashableMem()
+	}
+	o.tracef("%s is restored", h.name)
+	h.restoreDisk(disk)
+	h.wasCopied, o.staleHosts[h] = o.drawChance(0.2), true
+}
+
+func (o *operator) cutAllPower() {
+	for _, h := range o.hosts {
+		h.restoreDisk(h.disk)
+	}
+}
+
+func (o *operator) endSomeOutages() {
+	for _, h := range o.hosts {
+		if o.drawChance(0.85) {
+			o.setPartition(false, h, o.hosts...)
+			h.start()
+		}
+	}
+}
+
+// runWithinFaultModel runs a command for which the hosts that h cannot reach count among the f.
+func (o *operator) runWithinFaultModel(h *host, start func(*host, func(error))) {
+	isAbsent := func(other *host) bool { return !other.isRunning() || o.network.isBlocked[[2]*host{h, other}] }
+	if !h.isRunning() || !o.isWithinFaultModel(isAbsent) {
+		return
+	}
+	faultRate := o.network.faultRate
+	o.network.faultRate = 0 // A lost message would exclude a further host.
+	if faultRate > 0 {
+		o.runFor(1200 * time.Millisecond)
+	}
+	o.tracef("command on %s: %v", h.name, o.runCommand(func(done func(error)) { start(h, done) }))
+	o.network.faultRate = faultRate
+}
+
+func startRecovery(h *host, done func(error)) { h.process.machine.Recover(shardName, nil, done) }
+
+// runStep applies one operation, and continues before, during or after the cluster's reaction to it.
+func (o *operator) runStep(step operation) {
+	h := drawElement(o.world, o.hosts)
+	o.takeBackup()
+	o.forgetReadyHosts()
+	o.tracef("OPERATION %s: %s", h.name, step.name)
+	step.apply(o, h)
+	if o.drawChance(0.25) {
+		o.runFor(o.drawDuration(2 * time.Second))
+		return
+	}
+	if !o.obtainReceipts(2, 2*time.Second) && o.drawChance(0.7) {
+		o.runWithinFaultModel(drawElement(o.world, o.hosts), startRecovery)
+	}
+	if step.name == "outage" && o.drawChance(0.6) {
+		o.runFor(10 * time.Second) // The member is replaced, or the write set shrinks.
+	}
+	o.runFor(600 * time.Millisecond)
+	o.obtainReceipts(1, 200*time.Millisecond)
+	h.readCheckpoint()
+	if o.mirror != nil && !o.mirror.isDown && o.findSequencer() != nil && o.findSequencer().getStatus().Head.Generation == o.mirror.Generation {
+		o.evidence, o.mirror.Signed = o.checker.lastSigned, o.checker.lastSigned
+	}
+}
+
+// finishOperations ends every fault, and runs only the commands that the runbook requires.
+func (o *operator) finishOperations() {
+	o.tracef("HEAL")
+	o.network = network{isBlocked: map[[2]*host]bool{}}
+	if o.mirror != nil {
+		o.mirror.isDown = false
+	}
+	for _, h := range o.hosts {
+		h.start()
+	}
+	for attempt := 0; attempt < 5 && (!o.obtainReceipts(1, 2*time.Second) || o.lock.value == nil); attempt++ {
+		for _, start := range []func(*host, func(error)){startRecovery, o.startCreation} {
+			if !o.getLockRecord().Head.IsCreated() {
+				o.runWithinFaultModel(drawElement(o.world, o.hosts), start)
+			}
+		}
+	}
+	o.checker.checkProgress()
+	o.expect(o.getLockRecord().Head.Settings == protocol.Settings{WriteSetSize: o.writeSetSize}, "the settings of the majority")
+	o.expect(o.runUntil(10*time.Second, func() bool {
+		return !slices.ContainsFunc(o.hosts, func(h *host) bool { return !h.process.isReady })
+	}), "every node to become ready")
+}
+
+func runOperationSeed(seed uint64) *world {
+	sizes := [][2]int{{3, 3}, {5, 3}, {3, 3}, {4, 3}, {3, 3}, {5, 3}, {3, 3}, {6, 5}}[seed%8]
+	w := newWorld(seed, sizes[0], sizes[1])
+	defer w.close()
+	w.watchesReadiness = true
+	w.restartAllHosts()
+	w.runFor(10 * time.Millisecond)
+	o := &operator{world: w, staleHosts: map[*host]bool{}}
+	o.startCreation = func(h *host, done func(error)) { h.process.machine.Create(shardName, done) }
+	if w.drawChance(0.25) {
+		o.startCreation = reserveImport(w).startCutover
+	}
+	if w.drawChance(0.3) {
+		w.mirror = &mirror{}
+	}
+	o.takeBackup()
+	o.startCreation(w.hosts[0], func(error) {})
+	if w.drawChance(0.15) {
+		w.runFor(w.drawDuration(200 * time.Millisecond)) // The first operation may interrupt the creation.
+	} else {
+		w.expectReceipts(2)
+	}
+	w.network.faultRate = drawElement(w, []float64{0, 0, 0.005, 0.03})
+	// As in an injector, some seeds repeat a few kinds often.
+	operations := append(slices.DeleteFunc(slices.Clone(allOperations), func(operation) bool { return w.drawChance(0.6) }), allOperations[0])
+	for range 10 {
+		o.runStep(drawElement(w, operations))
+	}
+	o.finishOperations()
+	return w
+}
+
+func TestRandomOperations(t *testing.T) { runSeeds(t, *operationSeedCount, runOperationSeed) }
