@@ -1,25 +1,44 @@
 #!/usr/bin/env bash
-# Checks model/protocol.pml exhaustively. Needs spin and a C compiler.
+# Checks the models in model/ exhaustively. Needs spin and a C compiler.
+# Usage: check-model.sh [MODEL]
 set -euo pipefail
-model=$(realpath "$(dirname "$0")/../model/protocol.pml")
+model_directory=$(realpath "$(dirname "$0")/../model")
+selected_model=${1:-}
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 cd "$build_directory"
 
-# check_model EXPECTED_FORK_COUNT DEFINITION...
+# check_model MODEL EXPECTED_FORK_COUNT DEFINITION...
 check_model() {
-  local expected=$1
-  shift
-  spin "${@/#/-D}" -a "$model"
+  local model=$1 expected=$2
+  shift 2
+  [ "${selected_model:-$model}" = "$model" ] || return 0
+  spin "${@/#/-D}" -a "$model_directory/$model.pml"
   cc -O2 -w -DSAFETY -DMEMLIM=12000 -o verifier pan.c
-  ./verifier -E -n -w26 >output
-  echo "$*: $(grep -oP '[\d.e+]+ states, stored|errors: \d+' output | xargs)"
+  ./verifier -E -n -w26 -m10000000 >output
+  echo "$model $*: $(grep -oP '[\d.e+]+ states, stored|errors: \d+|elapsed time .*' output | xargs)"
   grep -q "errors: $expected" output
-  [ "$expected" != 0 ] || ! grep -E 'not completed|too small' output
+  if [ "$expected" = 0 ]; then
+    ! grep -E 'not completed|too small' output
+  else
+    grep -q 'assertion violated' output
+  fi
 }
 
-check_model 1 MEMBERS=3 SEQUENCERS=2 RESTARTS=1 TRUST_DISK
-check_model 1 MEMBERS=3 SEQUENCERS=2 RESTARTS=1 SINGLE_FENCE
-check_model 0 MEMBERS=3 SEQUENCERS=2 RESTARTS=4
-check_model 0 MEMBERS=4 SEQUENCERS=2 RESTARTS=2
-check_model 0 MEMBERS=3 SEQUENCERS=3 RESTARTS=1
+check_model protocol 1 MEMBERS=3 SEQUENCERS=2 RESTARTS=1 TRUST_DISK
+check_model protocol 1 MEMBERS=3 SEQUENCERS=2 RESTARTS=1 SINGLE_FENCE
+check_model protocol 0 MEMBERS=3 SEQUENCERS=2 RESTARTS=4
+check_model protocol 0 MEMBERS=4 SEQUENCERS=2 RESTARTS=2
+check_model protocol 0 MEMBERS=3 SEQUENCERS=3 RESTARTS=1
+
+shrinking=(NODES=3 SET_0=7 SET_1=3 SET_2=5)
+moving=(NODES=4 SET_0=7 SET_1=14 SET_2=12)
+check_model succession 1 "${shrinking[@]}" RECOVER_ALONE
+check_model succession 1 "${shrinking[@]}" TRUST_EMPTY_LOCK
+check_model succession 1 "${shrinking[@]}" PAST_F IGNORE_EVIDENCE
+check_model succession 1 NODES=3 SET_0=7 SET_1=1 SET_2=7
+check_model succession 0 "${shrinking[@]}"
+check_model succession 0 "${shrinking[@]}" PAST_F
+check_model succession 0 NODES=3 SET_0=7 SET_1=3 SET_2=7
+check_model succession 1 "${moving[@]}" FORGET_SUCCESSOR
+check_model succession 0 "${moving[@]}"

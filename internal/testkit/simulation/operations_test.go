@@ -3,11 +3,13 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -26,6 +28,7 @@ type operator struct {
 // backup is the whole cluster at one instant.
 type backup struct {
 	record []byte
+	nodes []topology.Node
 	disks  map[*host]*vfs.MemFS
 }
 
@@ -60,12 +63,12 @@ var allOperations = []operation{
 	{"power loss and restore", func(o *operator, h *host) {
 		restored := o.drawBackup()
 		o.cutAllPower()
-		o.lock.value = restored.record
+		o.restoreLock(restored)
 		o.restoreHost(h, restored)
 		o.restoreHost(drawElement(o.world, o.hosts), restored)
 		o.endSomeOutages()
 	}},
-	{"lock restore", func(o *operator, _ *host) { o.lock.value = o.drawBackup().record }},
+	{"lock restore", func(o *operator, _ *host) { o.restoreLock(o.drawBackup()) }},
 	{"lock wipe", func(o *operator, _ *host) { o.lock.value = nil }},
 	{"repeated creation", func(o *operator, h *host) { o.runWithinFaultModel(h, o.startCreation) }},
 	{"configuration drift", func(o *operator, _ *host) {
@@ -82,7 +85,7 @@ var allOperations = []operation{
 }
 
 func (o *operator) takeBackup() {
-	taken := backup{o.lock.value, map[*host]*vfs.MemFS{}}
+	taken := backup{o.lock.value, slices.Clone(o.nodes), map[*host]*vfs.MemFS{}}
 	for _, h := range o.hosts {
 		taken.disks[h] = h.snapshotDisk()
 	}
@@ -120,6 +123,14 @@ func (o *operator) restoreHost(h *host, restored backup) {
 	h.wasCopied, o.staleHosts[h] = o.drawChance(0.2), true
 }
 
+// restoreLock also restores the membership table, which the lock holds.
+func (o *operator) restoreLock(restored backup) {
+	o.lock.value, o.nodes = restored.record, slices.Clone(o.nodes)
+	for i, node := range restored.nodes {
+		o.nodes[i].Draining = node.Draining
+	}
+}
+
 func (o *operator) cutAllPower() {
 	for _, h := range o.hosts {
 		h.restoreDisk(h.disk)
@@ -127,8 +138,9 @@ func (o *operator) cutAllPower() {
 }
 
 func (o *operator) endSomeOutages() {
-	for _, h := range o.hosts {
-		if o.drawChance(0.85) {
+	skippedIndex := o.random.IntN(len(o.hosts) + 2)
+	for index, h := range o.hosts {
+		if index != skippedIndex {
 			o.setPartition(false, h, o.hosts...)
 			h.start()
 		}
@@ -146,7 +158,13 @@ func (o *operator) runWithinFaultModel(h *host, start func(*host, func(error))) 
 	if faultRate > 0 {
 		o.runFor(1200 * time.Millisecond)
 	}
-	o.tracef("command on %s: %v", h.name, o.runCommand(func(done func(error)) { start(h, done) }))
+	err := o.runCommand(func(done func(error)) { start(h, done) })
+	o.tracef("command on %s: %v", h.name, err)
+	if err != nil && strings.Contains(err.Error(), "if this cluster has never served it") && o.checker.receiptCount == 0 {
+		o.restoreHost(h, backup{disks: map[*host]*vfs.MemFS{h: vfs.NewCrashableMem()}}) // As the refusal advises.
+		h.wasCopied = false
+		h.start()
+	}
 	o.network.faultRate = faultRate
 }
 
@@ -224,8 +242,19 @@ func runOperationSeed(seed uint64) *world {
 		w.expectReceipts(2)
 	}
 	w.network.faultRate = drawElement(w, []float64{0, 0, 0.005, 0.03})
-	// As in an injector, some seeds repeat a few kinds often.
-	operations := append(slices.DeleteFunc(slices.Clone(allOperations), func(operation) bool { return w.drawChance(0.6) }), allOperations[0])
+	// Every seed replaces write sets and restores disks often. It also enables a few other kinds.
+	frequentNames := []string{"outage", "power loss and restore"}
+	if len(w.hosts) > w.writeSetSize {
+		frequentNames = []string{"drain", "rolling restore", "power loss and restore"}
+	}
+	var operations []operation
+	for _, candidate := range allOperations {
+		if slices.Contains(frequentNames, candidate.name) {
+			operations = append(operations, candidate, candidate, candidate)
+		} else if w.drawChance(0.3) {
+			operations = append(operations, candidate)
+		}
+	}
 	for range 10 {
 		o.runStep(drawElement(w, operations))
 	}
