@@ -53,6 +53,10 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	if !adopted.Membership.HasMajority(reports.Contains) {
 		return fmt.Errorf("%w: %w", ErrHalted, newQuorumError(adopted.Membership, reports.Contains))
 	}
+	// A node that asks whether the shard exists relies on every first member's promise.
+	if members := adopted.Membership.Members(); adopted.Epoch.Counter == 0 && members.Count(reports.Contains) < len(members) {
+		return fmt.Errorf("%w: its creation was interrupted, and needs all of %v; start the missing ones, with an empty data directory if necessary", ErrHalted, members)
+	}
 	return t.checkOutsideEvidence(reports, adopted)
 }
 

@@ -113,6 +113,8 @@ func (t *term) substituteRecord() error {
 		return t.err
 	case t.cause == CauseCreation:
 		return t.prepareGenesisRecord(silent)
+	case t.latestHead.IsCreated() && t.latestHead.Epoch.Counter == 0:
+		t.record.Head = t.latestHead // The creation was interrupted, so no member need have a tail.
 	case t.latestHead.IsCreated():
 		// The latest head may be uncommitted, so only its membership is kept.
 		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
