@@ -102,7 +102,7 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodedown
 
       - alert: TilelogNodeNotReady
-        expr: tilelog_node_ready == 0
+        expr: tilelog_node_serving == 0
         for: 15m
         labels: {severity: warning}
         annotations:

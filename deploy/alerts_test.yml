@@ -73,7 +73,7 @@ tests:
     interval: 1m
     input_series:
       - *up
-      - {series: 'tilelog_node_ready', values: '1x19 0x20'}
+      - {series: 'tilelog_node_serving', values: '1x19 0x20'}
     promql_expr_test:
       - {expr: *firing, eval_time: 30m, exp_samples: []}
       - {expr: *firing, eval_time: 36m, exp_samples: [{labels: '{alertname="TilelogNodeNotReady"}', value: 1}]}

@@ -87,6 +87,9 @@ func TestReadyAfterRestoreOfAnOlderConfiguration(t *testing.T) {
 		timeout := []string{"30s", "3s", "3s"}[index]
 		_, err = cluster.runOperator(time.Minute, "node", "wait", "--timeout", timeout, node.Name)
 		require.ErrorContains(t, err, "shard "+cluster.Target.Logs[0].Name+", which its configuration lacks")
+		cluster.waitForStatus(cluster.Nodes, "the state serving", func(status harness.Status) bool { return status.GetState(node) == "serving" })
+		output, _ := cluster.runOperator(time.Minute, "status")
+		require.Regexp(t, node.Name+" +serving", output)
 
 		require.NoError(t, os.WriteFile(node.GetConfigFile(), currentConfiguration, 0o600))
 		cluster.restartNodes(node)

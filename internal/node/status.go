@@ -31,7 +31,7 @@ func (n *node) setStartupStep(step string) { n.startupStep.Store(&step) }
 
 // refreshState derives the node's state from what its components are waiting for.
 func (c *components) refreshState() (topology.State, []string) {
-	waiting := []string{}
+	waiting, unverified := []string{}, c.listUnverified()
 	if c.isStopping.Load() {
 		waiting = append(waiting, "its handover, to stop")
 	}
@@ -41,6 +41,8 @@ func (c *components) refreshState() (topology.State, []string) {
 	state := topology.StateReady
 	if len(waiting) > 0 {
 		state = topology.StateRecovering
+	} else if len(unverified) > 0 {
+		state = topology.StateServing
 	}
 	c.registry.SetState(state)
 	return state, waiting
@@ -48,7 +50,7 @@ func (c *components) refreshState() (topology.State, []string) {
 
 // reportState keeps the registry and the log informed until ctx ends.
 func (n *node) reportState(ctx context.Context, c *components) {
-	lastReady, warningDelay, isReadyLogged := time.Now(), firstWaitWarning, false
+	lastReady, warningDelay, loggedState := time.Now(), firstWaitWarning, topology.StateRecovering
 	for {
 		if usage, err := n.options.FS.GetDiskUsage(n.config.DataDirectory); err == nil {
 			c.registry.SetFreeBytes(usage.AvailBytes)
@@ -56,17 +58,17 @@ func (n *node) reportState(ctx context.Context, c *components) {
 		state, waiting := c.refreshState()
 		elapsed := time.Since(lastReady)
 		interval := min(recoveringPollInterval+elapsed/50, readyPollInterval)
-		if state == topology.StateReady {
+		if state.IsServing() {
 			if c.publicServer != nil {
 				c.publicServer.EndStartup()
 			}
-			if !isReadyLogged {
-				slog.Info("node is ready", "after", elapsed.Round(time.Millisecond))
+			if state != loggedState {
+				slog.Info("node is " + string(state))
 			}
-			lastReady, warningDelay, isReadyLogged, interval = time.Now(), firstWaitWarning, true, readyPollInterval
+			lastReady, warningDelay, loggedState, interval = time.Now(), firstWaitWarning, state, readyPollInterval
 		} else if elapsed > warningDelay {
 			slog.Warn("node is recovering", "waiting", waiting)
-			warningDelay, isReadyLogged = elapsed+waitWarningInterval, false
+			warningDelay, loggedState = elapsed+waitWarningInterval, state
 		}
 		if !wait.Sleep(ctx, interval) {
 			return
@@ -88,6 +90,7 @@ func (n *node) readStatus(ctx context.Context) admin.Status {
 		return status
 	}
 
+	status.Unverified = c.listUnverified()
 	ownState, waiting := c.refreshState()
 	status.BootID, status.Waiting, status.Nodes = string(c.registry.BootID()), waiting, slices.Clone(c.registry.Nodes())
 	status.LockLeader = c.isLockLeader()

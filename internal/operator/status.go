@@ -94,6 +94,8 @@ func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeS
 		status.State, status.Error = topology.StateDown, err.Error()
 	case len(status.Waiting) > 0:
 		status.State = topology.StateRecovering
+	case len(status.Unverified) > 0:
+		status.State = topology.StateServing
 	default:
 		status.State = topology.StateReady
 	}
