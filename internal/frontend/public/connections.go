@@ -47,6 +47,8 @@ type limiter struct {
 	refusals *refusal.Writer
 	// handlerCount covers all HTTP/2 handlers, even those that have no slot yet, or no longer.
 	handlerCount atomic.Int64
+	// readHandlerCount is the part of handlerCount that is no submission.
+	readHandlerCount atomic.Int64
 
 	// mutex guards both pools and their slots.
 	mutex                sync.Mutex

@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	// From scarceStreamCount streams on a node, a connection with several reads in progress
+	// From scarceStreamCount reads on a node, a connection with several reads in progress
 	// waits framePause for each of them before it reads again.
 	scarceStreamCount = maxStreams / 4
 	framePause        = 50 * time.Millisecond
@@ -44,14 +44,14 @@ type http2Connection struct {
 type connectionKey struct{}
 
 func (c *http2Connection) Read(buffer []byte) (int, error) {
-	handlerCount, ctx := &c.client.slot.limiter.handlerCount, c.client.clientContext
-	if handlerCount.Load() >= scarceStreamCount {
+	slots, ctx := c.client.slot.limiter, c.client.clientContext
+	if slots.readHandlerCount.Load() >= scarceStreamCount {
 		runtime.Gosched() // The handler of the previous frame starts, and is counted.
 		if openCount := c.readStreamCount.Load(); openCount > 1 {
 			wait.Sleep(ctx, min(time.Duration(openCount)*framePause, maxFramePause))
 		}
 	}
-	for handlerCount.Load() > maxStreams+scarceStreamCount && ctx.Err() == nil {
+	for slots.handlerCount.Load() > maxStreams+scarceStreamCount && ctx.Err() == nil {
 		wait.Sleep(ctx, framePause)
 	}
 	if ctx.Err() != nil {
@@ -99,6 +99,8 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	s.limiter.handlerCount.Add(1)
 	defer s.limiter.handlerCount.Add(-1)
 	if request.Method != http.MethodPost {
+		s.limiter.readHandlerCount.Add(1)
+		defer s.limiter.readHandlerCount.Add(-1)
 		connection.readStreamCount.Add(1)
 		defer connection.readStreamCount.Add(-1)
 		_ = request.Body.Close() // It cannot fail.

@@ -89,7 +89,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.Cur/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
-	return s.http1.Serve(listener{tcp, s.TLSConfig})
+	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig)})
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.

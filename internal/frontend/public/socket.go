@@ -32,6 +32,8 @@ type socket struct {
 	remoteAddress string
 	// slot is nil if the connection was refused.
 	slot *slot
+	// handshakeQueue is set while the connection holds one of its slots.
+	handshakeQueue atomic.Pointer[handshakeQueue]
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
 	readDeadline atomic.Int64
 	// hasUnreadInput delays Close, whose reset could destroy the last response.
@@ -96,6 +98,7 @@ func (s *socket) ObserveProgress() {
 }
 
 func (s *socket) Close() error {
+	s.releaseHandshakeSlot()
 	s.cancel()
 	if s.slot != nil {
 		defer s.slot.release()
