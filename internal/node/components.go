@@ -187,7 +187,6 @@ func (n *node) openWriteSets(c *components) error {
 			Transport:       transport,
 			Nodes:           c.registry.ListJoinedNodes,
 			WallClock:       n.options.Now,
-			IsLockLeader:    c.isLockLeader,
 			FetchEvidence:   c.fetchEvidence,
 			ClaimGeneration: c.claimGeneration,
 			NotifyTakeover:  c.notifyTakeover,

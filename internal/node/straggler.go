@@ -63,6 +63,6 @@ func (c *components) transferLeadership(ctx context.Context, latency, peerLatenc
 		}
 	}
 	if c.sequencer != nil {
-		c.sequencer.HandOverShards()
+		c.sequencer.MarkSlow()
 	}
 }

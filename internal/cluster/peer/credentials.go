@@ -1,19 +1,15 @@
-// Package peer carries node-to-node gRPC over mutual TLS. A peer is
+// Package peer carries node-to-node gRPC and links over mutual TLS. A peer is
 // authenticated by the name and roles in its certificate, not by its address.
 package peer
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"strings"
 	"sync"
-
-	"google.golang.org/grpc/credentials"
 
 	"navarretrust.example/tilelog/internal/cluster/pki"
 )
@@ -115,16 +111,3 @@ func (c *Credentials) ServerTLSConfig() *tls.Config {
 		}, nil
 	}}
 }
-
-// clientTransport builds a new TLS configuration for each handshake, because
-// tls.Config has no callback for a client's root certificates.
-type clientTransport struct {
-	credentials.TransportCredentials
-	source *Credentials
-}
-
-func (t clientTransport) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(t.source.ClientTLSConfig(authority)).ClientHandshake(ctx, authority, connection)
-}
-
-func (t clientTransport) Clone() credentials.TransportCredentials { return t }

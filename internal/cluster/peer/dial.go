@@ -7,6 +7,7 @@ import (
 )
 
 const (
+	firstRedialDelay      = 20 * time.Millisecond
 	defaultRedialInterval = 100 * time.Millisecond
 	// SlowRedialInterval is for nodes that no commit waits for. Thousands of them
 	// must not flood a peer that is down or slow with connection attempts.

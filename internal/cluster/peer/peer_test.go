@@ -113,7 +113,9 @@ func TestRetainedClientConfigurationUsesRotatedCertificate(t *testing.T) {
 	cluster := peertest.New(t, 1)
 	startService(cluster.Peers[0])
 	client, renewed := cluster.Add("client", topology.RoleRead), cluster.Add("client", topology.RoleSequencer)
-	transport := credentials.NewTLS(client.Credentials.ClientTLSConfig(pki.NodeDNSName("n1")))
+	configuration := client.Credentials.ClientTLSConfig(pki.NodeDNSName("n1"))
+	configuration.NextProtos = []string{"tilelog/2"}
+	transport := credentials.NewTLS(configuration)
 	copyFile(t, renewed.Credentials.KeyFile, client.Credentials.KeyFile)
 	copyFile(t, renewed.Credentials.CertificateFile, client.Credentials.CertificateFile)
 	connection, err := grpc.NewClient("passthrough:///"+cluster.Peers[0].Address, grpc.WithTransportCredentials(transport))

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -50,9 +51,13 @@ type Pool struct {
 type target struct {
 	address     string
 	connections [classCount]*grpc.ClientConn // nil until first use
+	links       map[LinkService]*Link
 }
 
 func (t target) closeConnections() {
+	for _, link := range t.links {
+		link.close()
+	}
 	for _, connection := range t.connections {
 		if connection != nil {
 			// Close waits for a GOAWAY frame to be written, for seconds if the peer is silent.
@@ -72,7 +77,7 @@ func (p *Pool) SetAddress(name topology.NodeName, address string) {
 	defer p.mutex.Unlock()
 	if previous := p.targets[name]; p.targets != nil && previous.address != address {
 		previous.closeConnections()
-		p.targets[name] = target{address: address}
+		p.targets[name] = target{address: address, links: map[LinkService]*Link{}}
 	}
 }
 
@@ -93,6 +98,20 @@ func (p *Pool) Conn(name topology.NodeName, class Class) grpc.ClientConnInterfac
 	return handle{pool: p, name: name, class: class}
 }
 
+// Link returns the link to a node's current address. It performs no I/O.
+func (p *Pool) Link(name topology.NodeName, service LinkService) *Link {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	target := p.targets[name]
+	if target.address == "" {
+		return &Link{name: name, failure: errors.New("no address is known")}
+	}
+	if target.links[service] == nil {
+		target.links[service] = &Link{pool: p, name: name, address: target.address, service: service}
+	}
+	return target.links[service]
+}
+
 type handle struct {
 	pool  *Pool
 	name  topology.NodeName
@@ -104,7 +123,7 @@ func (h handle) Invoke(ctx context.Context, method string, request, response any
 	if err != nil {
 		return err
 	}
-	return invokeCompressed(ctx, connection, method, request, response, options...)
+	return connection.Invoke(ctx, method, request, response, options...)
 }
 
 func (h handle) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -150,7 +169,7 @@ func (p *Pool) Dial(name topology.NodeName, address string) (*grpc.ClientConn, e
 			return dialStaggered(ctx, address, p.RedialInterval)
 		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: p.RedialInterval},
+			Backoff:           backoff.Config{BaseDelay: firstRedialDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: p.RedialInterval},
 			MinConnectTimeout: handshakeTimeout,
 		}),
 		grpc.WithIdleTimeout(idleTimeout),

@@ -37,13 +37,19 @@ const (
 // Server serves the peer port. Register every service before calling Serve.
 type Server struct {
 	*grpc.Server
+	routes map[string]linkRoute
+	// The end of lifetime closes the links.
+	lifetime   context.Context
+	closeLinks context.CancelFunc
 }
 
 // NewServer returns a server that accepts any certificate from the cluster CA.
 // Handlers authorize their callers with RequireRole.
 func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
-	return &Server{grpc.NewServer(append(options,
-		grpc.Creds(credentials.NewTLS(identity.ServerTLSConfig())),
+	s := &Server{routes: map[string]linkRoute{}}
+	s.lifetime, s.closeLinks = context.WithCancel(context.Background())
+	s.Server = grpc.NewServer(append(options,
+		grpc.Creds(serverTransport{credentials.NewTLS(nil), identity, s}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
@@ -54,7 +60,19 @@ func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)...)}
+	)...)
+	return s
+}
+
+// RegisterLink serves the calls of a link service.
+func (s *Server) RegisterLink(service LinkService, handle LinkHandler) {
+	s.routes[service.getProtocol()] = linkRoute{service, handle}
+}
+
+// Stop closes the listeners and all connections.
+func (s *Server) Stop() {
+	s.closeLinks()
+	s.Server.Stop()
 }
 
 // CallerCertificate returns the verified certificate of a handler's caller, or nil.

@@ -143,19 +143,6 @@ func (c *Client) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
 	return GetReadValue(response), err
 }
 
-// CompareAndSwap replaces expected by next, and returns the record afterwards.
-// After an error the swap may have taken effect, or may still do so.
-func (c *Client) CompareAndSwap(ctx context.Context, id ct.LogID, expected, next []byte) ([]byte, error) {
-	response, err := c.runTransaction(ctx, NewSwap(formatKey(id), expected, next))
-	if response.GetSucceeded() {
-		if c.router == nil {
-			c.compactIfDue(response.Header.Revision)
-		}
-		return next, nil
-	}
-	return GetReadValue(response), err
-}
-
 func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	if c.local == nil || !c.local.IsServing() {
 		if c.isHedged {

@@ -22,7 +22,9 @@ func TestSwapsCompactAnExternalLock(t *testing.T) {
 		group.Go(func() (err error) {
 			var current []byte
 			for swapCount := 0; swapCount < 111 && err == nil; swapCount++ {
-				current, err = client.CompareAndSwap(t.Context(), ct.LogID{shardIndex}, current, value)
+				var records [][]byte
+				records, err = client.SwapRecords(t.Context(), []lock.Swap{{ID: ct.LogID{shardIndex}, Expected: [][]byte{current}, Next: value}})
+				current = records[0]
 			}
 			return err
 		})

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
-	"google.golang.org/grpc"
-	grpcpeer "google.golang.org/grpc/peer"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -39,6 +37,8 @@ const (
 )
 
 const (
+	// A node sends the submissions of all shards in at most one write per forwardInterval.
+	forwardInterval = 4 * time.Millisecond
 	// After answerTimeout without an answer, a node checks for a new sequencer once per successorQueryInterval.
 	answerTimeout          = 100 * time.Millisecond
 	successorQueryInterval = 40 * time.Millisecond
@@ -74,7 +74,7 @@ type Submission struct {
 type ClientOptions struct {
 	Pool  *peer.Pool
 	Nodes func() []topology.Node
-	// Shards lists the configured shards in order, which spreads new ones over the nodes.
+	// Shards lists the configured shards.
 	Shards []ct.ShardName
 	// WriteSets locates sequencers. Create and Recover do not need it.
 	WriteSets *writeset.Client
@@ -214,18 +214,10 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 
 func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
 	if local := c.options.Local; local != nil && local.options.Name == target {
-		return local.submit(ctx, request)
+		return callMachine(ctx, local, func(done func(*sequencerpb.SubmitResponse, error)) { local.submit(request, done) })
 	}
-	var responder grpcpeer.Peer
-	response, err := sequencerpb.NewSequencerClient(c.options.Pool.Conn(target, peer.Submit)).Submit(ctx, request, grpc.Peer(&responder))
-	if err != nil {
-		return nil, err
-	}
-	// Storage nodes name the sequencer, but must not be able to cause a signature.
-	if err := peer.RequireRole(grpcpeer.NewContext(ctx, &responder), topology.RoleSequencer); err != nil {
-		return nil, err
-	}
-	return response, nil
+	response := &sequencerpb.SubmitResponse{}
+	return response, c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, forwardInterval)
 }
 
 func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {

@@ -12,7 +12,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -59,7 +59,7 @@ func (c *Client) Retire(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Retire_{Retire: &sequencerpb.Command_Retire{}}})
 }
 
-// Move makes successor the shard's sequencer, and exempts the shard from rebalancing.
+// Move makes successor the shard's sequencer, and keeps the shard from following the others.
 func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topology.NodeName) error {
 	const takeoverTimeout = 5 * time.Second
 	previous, err := c.locateSequencer(ctx, shard)
@@ -88,7 +88,7 @@ func (c *Client) Halt(ctx context.Context, shard ct.ShardName, reason string) er
 
 // HaltShard calls machine.Halt on this node.
 func (s *Service) HaltShard(shard ct.ShardName, reason string) {
-	s.postEvent(func() { s.machine.Halt(shard, reason, func(error) {}) })
+	s.runEvent(func() { s.machine.Halt(shard, reason, func(error) {}) })
 }
 
 func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Command) error {
@@ -105,12 +105,11 @@ func (c *Client) sendToStandby(ctx context.Context, command *sequencerpb.Command
 }
 
 func (c *Client) callStandby(shard ct.ShardName, call func(topology.NodeName) error) error {
-	index := slices.Index(c.options.Shards, shard)
-	if index < 0 {
+	if !slices.Contains(c.options.Shards, shard) {
 		return fmt.Errorf("shard %q is not configured", shard)
 	}
 	err := errors.New("no node has the sequencer role")
-	standbys, _ := machine.ListStandbys(c.options.Nodes(), index, len(c.options.Shards))
+	standbys, _ := policy.ListStandbys(c.options.Nodes())
 	for _, standby := range standbys {
 		if err = call(standby); status.Code(err) != codes.Unavailable {
 			break

@@ -7,27 +7,29 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // environment is the production machine.Environment.
 type environment struct{ *Service }
 
-func (e environment) Now() time.Time         { return time.Now() }
+func (e environment) Now() time.Time         { return e.eventTime }
 func (e environment) WallClock() time.Time   { return e.options.WallClock() }
 func (e environment) Random() uint64         { return rand.Uint64() }
 func (e environment) Nodes() []topology.Node { return e.options.Nodes() }
 
-func (e environment) IsLockLeader() bool {
-	return e.options.IsLockLeader != nil && e.options.IsLockLeader()
-}
-
 func (e environment) After(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { e.postEvent(callback) })
+	if delay == 0 {
+		e.outbox.callbacks = append(e.outbox.callbacks, callback)
+		return
+	}
+	time.AfterFunc(delay, func() { e.runEvent(callback) })
 }
 
 // startOperation runs operation in a goroutine and posts its result. A stalled
@@ -37,13 +39,17 @@ func startOperation[Value any](e environment, timeout time.Duration, callback fu
 		ctx, cancel := context.WithTimeout(e.lifetime, timeout)
 		defer cancel()
 		value, err := operation(ctx)
-		e.postEvent(func() { callback(value, err) })
+		e.runEvent(func() { callback(value, err) })
 	}()
 }
 
 func (e environment) CallMember(
 	member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error),
 ) {
+	if service, isInRound := writeset.SelectRoundLink(request); isInRound {
+		e.outbox.addRequest(member, service, request, timeout, callback)
+		return
+	}
 	startOperation(e, timeout, callback, func(ctx context.Context) (*protocolpb.Response, error) {
 		return e.options.Transport.Call(ctx, member, request)
 	})
@@ -53,13 +59,8 @@ func (e environment) GetRecord(id ct.LogID, timeout time.Duration, callback func
 	startOperation(e, timeout, callback, func(ctx context.Context) ([]byte, error) { return e.options.Lock.Get(ctx, id) })
 }
 
-func (e environment) SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
-	startOperation(e, timeout, callback, func(ctx context.Context) ([]byte, error) {
-		startTime := time.Now()
-		record, err := e.options.Lock.CompareAndSwap(ctx, id, expected, next)
-		e.metrics.observeSwap(startTime, err)
-		return record, err
-	})
+func (e environment) SwapRecord(id ct.LogID, expected [][]byte, next []byte, timeout time.Duration, callback func([]byte, error)) {
+	e.outbox.addSwap(lock.Swap{ID: id, Expected: expected, Next: next}, timeout, callback)
 }
 
 func (e environment) RequestTakeover(
@@ -71,14 +72,12 @@ func (e environment) RequestTakeover(
 	})
 }
 
-func (e environment) QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(machine.NodeStatus, error)) {
+func (e environment) QueryNodeStatus(node topology.NodeName, timeout time.Duration, callback func(machine.NodeStatus, error)) {
 	startOperation(e, timeout, callback, func(ctx context.Context) (machine.NodeStatus, error) {
-		client := sequencerpb.NewSequencerClient(e.options.Transport.Pool.Conn(node, peer.Commit))
-		status, err := client.GetNodeStatus(ctx, &sequencerpb.NodeStatusRequest{IsReservation: isReservation})
+		status, err := sequencerpb.NewSequencerClient(e.options.Transport.Pool.Conn(node, peer.Commit)).GetNodeStatus(ctx, &sequencerpb.NodeStatusRequest{})
 		return machine.NodeStatus{
-			Uptime: time.Duration(status.GetUptimeNanoseconds()), Load: machine.Load(status.GetLoad()), Delay: time.Duration(status.GetDelayNanoseconds()),
-			AcceptsShard: status.GetAcceptsShard(), IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
-			LockLeaderDuration: time.Duration(status.GetLockLeaderNanoseconds()),
+			Uptime: time.Duration(status.GetUptimeNanoseconds()), ShardCount: int(status.GetShardCount()),
+			IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
 		}, err
 	})
 }

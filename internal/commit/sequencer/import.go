@@ -85,7 +85,7 @@ func (s *server) Import(stream grpc.ClientStreamingServer[sequencerpb.ImportRequ
 			if errors.Is(err, io.EOF) {
 				err = nil
 			}
-			s.service.postEvent(func() { callback(request.GetChunk(), err) })
+			s.service.runEvent(func() { callback(request.GetChunk(), err) })
 		}()
 	}
 	response, err := callMachine(stream.Context(), s.service, func(respond func(*sequencerpb.CommandResponse, error)) {

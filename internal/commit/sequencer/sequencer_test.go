@@ -1,12 +1,15 @@
 package sequencer_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
@@ -15,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -65,14 +69,19 @@ func TestCallsNeedTheirRole(t *testing.T) {
 	creation := &sequencerpb.Command{Shard: "other", Action: &sequencerpb.Command_Create_{Create: &sequencerpb.Command_Create{}}}
 	takeover := &sequencerpb.Command{Shard: "other", Action: &sequencerpb.Command_TakeOverFrom{TakeOverFrom: protocol.Epoch{Counter: 1}.Encode()}}
 	for _, role := range []topology.Role{pki.RoleOperator, topology.RoleSubmit, topology.RoleSequencer, topology.RoleStorage, topology.RoleRead} {
-		client := sequencerpb.NewSequencerClient(cluster.Add(topology.NodeName(role), role).Pool.Conn("n1", peer.Commit))
+		pool := cluster.Add(topology.NodeName(role), role).Pool
+		client := sequencerpb.NewSequencerClient(pool.Conn("n1", peer.Commit))
 		requireRole := func(expected topology.Role, err error) {
 			t.Helper()
 			require.Equal(t, role != expected, status.Code(err) == codes.PermissionDenied, "role %s, error %v", role, err)
 		}
-		_, err := client.Submit(t.Context(), &sequencerpb.SubmitRequest{Shard: "other"}, grpc.WaitForReady(true))
-		requireRole(topology.RoleSubmit, err)
-		_, err = client.RunCommand(t.Context(), creation)
+		for service, expected := range map[peer.LinkService]topology.Role{
+			sequencer.SubmitLink: topology.RoleSubmit, writeset.WriteLink: topology.RoleSequencer, writeset.ControlLink: topology.RoleSequencer,
+		} {
+			err := pool.Link("n1", service).Invoke(t.Context(), &emptypb.Empty{}, &emptypb.Empty{}, 0)
+			require.Equal(t, role != expected, strings.Contains(fmt.Sprint(err), "lacks the"), "role %s, error %v", role, err)
+		}
+		_, err := client.RunCommand(t.Context(), creation, grpc.WaitForReady(true))
 		requireRole(pki.RoleOperator, err)
 		_, err = client.RunCommand(t.Context(), takeover)
 		requireRole(topology.RoleSequencer, err)

@@ -3,10 +3,7 @@ package sequencer
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -34,59 +31,14 @@ var errorsByCode = map[codes.Code]error{
 }
 
 // Register serves submissions and commands from other nodes.
-func (s *Service) Register(registrar grpc.ServiceRegistrar) {
+func (s *Service) Register(registrar *peer.Server) {
+	registrar.RegisterLink(SubmitLink, s.handleSubmissions)
 	sequencerpb.RegisterSequencerServer(registrar, &server{service: s})
 }
 
 type server struct {
 	sequencerpb.UnimplementedSequencerServer
 	service *Service
-}
-
-func (s *server) Submit(ctx context.Context, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
-	if err := peer.RequireRole(ctx, topology.RoleSubmit); err != nil {
-		return nil, err
-	}
-	return s.service.submit(ctx, request)
-}
-
-func (s *Service) submit(ctx context.Context, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
-	leaves, err := ct.ParseLeaves(request.Leaves)
-	if err != nil {
-		return nil, err
-	}
-	if len(leaves) != len(request.Watermarks) {
-		return nil, fmt.Errorf("request has %d leaves and %d watermarks", len(leaves), len(request.Watermarks))
-	}
-	submissions := make([]machine.Submission, len(leaves))
-	for i, leaf := range leaves {
-		submissions[i] = machine.Submission{Leaf: leaf, Key: leaf.Key(), Watermark: ct.TreeSize(request.Watermarks[i])}
-	}
-	var issuers []ct.Issuer
-	for _, der := range request.Issuers {
-		issuers = append(issuers, ct.NewIssuer(der))
-	}
-	results, err := callMachine(ctx, s, func(done func([]Result, error)) {
-		s.machine.Submit(ct.ShardName(request.Shard), submissions, issuers, done)
-	})
-
-	response := &sequencerpb.SubmitResponse{
-		Outcomes: make([]byte, len(leaves)), Indexes: make([]uint64, len(leaves)), Timestamps: make([]uint64, len(leaves)),
-	}
-	switch retry, isRetry := errors.AsType[*machine.RetryError](err); {
-	case isRetry:
-		response.Sequencer = new(string(retry.Successor))
-	case errors.Is(err, machine.ErrUnknownIssuer):
-		response.NeedsIssuers = true
-	case errors.Is(err, machine.ErrOverloaded):
-		results = slices.Repeat([]Result{{Outcome: Overloaded}}, len(leaves))
-	case err != nil:
-		return nil, err
-	}
-	for i, result := range results {
-		response.Outcomes[i], response.Indexes[i], response.Timestamps[i] = byte(result.Outcome), uint64(result.Index), uint64(result.Timestamp)
-	}
-	return response, nil
 }
 
 func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (*sequencerpb.CommandResponse, error) {
@@ -103,15 +55,14 @@ func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (
 	return response, encodeCommandError(err)
 }
 
-func (s *server) GetNodeStatus(ctx context.Context, request *sequencerpb.NodeStatusRequest) (*sequencerpb.NodeStatus, error) {
+func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusRequest) (*sequencerpb.NodeStatus, error) {
 	if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
 		return nil, err
 	}
 	return callMachine(ctx, s.service, func(respond func(*sequencerpb.NodeStatus, error)) {
-		own := s.service.machine.ReportNodeStatus(request.IsReservation)
+		own := s.service.machine.ReportNodeStatus()
 		respond(&sequencerpb.NodeStatus{
-			UptimeNanoseconds: int64(own.Uptime), Load: float64(own.Load), DelayNanoseconds: int64(own.Delay),
-			AcceptsShard: own.AcceptsShard, IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock, LockLeaderNanoseconds: int64(own.LockLeaderDuration),
+			UptimeNanoseconds: int64(own.Uptime), ShardCount: uint32(own.ShardCount), IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
 		}, nil)
 	})
 }

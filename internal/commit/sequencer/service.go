@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -24,8 +27,8 @@ var errStopped = errors.New("sequencer has stopped")
 // Lock stores one record per shard.
 type Lock interface {
 	writeset.Lock
-	// CompareAndSwap returns the record after the transaction.
-	CompareAndSwap(ctx context.Context, id ct.LogID, expected, next []byte) ([]byte, error)
+	// SwapRecords returns one record for each swap, also with an error.
+	SwapRecords(ctx context.Context, swaps []lock.Swap) ([][]byte, error)
 }
 
 // Options configures a Service.
@@ -38,8 +41,6 @@ type Options struct {
 	Transport writeset.Transport
 	Nodes     func() []topology.Node
 	WallClock func() time.Time
-	// IsLockLeader may be nil.
-	IsLockLeader func() bool
 	// FetchEvidence and ClaimGeneration implement the methods of machine.Environment. Both may be nil.
 	FetchEvidence   func(context.Context, ct.ShardName) (machine.Evidence, error)
 	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
@@ -49,20 +50,30 @@ type Options struct {
 	Logger         *slog.Logger
 }
 
-// Service runs a node's machine.Machine on one goroutine.
+// Service runs a node's machine.Machine, one event at a time.
 type Service struct {
-	options Options
-	machine *machine.Machine
-	metrics metrics
-	events  chan func()
+	options     Options
+	metrics     metrics
+	localRounds map[peer.LinkService]chan func()
+	// started is closed by Run.
+	started chan struct{}
 	// lifetime ends when Run returns.
 	lifetime context.Context
 	stop     context.CancelFunc
+
+	// mutex is held during an event, which began at eventTime.
+	mutex     sync.Mutex
+	eventTime time.Time
+	machine   *machine.Machine
+	outbox    outbox
 }
 
 // NewService returns a standby for every shard.
 func NewService(options Options) *Service {
-	s := &Service{options: options, metrics: newMetrics(options), events: make(chan func(), 256)}
+	s := &Service{options: options, metrics: newMetrics(options), started: make(chan struct{}), eventTime: time.Now()}
+	s.localRounds = map[peer.LinkService]chan func(){
+		writeset.WriteLink: make(chan func(), maxLocalRounds), writeset.ControlLink: make(chan func(), maxLocalRounds),
+	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, Settings: options.Settings,
@@ -80,33 +91,42 @@ func (s *Service) reportTakeover(name ct.ShardName, cause machine.Cause) {
 
 // Run processes events until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	defer s.machine.Close()
-	defer s.stop()
-	for {
-		select {
-		case event := <-s.events:
-			event()
-		case <-ctx.Done():
-			return nil
-		}
+	for _, rounds := range s.localRounds {
+		go s.runLocalRounds(rounds)
 	}
+	close(s.started)
+	s.runEvent(func() {}) // The machine's first tick is in the outbox.
+	<-ctx.Done()
+	s.runEvent(func() {
+		s.stop()
+		s.machine.Close()
+	})
+	return nil
 }
 
-func (s *Service) postEvent(event func()) {
-	select {
-	case s.events <- event:
-	case <-s.lifetime.Done():
+// runEvent runs event on the caller's goroutine, since waking another costs more than most
+// events do. It reports false if the service has stopped.
+func (s *Service) runEvent(event func()) bool {
+	<-s.started
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lifetime.Err() != nil {
+		return false
 	}
+	s.eventTime = time.Now()
+	event()
+	s.flushOutbox()
+	return true
 }
 
-// callMachine runs start on the machine's goroutine, and waits for its callback.
+// callMachine runs start as an event, and waits for its callback.
 func callMachine[Value any](ctx context.Context, s *Service, start func(done func(Value, error))) (value Value, err error) {
 	type result struct {
 		value Value
 		err   error
 	}
 	results := make(chan result, 1)
-	s.postEvent(func() { start(func(value Value, err error) { results <- result{value, err} }) })
+	s.runEvent(func() { start(func(value Value, err error) { results <- result{value, err} }) })
 	select {
 	case r := <-results:
 		return r.value, r.err
@@ -134,10 +154,7 @@ func (s *Service) Waiting() (reasons []string) {
 }
 
 // MarkSlow calls machine.MarkSlow.
-func (s *Service) MarkSlow() { s.postEvent(s.machine.MarkSlow) }
-
-// HandOverShards hands every shard over. The node remains a standby.
-func (s *Service) HandOverShards() { s.postEvent(s.machine.HandOverShards) }
+func (s *Service) MarkSlow() { s.runEvent(s.machine.MarkSlow) }
 
 // Resign hands every shard over, and waits until the successors have taken
 // over or ctx ends. The node never takes over again.

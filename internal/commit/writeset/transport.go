@@ -2,9 +2,10 @@ package writeset
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -14,12 +15,11 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	// keyWaitTimeout bounds a member's wait for further keys.
-	keyWaitTimeout = time.Second
-	// reorderTimeout bounds the wait of a pipelined append for its predecessor.
-	reorderTimeout = 500 * time.Millisecond
-)
+// keyWaitTimeout bounds a member's wait for further keys.
+const keyWaitTimeout = time.Second
+
+// queryLink carries checkpoint reads, which a member answers from memory.
+var queryLink = peer.LinkService{Name: "query", ServerRole: topology.RoleStorage}
 
 // Transport delivers requests to write set members.
 type Transport struct {
@@ -34,12 +34,19 @@ func (t Transport) Call(ctx context.Context, member topology.NodeName, request *
 	if t.Replicas != nil && member == t.Replicas.Name() {
 		return handleRequest(ctx, t.Replicas, request)
 	}
+	if isCheckpointRead(request) {
+		response := &protocolpb.Response{}
+		if err := t.Pool.Link(member, queryLink).Invoke(ctx, request, response, 0); err != nil {
+			return nil, err
+		}
+		return response, nil
+	}
 	return protocolpb.NewReplicaClient(t.Pool.Conn(member, classifyRequest(request))).Call(ctx, request)
 }
 
 func classifyRequest(request *protocolpb.Request) peer.Class {
 	switch request.Operation.(type) {
-	case *protocolpb.Request_ReadTail:
+	case *protocolpb.Request_ReadTail, *protocolpb.Request_Append:
 		return peer.Repair
 	case *protocolpb.Request_ReadIssuerFingerprint:
 		return peer.Read
@@ -49,13 +56,7 @@ func classifyRequest(request *protocolpb.Request) peer.Class {
 }
 
 func handleRequest(ctx context.Context, replicas *replica.Set, request *protocolpb.Request) (*protocolpb.Response, error) {
-	switch local := replicas.Get(ct.ShardName(request.Shard)); {
-	case local == nil:
-	case request.GetAppend().GetIsPipelined():
-		ctx, cancel := context.WithTimeout(ctx, reorderTimeout)
-		defer cancel()
-		local.WaitForTail(ctx, ct.TreeSize(request.GetAppend().Chunk.GetStart()))
-	case request.GetReadKeys().GetWait():
+	if local := replicas.Get(ct.ShardName(request.Shard)); local != nil && request.GetReadKeys().GetWait() {
 		ctx, cancel := context.WithTimeout(ctx, keyWaitTimeout)
 		defer cancel()
 		local.WaitForEntry(ctx, ct.LeafIndex(request.GetReadKeys().Start))
@@ -64,8 +65,12 @@ func handleRequest(ctx context.Context, replicas *replica.Set, request *protocol
 }
 
 // RegisterServer serves the local replicas to other nodes.
-func (c *Client) RegisterServer(registrar grpc.ServiceRegistrar) {
-	protocolpb.RegisterReplicaServer(registrar, &server{replicas: c.options.Transport.Replicas})
+func (c *Client) RegisterServer(registrar *peer.Server) {
+	s := &server{replicas: c.options.Transport.Replicas}
+	registrar.RegisterLink(WriteLink, s.handleRound)
+	registrar.RegisterLink(ControlLink, s.handleRound)
+	registrar.RegisterLink(queryLink, s.handleQuery)
+	protocolpb.RegisterReplicaServer(registrar, s)
 	writesetpb.RegisterTilesServer(registrar, c.tiles)
 }
 
@@ -81,4 +86,17 @@ func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protoc
 		}
 	}
 	return handleRequest(ctx, s.replicas, request)
+}
+
+func isCheckpointRead(request *protocolpb.Request) bool {
+	return request.GetQuery() != nil || request.GetWriteBackNote() != nil
+}
+
+func (s *server) handleQuery(encoded []byte, responder peer.Responder) {
+	var request protocolpb.Request
+	if err := proto.Unmarshal(encoded, &request); err != nil || !isCheckpointRead(&request) {
+		responder.Queue(nil, errors.Join(errors.New("the request is no checkpoint read"), err))
+		return
+	}
+	responder.Queue(s.replicas.Handle(&request))
 }

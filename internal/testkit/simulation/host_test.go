@@ -17,7 +17,7 @@ import (
 
 // limits are small enough that a few dozen entries reach each of them.
 var limits = machine.Limits{
-	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, PipelineBytes: 100, UnpublishedBytes: 4000, RetainedBytes: 3000,
+	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, UnpublishedBytes: 4000, RetainedBytes: 3000,
 	WindowKeys: 8, LoadedWindowKeys: 6,
 }
 
@@ -37,7 +37,6 @@ type host struct {
 	clockOffset time.Duration
 	// responseDelay precedes the handling of each response, as on a host that is short of CPU time.
 	responseDelay time.Duration
-	isLockLeader  bool
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.
 	writesUntilFault int
 	// usesClones directs this host's requests to a node's clone, if it has one.
@@ -136,7 +135,6 @@ func (p *process) Now() time.Time         { return p.world.now() }
 func (p *process) WallClock() time.Time   { return p.world.now().Add(p.clockOffset) }
 func (p *process) Random() uint64         { return p.world.random.Uint64() }
 func (p *process) Nodes() []topology.Node { return p.world.nodes }
-func (p *process) IsLockLeader() bool     { return p.isLockLeader }
 
 // After postpones callback past any pause, and drops it after a crash.
 func (p *process) After(delay time.Duration, callback func()) {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -41,9 +42,9 @@ func (p *process) GetRecord(id ct.LogID, timeout time.Duration, callback func([]
 	p.callLock(id, timeout, callback, func(*lock) {})
 }
 
-func (p *process) SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error)) {
+func (p *process) SwapRecord(id ct.LogID, expected [][]byte, next []byte, timeout time.Duration, callback func([]byte, error)) {
 	p.callLock(id, timeout, callback, func(register *lock) {
-		if bytes.Equal(register.value, expected) {
+		if slices.ContainsFunc(expected, func(value []byte) bool { return bytes.Equal(register.value, value) }) {
 			register.value, register.history = next, append(register.history, next)
 			if id == getSigner().ID {
 				p.world.checker.recordCommit(next)

@@ -29,6 +29,8 @@ func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
 	w := startWorld(t, 5, 5)
 	sequencer := w.hosts[0]
 	sequencer.responseDelay = roundTrip
+	// The simulation's limit holds fewer batches than the pipeline, and would itself suspend appends.
+	sequencer.process.machine.Limits.UnpublishedBytes = machine.DefaultLimits.UnpublishedBytes
 	var maxInterval time.Duration
 	appendTime := w.elapsed
 	w.network.intercept = func(m message) bool {

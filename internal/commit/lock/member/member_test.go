@@ -138,7 +138,8 @@ func (c *testCluster) commit() {
 	next := protocol.NewLockRecord(c.signer, protocol.Epoch{}, head.Authenticate(c.signer))
 	ctx, cancel := context.WithTimeout(c.Context(), time.Minute)
 	defer cancel()
-	current, err := c.client.CompareAndSwap(ctx, c.signer.ID, c.record.Encoded, next.Encoded)
+	records, err := c.client.SwapRecords(ctx, []lock.Swap{{ID: c.signer.ID, Expected: [][]byte{c.record.Encoded}, Next: next.Encoded}})
+	current := records[0]
 	c.checkError(err)
 	if !bytes.Equal(current, next.Encoded) {
 		c.Fatalf("the acknowledged record %d is lost", c.record.Head.Timestamp)
@@ -206,7 +207,7 @@ func TestOnlySequencersWriteRecordsAndOnlyLockNodesJoin(t *testing.T) {
 	client := lock.NewEmbeddedClient(pool, c.peers.Nodes, nil, lock.FastRetries)
 	_, err := client.Etcd().Put(t.Context(), "/nodes/storage", "value")
 	c.checkError(err)
-	_, swapErr := client.CompareAndSwap(t.Context(), c.signer.ID, c.record.Encoded, []byte("value"))
+	_, swapErr := client.SwapRecords(t.Context(), []lock.Swap{{ID: c.signer.ID, Expected: [][]byte{c.record.Encoded}, Next: []byte("value")}})
 	_, deleteErr := client.Etcd().Delete(t.Context(), "/", clientv3.WithPrefix())
 	_, joinErr := lockpb.NewMemberClient(pool.Conn("n1", peer.Commit)).Join(t.Context(), &lockpb.JoinRequest{})
 	for i, err := range []error{swapErr, deleteErr, joinErr} {

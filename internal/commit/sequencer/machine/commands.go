@@ -7,6 +7,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -115,17 +116,17 @@ func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func
 		}) {
 			return fmt.Errorf("node %q is unknown, down, draining or lacks the sequencer role", successor)
 		}
-		if status, _ := m.getNodeStatus(successor); status.HasWrongClock {
+		if m.statuses[successor].HasWrongClock {
 			return fmt.Errorf("the clock of node %s differs from the write set's by more than %v", successor, maxClockOffset)
 		}
-		s.handOver(handover{successor: successor, reason: "operator request", isPinned: true})
+		s.handOver(policy.Handover{Successor: successor, Reason: "operator request"}, true)
 		done(nil)
 		return nil
 	})
 }
 
-// TakeOver accepts a handover from the sequencer of epoch from. isPinned exempts the
-// shard from rebalancing for as long as this node remains its sequencer.
+// TakeOver accepts a handover from the sequencer of epoch from. isPinned keeps the
+// shard from following the others for as long as this node remains its sequencer.
 func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, isPinned bool, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
 		if m.isResigning || from.Counter < s.latestEpoch.Counter {
@@ -138,21 +139,11 @@ func (m *Machine) TakeOver(name ct.ShardName, from protocol.Epoch, isPinned bool
 	})
 }
 
-// HandOverShards hands every shard over that has a successor.
-func (m *Machine) HandOverShards() {
-	for _, s := range m.shards {
-		if successor := s.findSuccessor(); successor != "" && s.canHandOver() {
-			m.startBackoff()
-			s.handOver(handover{successor: successor, reason: "node is slow"})
-		}
-	}
-	m.advance()
-}
-
 // Resign hands every shard over and takes over none again. It may be repeated, and reports
 // whether a renewal, or a handover from or to this node, is still in progress.
 func (m *Machine) Resign() (isPending bool) {
 	m.isResigning = true
+	m.reviewPlacement()
 	m.advance()
 	return slices.ContainsFunc(m.shards, func(s *shard) bool {
 		return s.successor != "" || s.term != nil && !s.canHandOver() && (s.isServing() || s.term.cause == CauseHandover || s.term.cause == CauseNewMemberBoot)

@@ -12,13 +12,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	// idleInterval, with the granularity of pollInterval, keeps the checkpoint of
-	// an idle shard less than a second old.
-	idleInterval = 850 * time.Millisecond
-	// batchOverheadBytes makes empty batches count against the limits in bytes.
-	batchOverheadBytes = 1024
-)
+// batchOverheadBytes makes empty batches count against the limits in bytes.
+const batchOverheadBytes = 1024
 
 // batch is the entries between two consecutive heads.
 type batch struct {
@@ -35,9 +30,7 @@ type batch struct {
 // advanceCommits moves every batch as far as it can go. Each batch passes the
 // steps in this order, and the steps of consecutive batches overlap.
 func (t *term) advanceCommits() {
-	if t.isBatchDue() {
-		t.cutBatch() // 1. Assign indexes and a timestamp.
-	}
+	t.cutBatchInRound() // 1. Assign indexes and a timestamp.
 	for _, f := range t.followers {
 		t.replicate(f) // 2. Members verify and fsync the entries.
 	}
@@ -50,35 +43,6 @@ func (t *term) finishDurableBatches() {
 		t.publishCheckpoint(f) // 4. Members hold the checkpoint.
 	}
 	t.releasePublishedBatches() // 5. Submit nodes may sign receipts.
-}
-
-// isBatchDue implements group commit: submissions accumulate while the previous
-// batch is being written, and for at least BatchInterval.
-func (t *term) isBatchDue() bool {
-	if t.window == nil || t.isFlushing || !t.isDurable(t.head) && !t.canPipelineBatch() || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
-		return false
-	}
-	elapsed := t.env.Now().Sub(t.lastBatchTime)
-	isIdle := t.publishedCount == len(t.batches)
-	if len(t.queue) == 0 && (!isIdle || elapsed < idleInterval && t.renewal == nil && !t.isMembershipChangeDue()) {
-		return false
-	}
-	remaining := t.computeBatchInterval() - elapsed
-	if remaining > 0 && !t.hasBatchTimer {
-		t.hasBatchTimer = true
-		t.env.After(remaining, func() {
-			t.hasBatchTimer = false
-			t.shard.advance()
-		})
-	}
-	return remaining <= 0
-}
-
-// canPipelineBatch reports whether the queue is worth an fsync of its own before
-// the previous batch is durable.
-func (t *term) canPipelineBatch() bool {
-	oldest := len(t.batches) - maxPipelineDepth
-	return t.queueBytes >= t.machine.Limits.PipelineBytes && (oldest < t.publishedCount || t.isDurable(t.batches[oldest].head))
 }
 
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
@@ -155,37 +119,53 @@ func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[c
 	return result
 }
 
-// commitDurableBatches starts a compare-and-swap to the newest durable head,
-// unless one is pending.
+// pendingSwap is a record that the term has sent to the lock, and that is after term.record.
+type pendingSwap struct {
+	record    protocol.LockRecord
+	startTime time.Time
+}
+
+// commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (t *term) commitDurableBatches() {
-	if !t.getSwapStartTime().IsZero() {
+	if len(t.swaps) == maxPipelineDepth || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
 		return
 	}
+	last := &t.record
+	if len(t.swaps) > 0 {
+		last = &t.swaps[len(t.swaps)-1].record
+	}
 	for _, b := range slices.Backward(t.batches[t.publishedCount:]) {
-		if b.head.IsAfter(t.record.Head) && t.isDurable(b.head) && t.claimGeneration(b.head.Generation) {
-			t.swapStartTime = t.env.Now()
-			t.swapRecord(protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head))
+		if b.head.IsAfter(last.Head) && t.isDurable(b.head) && t.claimGeneration(b.head.Generation) {
+			swap := &pendingSwap{record: protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head), startTime: t.env.Now()}
+			t.swaps = append(t.swaps, swap)
+			t.swapRecord(swap)
 			return
 		}
 	}
 }
 
-// swapRecord is the commit point. After an error the swap may still take effect,
-// so only the identical swap can tell.
-func (t *term) swapRecord(next protocol.LockRecord) {
-	if t.err != nil {
+// swapRecord is the commit point. It expects the last confirmed record or any that the term has
+// sent since, so it succeeds only if no one else has written, and an earlier swap that arrives
+// after it fails. After an error the swap may still take effect, so the last one is repeated.
+func (t *term) swapRecord(swap *pendingSwap) {
+	if t.err != nil || len(t.swaps) == 0 || swap != t.swaps[len(t.swaps)-1] {
 		return
 	}
-	t.env.SwapRecord(t.signer.ID, t.record.Encoded, next.Encoded, callTimeout, func(current []byte, err error) {
+	expected := [][]byte{t.record.Encoded}
+	for _, earlier := range t.swaps[:len(t.swaps)-1] {
+		expected = append(expected, earlier.record.Encoded)
+	}
+	t.env.SwapRecord(t.signer.ID, expected, swap.record.Encoded, t.machine.extendTimeout(callTimeout), func(current []byte, err error) {
+		index := slices.IndexFunc(t.swaps, func(sent *pendingSwap) bool { return bytes.Equal(current, sent.record.Encoded) })
 		switch {
-		case t.err != nil:
+		case t.err != nil || !slices.Contains(t.swaps, swap):
 		case err != nil:
-			t.env.After(retryDelay, func() { t.swapRecord(next) })
-		case !bytes.Equal(current, next.Encoded):
+			t.env.After(retryDelay, func() { t.swapRecord(swap) })
+		case index < 0:
 			t.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
 		default:
-			t.record, t.swapStartTime = next, time.Time{}
-			t.checkpoint, t.err = next.Head.SignCheckpoint(t.signer)
+			t.record, t.swaps = t.swaps[index].record, t.swaps[index+1:]
+			t.checkpoint, t.err = t.record.Head.SignCheckpoint(t.signer)
 		}
 		t.shard.advance()
 	})
@@ -194,14 +174,16 @@ func (t *term) swapRecord(next protocol.LockRecord) {
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
 func (t *term) publishCheckpoint(f *follower) {
 	checkpoint := t.checkpoint
-	if f.acceptedTimestamp == 0 || f.checkpointTimestamp >= checkpoint.Timestamp || f.publicationCount > 0 {
+	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount == maxPipelineDepth {
 		return
 	}
-	f.publicationCount++
+	f.publicationCount, f.sentCheckpointTimestamp = f.publicationCount+1, checkpoint.Timestamp
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(checkpoint)}}
 	t.callFollower(f, request, func(_ *protocolpb.Response, err error) {
 		if t.finishCall(&f.publicationCount, err) {
-			f.checkpointTimestamp = checkpoint.Timestamp
+			f.checkpointTimestamp = max(f.checkpointTimestamp, checkpoint.Timestamp)
+		} else {
+			f.sentCheckpointTimestamp = 0
 		}
 	})
 }
@@ -217,7 +199,7 @@ func (t *term) releasePublishedBatches() {
 			r.done(r.results, nil)
 		}
 		b.requests, t.published = nil, b.head
-		t.jitter.recordLatency(t.env.Now().Sub(b.cutTime))
+		t.machine.recordCommitLatency(t.env.Now().Sub(b.cutTime))
 		t.publishedCount++
 		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
 	}

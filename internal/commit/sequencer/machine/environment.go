@@ -22,18 +22,16 @@ type Environment interface {
 	After(delay time.Duration, callback func())
 	// Nodes returns the membership table, sorted by name. It may be out of date.
 	Nodes() []topology.Node
-	// IsLockLeader reports whether this node leads the embedded lock.
-	IsLockLeader() bool
 
 	CallMember(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
 	// GetRecord yields the lock record, or nil if there is none.
 	GetRecord(id ct.LogID, timeout time.Duration, callback func([]byte, error))
-	// SwapRecord replaces expected by next, and yields the record afterwards.
-	SwapRecord(id ct.LogID, expected, next []byte, timeout time.Duration, callback func([]byte, error))
+	// SwapRecord replaces the record by next if it is one of expected, and yields the record afterwards.
+	SwapRecord(id ct.LogID, expected [][]byte, next []byte, timeout time.Duration, callback func([]byte, error))
 	// RequestTakeover makes successor call Machine.TakeOver, and yields its result.
 	RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error))
 	// QueryNodeStatus yields the result of Machine.ReportNodeStatus on node.
-	QueryNodeStatus(node topology.NodeName, isReservation bool, timeout time.Duration, callback func(NodeStatus, error))
+	QueryNodeStatus(node topology.NodeName, timeout time.Duration, callback func(NodeStatus, error))
 	// FetchEvidence yields what the witnesses and the mirror know. If a source does not
 	// answer, an error accompanies it: ErrPartialEvidence if another one does.
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(Evidence, error))

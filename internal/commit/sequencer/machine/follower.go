@@ -9,10 +9,11 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// maxPipelineDepth bounds the appends in flight to one follower, and the batches that are not yet durable.
+// maxPipelineDepth bounds the calls in flight at each step, and the batches that are not yet durable.
 const maxPipelineDepth = 3
 
 // follower is one boot of a member, to which a term replicates. Within a term,
@@ -44,7 +45,7 @@ type follower struct {
 	// isCopying means that the last replication call is a copy.
 	isCopying bool
 
-	acceptedTimestamp, checkpointTimestamp ct.Timestamp
+	acceptedTimestamp, checkpointTimestamp, sentCheckpointTimestamp ct.Timestamp
 	// pendingTime is when the first call since its last durable write was sent, or zero.
 	pendingTime time.Time
 	// mismatchCount counts the appends that it has refused since it last accepted a head.
@@ -114,7 +115,7 @@ func (t *term) keepsRefusing(name topology.NodeName) bool {
 // isStalled reports whether the named node answers polls but has long stopped writing.
 func (t *term) isStalled(name topology.NodeName) bool {
 	f := t.findFollower(name)
-	return f != nil && !f.pendingTime.IsZero() && t.lastBatchTime.Sub(f.pendingTime) >= outageTimeout
+	return f != nil && !f.pendingTime.IsZero() && t.lastBatchTime.Sub(f.pendingTime) >= policy.OutageTimeout
 }
 
 func (t *term) countCopiedChunks() (count int) {
@@ -245,10 +246,10 @@ func (t *term) isFarBehind(f *follower) bool {
 }
 
 // pauseCopies halves the rate of the copies to member while commits are slow. It does so only
-// for outageTimeout after a return, so that the member also catches up under lasting overload.
-func (m *Machine) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
-	if now := m.Environment.Now(); m.hasSlowCommits() && now.Sub(m.returnTime) < outageTimeout {
-		m.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
+// at the start of a term, so that the member also catches up under lasting overload.
+func (t *term) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
+	if now := t.env.Now(); t.machine.hasSlowCommits() && now.Sub(t.startTime) < policy.OutageTimeout {
+		t.machine.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
 	}
 }
 
@@ -257,12 +258,12 @@ func (t *term) extendPipeline(f *follower) {
 	if f.sentTimestamp == 0 || f.replicationCount == maxPipelineDepth {
 		return
 	}
-	index, length := len(t.batches), 0
-	for ; index > 0 && t.batches[index-1].head.Timestamp > f.sentTimestamp; index-- {
-		length += len(t.batches[index-1].entries)
+	index := len(t.batches)
+	for index > 0 && t.batches[index-1].head.Timestamp > f.sentTimestamp {
+		index--
 	}
 	// At index 0, batches that f lacks may have been freed.
-	if index > 0 && length >= t.machine.Limits.PipelineBytes {
+	if index > 0 && index < len(t.batches) {
 		f.replicationCount++
 		t.sendBatches(f, t.batches[index:])
 	}
@@ -354,14 +355,14 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			f.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)
 			f.nextSize = start + ct.TreeSize(len(leaves))
 			f.copiedChunkCount++
-			t.machine.pauseCopies(f.name, startTime)
+			t.pauseCopies(f.name, startTime)
 		})
 	})
 }
 
 func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.Head, onSuccess func()) {
 	isPipelined := f.replicationCount > 1
-	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded, IsPipelined: isPipelined}}
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
 	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
 		if t.finishCall(&f.replicationCount, err) {
 			f.pendingTime = time.Time{}
@@ -369,7 +370,7 @@ func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.He
 			return
 		}
 		// The pipeline drains, and restarts from the accepted head. A pipelined append
-		// may be refused only because it arrived before its predecessor.
+		// may be refused only because its predecessor was lost.
 		f.sentTimestamp = 0
 		if !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
 			// A new fence tells from where to copy again.

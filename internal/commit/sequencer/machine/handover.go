@@ -3,12 +3,12 @@ package machine
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
-// reviewTerm ends, hands over or renews the term according to the polls.
+// reviewTerm ends or renews the term according to the polls.
 func (s *shard) reviewTerm() {
 	t := s.term
 	t.isFlushing = false
@@ -22,26 +22,27 @@ func (s *shard) reviewTerm() {
 	case t.renewal != nil:
 		s.advanceRenewal()
 	default:
-		t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember())
-		if successor, reason := s.selectHandover(); successor != "" {
-			s.handOver(handover{successor: successor, reason: reason})
-		} else if !t.unboundTime.IsZero() {
+		if t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember()); !t.unboundTime.IsZero() {
 			s.advanceRenewal()
 		}
 	}
 }
 
-// selectHandover returns the successor and the reason if the node must give the shard up, or an empty name.
-func (s *shard) selectHandover() (successor topology.NodeName, reason string) {
-	switch {
-	case s.machine.isResigning || s.plan.isDraining:
-		return s.findSuccessor(), "node is stopping or draining"
-	case s.term.hasBrokenLink():
-		return s.findSuccessor(), "a member that is up is unreachable from this node"
-	case s.machine.hasPropagated(s.machine.wrongClockTime):
-		return s.findSuccessorWithCorrectClock(), "node's clock is wrong"
-	default:
-		return "", ""
+// reviewPlacement carries out the policy's handovers. All shards see the same snapshot
+// of this node, so they move together.
+func (m *Machine) reviewPlacement() {
+	status := m.ReportNodeStatus()
+	for _, s := range m.shards {
+		if !s.canHandOver() {
+			continue
+		}
+		own := policy.Sequencer{
+			Name: m.Name, ShardCount: max(1, status.ShardCount), IsPinned: s.term.isPinned, IsLeaving: m.isResigning || s.plan.isDraining,
+			HasBrokenLink: s.term.hasBrokenLink(), IsImpaired: status.IsSlow || m.isKnownAsImpaired(m.Name),
+		}
+		if handover := policy.SelectHandover(own, s.rankStandbys()); handover.Successor != "" {
+			s.handOver(handover, false)
+		}
 	}
 }
 
@@ -52,55 +53,51 @@ func (t *term) hasBrokenLink() bool {
 	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
 		duration, _ := t.machine.getFailureDuration(name)
 		duration = min(duration, t.env.Now().Sub(t.startTime), t.env.Now().Sub(t.machine.peers[name].downTime))
-		return duration > 2*outageTimeout && slices.Contains(t.head.Membership.Current, name)
+		return duration > 2*policy.OutageTimeout && slices.Contains(t.head.Membership.Current, name)
 	})
 }
 
-// findSuccessor returns the first other standby that seems to work, or "".
-func (s *shard) findSuccessor() topology.NodeName {
-	return s.findMatchingSuccessor(func(topology.NodeName) bool { return true })
-}
-
-// findSuccessorWithCorrectClock also skips slow standbys, which would hand the shard back.
-func (s *shard) findSuccessorWithCorrectClock() topology.NodeName {
-	return s.findMatchingSuccessor(func(name topology.NodeName) bool {
-		status, _ := s.machine.getNodeStatus(name)
-		// A node that has just started has not compared its clock yet.
-		return status.Uptime > pollTimeout && !s.machine.isKnownAsImpaired(name)
-	})
-}
-
-func (s *shard) findMatchingSuccessor(matches func(topology.NodeName) bool) topology.NodeName {
-	for _, name := range s.rankStandbys() {
-		isHealthy := slices.Contains(s.plan.standbys[:s.plan.healthyStandbyCount], name)
-		if isHealthy && name != s.machine.Name && !s.machine.isSilent(name, silenceTimeout) && matches(name) {
-			return name
+// rankStandbys returns the standbys in the order in which they succeed the sequencer.
+func (s *shard) rankStandbys() []policy.Standby {
+	m, standbys := s.machine, make([]policy.Standby, len(s.plan.standbys))
+	for i, name := range s.plan.standbys {
+		report, _ := s.getReport(name)
+		status := m.statuses[name]
+		standbys[i] = policy.Standby{
+			Name: name, ShardCount: status.ShardCount, IsImpaired: m.isKnownAsImpaired(name),
+			IsAvailable: i < s.plan.healthyStandbyCount && !m.isSilent(name, standbyStagger),
+			HoldsTail:   report.Recovered && slices.Contains(s.latestHead.Membership.Current, name),
+			// A node that has just started has not compared its clock yet.
+			HasReported: status.queryTime.After(s.epochTime) && status.Uptime > pollTimeout,
 		}
 	}
-	return ""
+	policy.RankStandbys(standbys)
+	return standbys
 }
 
-type handover struct {
-	successor topology.NodeName
-	reason    string
-	isPinned  bool
-	// failureDelay suspends rebalancing if the successor does not confirm.
-	failureDelay time.Duration
+// listPrecedingStandbys returns the standbys whose takeover this one waits for. No standby waits
+// for the former sequencer, so its own position need not be the agreed one.
+func (s *shard) listPrecedingStandbys() []topology.NodeName {
+	order := s.plan.standbys
+	if s.latestEpoch.Owner != s.machine.Name {
+		order = nil
+		for _, standby := range s.rankStandbys() {
+			order = append(order, standby.Name)
+		}
+	}
+	return order[:slices.Index(order, s.machine.Name)]
 }
 
 // handOver stops committing at once, so that the successor's compare-and-swap does
 // not compete with this node's. If the request is lost, the heartbeats have
 // stopped and a standby takes over.
-func (s *shard) handOver(h handover) {
-	s.logger.Info("handing the shard over", "successor", h.successor, "reason", h.reason)
-	s.successor, s.nextAttemptTime = h.successor, s.env.Now().Add(heartbeatTimeout)
-	s.env.RequestTakeover(h.successor, s.signer.Name, s.latestEpoch, h.isPinned, heartbeatTimeout, func(err error) {
+func (s *shard) handOver(h policy.Handover, isPinned bool) {
+	s.logger.Info("handing the shard over", "successor", h.Successor, "reason", h.Reason)
+	s.successor, s.nextAttemptTime = h.Successor, s.env.Now().Add(heartbeatTimeout)
+	s.env.RequestTakeover(h.Successor, s.signer.Name, s.latestEpoch, isPinned, heartbeatTimeout, func(err error) {
 		s.successor = ""
 		if err != nil {
-			s.logger.Warn("handover is not confirmed", "successor", h.successor, "error", err)
-			if h.failureDelay > 0 {
-				s.machine.nextMoveTime = s.env.Now().Add(h.failureDelay)
-			}
+			s.logger.Warn("handover is not confirmed", "successor", h.Successor, "error", err)
 		}
 	})
 	s.endTerm(ErrNotSequencer)

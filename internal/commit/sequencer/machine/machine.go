@@ -2,7 +2,7 @@
 // has no clock, socket or lock of its own, so a seed replays any schedule.
 //
 // Read commit.go for the commit path and takeover.go for the takeover. standby.go
-// decides when to take over, and balance.go when to hand over; both affect liveness only.
+// decides when to take over, and package policy when to hand over; both affect liveness only.
 package machine
 
 import (
@@ -13,20 +13,19 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // Limits bounds a Machine's memory and batch rate.
 type Limits struct {
-	// BatchInterval is the least time between two batches of a shard. It must be
+	// BatchInterval is the least time between two rounds. It must be
 	// at least a millisecond, or timestamps would outrun the clock.
 	BatchInterval time.Duration
 	// QueueBytes bounds the submissions of a shard that await a batch.
 	QueueBytes int
 	// BatchBytes is the size at which a batch or an append is cut.
 	BatchBytes int
-	// PipelineBytes is the size from which a batch is sent before the previous one is durable.
-	PipelineBytes int
 	// UnpublishedBytes bounds a shard's unpublished batches.
 	UnpublishedBytes int
 	// RetainedBytes bounds the published batches that all shards together keep for lagging members.
@@ -39,10 +38,9 @@ type Limits struct {
 
 // DefaultLimits are those of production.
 var DefaultLimits = Limits{
-	BatchInterval:    8 * time.Millisecond,
+	BatchInterval:    14 * time.Millisecond,
 	QueueBytes:       32 << 20,
 	BatchBytes:       4 << 20,
-	PipelineBytes:    256 << 10,
 	UnpublishedBytes: 24 << 20,
 	RetainedBytes:    96 << 20,
 	WindowKeys:       1 << 16,
@@ -67,19 +65,21 @@ type Options struct {
 // concurrent use.
 type Machine struct {
 	Options
-	balancer
-	shards []*shard
-	peers  map[topology.NodeName]*peer
+	statusExchange
+	roundTimer
+	allowance policy.Allowance
+	shards    []*shard
+	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
 	isResigning bool
 }
 
 // New starts a machine as a standby for every shard.
 func New(options Options) *Machine {
-	m := &Machine{Options: options, balancer: newBalancer(options.Environment.Now()), peers: map[topology.NodeName]*peer{}}
-	for index, signer := range options.Signers {
+	m := &Machine{Options: options, statusExchange: newStatusExchange(options.Environment.Now()), peers: map[topology.NodeName]*peer{}}
+	for _, signer := range options.Signers {
 		m.shards = append(m.shards, &shard{
-			machine: m, env: options.Environment, signer: signer, index: index,
+			machine: m, env: options.Environment, signer: signer,
 			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(),
 		})
 	}
@@ -107,8 +107,10 @@ func (m *Machine) tick() {
 		s.refreshHint()
 		s.refreshClock(s.latestHead.Membership.Current)
 	}
+	m.refreshAllowance()
 	m.pollPeers()
-	m.rebalance()
+	m.exchangeStatus()
+	m.reviewPlacement()
 	m.advance()
 }
 

@@ -13,148 +13,105 @@ const (
 	statusInterval = time.Second
 	// statusPropagationDelay is how long a change of status takes to reach every other standby.
 	statusPropagationDelay = statusInterval + 2*pollInterval
-	// A node must have answered for minAvailableDuration before rebalancing gives it a shard. If it
-	// failed again within flappingDuration of its previous return, it must have answered for that long.
-	minAvailableDuration = 10 * time.Second
-	flappingDuration     = time.Minute
+	// A node reports IsSlow for slowDuration after each call of MarkSlow.
+	slowDuration = 15 * time.Second
 )
 
-// NodeStatus is what the standbys of a shard tell each other. It affects placement only.
+// NodeStatus is what the standbys tell each other. It affects placement only.
 type NodeStatus struct {
 	Uptime time.Duration
-	Load   Load
-	// LockLeaderDuration is for how long the node has led the lock, or 0.
-	LockLeaderDuration time.Duration
-	// Delay is the median round trip to the nearest member, most of which is queueing on a busy node.
-	Delay time.Duration
-	// AcceptsShard means that the node is ready, commits quickly, and knows of no recent or imminent takeover.
-	AcceptsShard  bool
+	// ShardCount is the number of shards that the node serves and that no operator has placed.
+	ShardCount    int
 	IsSlow        bool
 	HasWrongClock bool
 }
 
-// standbyPeer is another standby of a shard that this node watches.
-type standbyPeer struct {
-	isQueried bool
-	// status is the last answer, or zero.
-	status     NodeStatus
-	statusTime time.Time
-	// availableTime is that of the first answer since the last failure. It is zero while queries fail.
-	availableTime time.Time
-	// hasReturned means that availableTime ended an outage. It was not this node's own, which was leading then.
-	hasReturned bool
-	isFlapping  bool
+// statusExchange holds this node's status and those of the other standbys.
+type statusExchange struct {
+	statuses                 map[topology.NodeName]receivedStatus
+	startTime, nextQueryTime time.Time
+	slowEndTime              time.Time
+	hasWrongClock            bool
+	// impairmentTime is since when the node has been slow or had a wrong clock, or zero.
+	impairmentTime time.Time
 }
 
-// ReportNodeStatus answers Environment.QueryNodeStatus. If isReservation is set and the
-// result has AcceptsShard, no other result has it for moveInterval.
-func (m *Machine) ReportNodeStatus(isReservation bool) NodeStatus {
+type receivedStatus struct {
+	NodeStatus
+	// queryTime is zero if a later query has failed.
+	queryTime time.Time
+}
+
+func newStatusExchange(now time.Time) statusExchange {
+	return statusExchange{statuses: map[topology.NodeName]receivedStatus{}, startTime: now}
+}
+
+// MarkSlow makes the node hand its shards over, and the last to take over, for slowDuration.
+func (m *Machine) MarkSlow() {
+	m.slowEndTime = m.Environment.Now().Add(slowDuration)
+}
+
+// ReportNodeStatus answers Environment.QueryNodeStatus.
+func (m *Machine) ReportNodeStatus() NodeStatus {
 	now := m.Environment.Now()
-	node, _ := topology.Find(m.Environment.Nodes(), m.Name)
-	status := NodeStatus{
-		Uptime: now.Sub(m.startTime), Load: m.estimateLoad(), Delay: m.computeDelayQuantile(0.5),
-		AcceptsShard: node.State.IsServing() && !node.Draining && m.canStartMove() && !m.hasSlowCommits(),
-		IsSlow:       now.Before(m.slowEndTime), HasWrongClock: !m.wrongClockTime.IsZero(),
-	}
-	if !m.lockLeaderTime.IsZero() {
-		status.LockLeaderDuration = now.Sub(m.lockLeaderTime)
-	}
-	if isReservation && status.AcceptsShard {
-		m.nextMoveTime = now.Add(moveInterval)
+	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: now.Before(m.slowEndTime), HasWrongClock: m.hasWrongClock}
+	for _, s := range m.shards {
+		if s.isLeading() && !s.term.isPinned {
+			status.ShardCount++
+		}
 	}
 	return status
 }
 
-// queryStandbys sends at most standbyCount queries per watched shard and statusInterval.
-func (m *Machine) queryStandbys() {
-	if m.Environment.Now().Before(m.nextQueryTime) {
-		return
-	}
-	m.nextQueryTime = m.Environment.Now().Add(statusInterval)
-	var names protocol.WriteSet
+// exchangeStatus refreshes this node's status, and queries each other standby once per statusInterval.
+func (m *Machine) exchangeStatus() {
+	now := m.Environment.Now()
+	var standbys, members protocol.WriteSet
 	for _, s := range m.shards {
 		if s.term != nil || s.isStandby() {
-			names = names.Union(s.plan.standbys)
+			standbys, members = s.plan.standbys, members.Union(s.latestHead.Membership.Current)
 		}
 	}
-	maps.DeleteFunc(m.standbyPeers, func(name topology.NodeName, _ *standbyPeer) bool { return !slices.Contains(names, name) })
-	for _, name := range names {
+	if offsets := m.listClockOffsets(members, m.Environment.WallClock()); len(offsets) >= members.Majority() {
+		// More than half of the clocks are far off in one direction.
+		m.hasWrongClock = offsets[(len(offsets)-1)/2] > maxClockOffset || offsets[len(offsets)/2] < -maxClockOffset
+	}
+	m.impairmentTime = updateStartTime(m.impairmentTime, now, m.hasWrongClock || now.Before(m.slowEndTime))
+	if now.Before(m.nextQueryTime) {
+		return
+	}
+	m.nextQueryTime = now.Add(statusInterval)
+	maps.DeleteFunc(m.statuses, func(name topology.NodeName, _ receivedStatus) bool { return !slices.Contains(standbys, name) })
+	for _, name := range standbys {
 		if name == m.Name {
 			continue
 		}
-		if m.standbyPeers[name] == nil {
-			m.standbyPeers[name] = &standbyPeer{}
-		}
-		if !m.standbyPeers[name].isQueried {
-			m.queryStandby(name, false, func() {})
-		}
-	}
-}
-
-func (m *Machine) queryStandby(name topology.NodeName, isReservation bool, done func()) {
-	p := m.standbyPeers[name]
-	p.isQueried = true
-	m.Environment.QueryNodeStatus(name, isReservation, pollTimeout, func(status NodeStatus, err error) {
-		now := m.Environment.Now()
-		if err != nil || status.Uptime < p.status.Uptime {
-			p.recordOutage(now)
-		}
-		if err == nil {
-			if p.availableTime.IsZero() {
-				p.availableTime, p.hasReturned = now, p.status != NodeStatus{} && slices.ContainsFunc(m.shards, (*shard).isLeading)
+		m.Environment.QueryNodeStatus(name, statusInterval, func(status NodeStatus, err error) {
+			if err == nil {
+				m.statuses[name] = receivedStatus{status, now}
+			} else {
+				m.statuses[name] = receivedStatus{NodeStatus: m.statuses[name].NodeStatus}
 			}
-			p.status, p.statusTime = status, now
-		}
-		p.isQueried = false
-		done()
-	})
-}
-
-func (p *standbyPeer) recordOutage(now time.Time) {
-	// Failures that are closer together than minAvailableDuration are one outage.
-	if duration := now.Sub(p.availableTime); !p.availableTime.IsZero() && duration >= minAvailableDuration {
-		p.isFlapping = p.hasReturned && duration < flappingDuration
+		})
 	}
-	p.availableTime = time.Time{}
-}
-
-// getNodeStatus returns the status of another standby that answers.
-func (m *Machine) getNodeStatus(name topology.NodeName) (status NodeStatus, isKnown bool) {
-	if p := m.standbyPeers[name]; p != nil && !p.availableTime.IsZero() && !m.isSilent(name, silenceTimeout) {
-		return p.status, true
-	}
-	return NodeStatus{}, false
-}
-
-// lacksNodeStatus reports whether another node seems to run, but has never reported its status.
-func (m *Machine) lacksNodeStatus(name topology.NodeName) bool {
-	p := m.standbyPeers[name]
-	return name != m.Name && (p == nil || p.status == NodeStatus{}) && !m.isSilent(name, standbyStagger)
 }
 
 // isKnownAsImpaired reports whether the standbys know that the node is slow or has a wrong clock.
 func (m *Machine) isKnownAsImpaired(name topology.NodeName) bool {
 	if name == m.Name {
-		return m.hasPropagated(m.impairmentTime)
+		return !m.impairmentTime.IsZero() && m.Environment.Now().Sub(m.impairmentTime) >= statusPropagationDelay
 	}
-	p := m.standbyPeers[name]
-	return p != nil && (p.status.IsSlow || p.status.HasWrongClock)
+	return m.statuses[name].IsSlow || m.statuses[name].HasWrongClock
 }
 
-// isKnownAsLockLeader becomes true on all standbys at once, when each has had the time to learn of the election.
-func (m *Machine) isKnownAsLockLeader(name topology.NodeName) bool {
-	if name == m.Name {
-		return m.hasPropagated(m.lockLeaderTime)
+// updateStartTime returns since when a condition has held, or zero unless isActive.
+func updateStartTime(startTime, now time.Time, isActive bool) time.Time {
+	switch {
+	case !isActive:
+		return time.Time{}
+	case startTime.IsZero():
+		return now
+	default:
+		return startTime
 	}
-	p := m.standbyPeers[name]
-	return p != nil && p.status.LockLeaderDuration > 0 && m.hasPropagated(p.statusTime.Add(-p.status.LockLeaderDuration))
-}
-
-func (m *Machine) hasPropagated(changeTime time.Time) bool {
-	return !changeTime.IsZero() && m.Environment.Now().Sub(changeTime) >= statusPropagationDelay
-}
-
-func (p *standbyPeer) isStable(now time.Time) bool {
-	duration := now.Sub(p.availableTime)
-	return duration >= flappingDuration || duration >= minAvailableDuration && !p.isFlapping
 }

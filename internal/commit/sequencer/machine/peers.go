@@ -23,8 +23,8 @@ type peer struct {
 	// pendingDuration is the age of the unanswered poll. It grows only with ticks, so a
 	// pause of this process does not count.
 	pendingDuration time.Duration
-	// roundTrip is the duration of the last successful poll.
-	roundTrip time.Duration
+	// roundTrip is the duration of the last successful poll, and minRoundTrip that of the shortest to its boot.
+	roundTrip, minRoundTrip time.Duration
 	// answerTime and completionTime are those of the last successful poll and of
 	// the last poll. failureTime is that of the first failure since the last success.
 	answerTime, completionTime, failureTime time.Time
@@ -41,9 +41,26 @@ type peer struct {
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
 
+// refreshAllowance samples the least queueing delay toward any other node that answers.
+func (m *Machine) refreshAllowance() {
+	var least time.Duration
+	hasSample := false
+	for name, p := range m.peers {
+		if delay := p.roundTrip - p.minRoundTrip; name != m.Name && m.isReachable(name) && (!hasSample || delay < least) {
+			least, hasSample = delay, true
+		}
+	}
+	m.allowance = m.allowance.Update(least)
+}
+
+// extendTimeout adapts a timeout after which another node counts as failed. The unit is a whole tick.
+func (m *Machine) extendTimeout(timeout time.Duration) time.Duration {
+	return timeout + time.Duration(m.allowance).Truncate(pollInterval)
+}
+
 func (m *Machine) isReachable(name topology.NodeName) bool {
 	p := m.peers[name]
-	return p != nil && p.failureTime.IsZero() && m.Environment.Now().Sub(p.answerTime) < pollTimeout+2*pollInterval
+	return p != nil && p.failureTime.IsZero() && m.Environment.Now().Sub(p.answerTime) < m.extendTimeout(pollTimeout+2*pollInterval)
 }
 
 // getFailureDuration returns for how long every poll of the node has failed.
@@ -57,7 +74,7 @@ func (m *Machine) getFailureDuration(name topology.NodeName) (duration time.Dura
 // isSilent reports whether the node's polls fail, or one has been pending for timeout.
 func (m *Machine) isSilent(name topology.NodeName, timeout time.Duration) bool {
 	p := m.peers[name]
-	return p != nil && (!p.failureTime.IsZero() || p.pendingDuration >= timeout)
+	return p != nil && (!p.failureTime.IsZero() || p.pendingDuration >= m.extendTimeout(timeout))
 }
 
 // getReport returns the last polled report of a reachable member.
@@ -108,7 +125,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	}
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
 	sendTime := m.Environment.Now()
-	m.Environment.CallMember(name, request, pollTimeout, func(response *protocolpb.Response, err error) {
+	m.Environment.CallMember(name, request, m.extendTimeout(pollTimeout), func(response *protocolpb.Response, err error) {
 		defer m.advance()
 		now := m.Environment.Now()
 		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
@@ -122,6 +139,9 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			p.returnTime = now
 		}
 		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
+		if p.roundTrip < p.minRoundTrip || p.bootID != protocol.BootID(response.BootId) {
+			p.minRoundTrip = p.roundTrip
+		}
 		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
 		clear(p.reports)
 		for i, s := range shards {

@@ -47,7 +47,7 @@ func (t *term) hasUnboundMember() bool {
 
 // canAppend reports whether a majority accepts the term's batches, and could follow its renewal.
 func (t *term) canAppend() bool {
-	isStalled := !t.isDurable(t.head) && t.env.Now().Sub(t.lastBatchTime) >= appendStallTimeout
+	isStalled := !t.isDurable(t.head) && t.env.Now().Sub(t.lastBatchTime) >= t.machine.extendTimeout(appendStallTimeout)
 	return !isStalled && t.head.Membership.HasMajority(func(member topology.NodeName) bool {
 		return t.machine.includesCurrentBoot(t.followers, member) && (t.renewal == nil || t.machine.includesCurrentBoot(t.renewal.followers, member))
 	})
@@ -66,7 +66,7 @@ func (s *shard) advanceRenewal() {
 	switch {
 	case !t.canAppend():
 		// The next epoch must exceed one that a pending swap may claim.
-		if t.renewal == nil || t.swapStartTime.IsZero() {
+		if t.renewal == nil || len(t.swaps) == 0 {
 			s.succeedTerm(t, CauseNewMemberBoot)
 		}
 	case t.renewal == nil:

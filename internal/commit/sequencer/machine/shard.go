@@ -15,7 +15,6 @@ type shard struct {
 	machine *Machine
 	env     Environment
 	signer  *ct.Signer
-	index   int
 	logger  *slog.Logger
 
 	// term is nil while the node stands by.

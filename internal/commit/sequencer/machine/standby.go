@@ -86,7 +86,7 @@ func (s *shard) watchSequencer() {
 func (s *shard) computeStagger() (stagger time.Duration) {
 	for _, name := range s.listPrecedingStandbys() {
 		if name != s.latestEpoch.Owner && !s.machine.isSilent(name, standbyStagger) {
-			stagger += standbyStagger
+			stagger += s.machine.extendTimeout(standbyStagger)
 		}
 	}
 	return stagger
@@ -95,7 +95,7 @@ func (s *shard) computeStagger() (stagger time.Duration) {
 func (s *shard) isSequencerMissing() bool {
 	isOwnerSilent := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
 	// The reports may predate the fence of an epoch that has just appeared.
-	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < crashTimeout && !isOwnerSilent {
+	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < s.machine.extendTimeout(crashTimeout) && !isOwnerSilent {
 		return false
 	}
 	// When a partition heals, this side's reports and complaints still describe the partition.
@@ -114,7 +114,7 @@ func (s *shard) isSequencerMissing() bool {
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)
-		return isKnown && (report.HeartbeatAge > timeout || report.ComplaintCount > len(s.plan.standbys)/2)
+		return isKnown && (report.HeartbeatAge > s.machine.extendTimeout(timeout) || report.ComplaintCount > len(s.plan.standbys)/2)
 	})
 }
 
@@ -122,7 +122,7 @@ func (s *shard) isSequencerMissing() bool {
 // may be the only cause of the missing heartbeats.
 func (s *shard) canSequencerResume() bool {
 	owner := s.latestEpoch.Owner
-	return owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && s.env.Now().Sub(s.slowReadTime) < lockRecoveryTimeout
+	return owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && s.env.Now().Sub(s.slowReadTime) < s.machine.extendTimeout(lockRecoveryTimeout)
 }
 
 // readLock reads the shard's record, and notes when a stall of the lock ends.
@@ -229,6 +229,6 @@ func (s *shard) handleHint(encoded []byte, _ error) {
 	// This swap also fails the next commit of a sequencer that knows of no fork.
 	if record.Exists() && record.ForkReason == "" && s.restriction.ForkReason != "" {
 		record.Restriction = s.restriction
-		s.env.SwapRecord(s.signer.ID, encoded, record.Authenticate(s.signer).Encoded, callTimeout, s.handleHint)
+		s.env.SwapRecord(s.signer.ID, [][]byte{encoded}, record.Authenticate(s.signer).Encoded, callTimeout, s.handleHint)
 	}
 }

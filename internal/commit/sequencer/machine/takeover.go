@@ -157,7 +157,7 @@ func (t *term) claimEpoch() error {
 	for previous := t.record.Epoch; t.record.Epoch != epoch; {
 		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
 		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
-			t.env.SwapRecord(t.signer.ID, t.record.Encoded, next.Encoded, callTimeout, callback)
+			t.env.SwapRecord(t.signer.ID, [][]byte{t.record.Encoded}, next.Encoded, callTimeout, callback)
 		})
 		if err != nil {
 			return fmt.Errorf("waiting for the lock: %w", err)

@@ -75,13 +75,13 @@ type term struct {
 	// published, and are retained only for lagging followers.
 	batches        []*batch
 	publishedCount int
-	jitter         latencyJitter
 	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
 	retainedBytes, unpublishedBytes int
 	lastBatchTime                   time.Time
-	hasBatchTimer                   bool
-	// swapStartTime is when the pending compare-and-swap was first sent, or zero.
-	swapStartTime time.Time
+	// mayCutBatch is set during a round.
+	mayCutBatch bool
+	// swaps are in the order of their heads.
+	swaps []*pendingSwap
 	// window is nil until it is loaded or inherited.
 	window              *window
 	hasPrefetchedWindow bool
@@ -96,7 +96,7 @@ type term struct {
 	predecessor *term
 	// isFlushing prevents further batches before a renewal.
 	isFlushing bool
-	// isPinned exempts the shard from rebalancing, because an operator chose this node.
+	// isPinned keeps the shard from following the others, because an operator chose this node.
 	isPinned bool
 }
 
@@ -130,17 +130,11 @@ func (t *term) advance() {
 	}
 }
 
-// getSwapStartTime returns the swapStartTime of the term or of its predecessor.
-func (t *term) getSwapStartTime() time.Time {
-	if t.predecessor != nil && t.swapStartTime.IsZero() {
-		return t.predecessor.swapStartTime
-	}
-	return t.swapStartTime
-}
-
 func (t *term) isLockStalled() bool {
-	startTime := t.getSwapStartTime()
-	return !startTime.IsZero() && t.env.Now().Sub(startTime) > lockStallTimeout
+	if len(t.swaps) == 0 {
+		return t.predecessor != nil && t.predecessor.isLockStalled()
+	}
+	return t.env.Now().Sub(t.swaps[0].startTime) > t.machine.extendTimeout(lockStallTimeout)
 }
 
 func (t *term) fail(err error) {
@@ -193,7 +187,7 @@ func (t *term) recordTakeover() {
 // waitUntil suspends the takeover until condition holds. It reports false if the
 // timeout passes or the term ends first.
 func (t *term) waitUntil(timeout time.Duration, condition func() bool) bool {
-	for deadline := t.env.Now().Add(timeout); t.err == nil && !condition(); {
+	for deadline := t.env.Now().Add(t.machine.extendTimeout(timeout)); t.err == nil && !condition(); {
 		if t.env.Now().After(deadline) || !t.yield(struct{}{}) {
 			return false
 		}
@@ -222,7 +216,7 @@ func awaitResult[Value any](t *term, start func(callback func(Value, error))) (V
 // and a refused epoch ends the term. callback does not run once the term has ended.
 func (t *term) callFollower(f *follower, request *protocolpb.Request, callback func(*protocolpb.Response, error)) {
 	request.Shard, request.BootId = string(t.signer.Name), uint64(f.bootID)
-	t.env.CallMember(f.name, request, callTimeout, func(response *protocolpb.Response, err error) {
+	t.env.CallMember(f.name, request, t.machine.extendTimeout(callTimeout), func(response *protocolpb.Response, err error) {
 		if t.err != nil {
 			return
 		}

@@ -185,7 +185,7 @@ type Command struct {
 	//	*Command_TakeOverFrom
 	//	*Command_HaltReason
 	Action isCommand_Action `protobuf_oneof:"action"`
-	// For take_over_from: no operator chose the successor, so rebalancing may move the shard again.
+	// For take_over_from: no operator chose the successor, so the shard may follow the others again.
 	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	// For check_import: as in ImportRequest.
 	PinsCheckpoint bool `protobuf:"varint,20,opt,name=pins_checkpoint,json=pinsCheckpoint,proto3" json:"pins_checkpoint,omitempty"`
@@ -428,9 +428,7 @@ func (*CommandResponse) Descriptor() ([]byte, []int) {
 }
 
 type NodeStatusRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller will hand a shard over if the response has accepts_shard.
-	IsReservation bool `protobuf:"varint,1,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,25 +463,15 @@ func (*NodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *NodeStatusRequest) GetIsReservation() bool {
-	if x != nil {
-		return x.IsReservation
-	}
-	return false
-}
-
 // See machine.NodeStatus.
 type NodeStatus struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds     int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	Load                  float64                `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
-	DelayNanoseconds      int64                  `protobuf:"varint,3,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
-	AcceptsShard          bool                   `protobuf:"varint,4,opt,name=accepts_shard,json=acceptsShard,proto3" json:"accepts_shard,omitempty"`
-	IsSlow                bool                   `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HasWrongClock         bool                   `protobuf:"varint,6,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
-	LockLeaderNanoseconds int64                  `protobuf:"varint,7,opt,name=lock_leader_nanoseconds,json=lockLeaderNanoseconds,proto3" json:"lock_leader_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	ShardCount        uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	IsSlow            bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock     bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -523,25 +511,11 @@ func (x *NodeStatus) GetUptimeNanoseconds() int64 {
 	return 0
 }
 
-func (x *NodeStatus) GetLoad() float64 {
+func (x *NodeStatus) GetShardCount() uint32 {
 	if x != nil {
-		return x.Load
+		return x.ShardCount
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetDelayNanoseconds() int64 {
-	if x != nil {
-		return x.DelayNanoseconds
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetAcceptsShard() bool {
-	if x != nil {
-		return x.AcceptsShard
-	}
-	return false
 }
 
 func (x *NodeStatus) GetIsSlow() bool {
@@ -556,13 +530,6 @@ func (x *NodeStatus) GetHasWrongClock() bool {
 		return x.HasWrongClock
 	}
 	return false
-}
-
-func (x *NodeStatus) GetLockLeaderNanoseconds() int64 {
-	if x != nil {
-		return x.LockLeaderNanoseconds
-	}
-	return 0
 }
 
 // The first message of an import has no chunk, and the others have nothing else.
@@ -879,26 +846,22 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06Freeze\x1a\b\n" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
-	"\x0fCommandResponse\":\n" +
-	"\x11NodeStatusRequest\x12%\n" +
-	"\x0eis_reservation\x18\x01 \x01(\bR\risReservation\"\x9a\x02\n" +
+	"\x0fCommandResponse\"\x13\n" +
+	"\x11NodeStatusRequest\"\x9d\x01\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
-	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x01R\x04load\x12+\n" +
-	"\x11delay_nanoseconds\x18\x03 \x01(\x03R\x10delayNanoseconds\x12#\n" +
-	"\raccepts_shard\x18\x04 \x01(\bR\facceptsShard\x12\x17\n" +
-	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12&\n" +
-	"\x0fhas_wrong_clock\x18\x06 \x01(\bR\rhasWrongClock\x126\n" +
-	"\x17lock_leader_nanoseconds\x18\a \x01(\x03R\x15lockLeaderNanoseconds\"\xd4\x01\n" +
+	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12\x17\n" +
+	"\ais_slow\x18\x03 \x01(\bR\x06isSlow\x12&\n" +
+	"\x0fhas_wrong_clock\x18\x04 \x01(\bR\rhasWrongClock\"\xd4\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
 	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
 	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x120\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12'\n" +
-	"\x0fpins_checkpoint\x18\x05 \x01(\bR\x0epinsCheckpoint2\xe8\x02\n" +
-	"\tSequencer\x12S\n" +
-	"\x06Submit\x12#.tilelog.sequencer.v1.SubmitRequest\x1a$.tilelog.sequencer.v1.SubmitResponse\x12R\n" +
+	"\x0fpins_checkpoint\x18\x05 \x01(\bR\x0epinsCheckpoint2\x93\x02\n" +
+	"\tSequencer\x12R\n" +
 	"\n" +
 	"RunCommand\x12\x1d.tilelog.sequencer.v1.Command\x1a%.tilelog.sequencer.v1.CommandResponse\x12V\n" +
 	"\x06Import\x12#.tilelog.sequencer.v1.ImportRequest\x1a%.tilelog.sequencer.v1.CommandResponse(\x01\x12Z\n" +
@@ -943,16 +906,14 @@ var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32
 	12, // 5: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
 	13, // 6: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
 	14, // 7: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	0,  // 8: tilelog.sequencer.v1.Sequencer.Submit:input_type -> tilelog.sequencer.v1.SubmitRequest
-	2,  // 9: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	6,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 11: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	1,  // 12: tilelog.sequencer.v1.Sequencer.Submit:output_type -> tilelog.sequencer.v1.SubmitResponse
-	3,  // 13: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 14: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 15: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
+	2,  // 8: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	6,  // 9: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 10: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 11: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 12: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 13: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Sequencer_Submit_FullMethodName        = "/tilelog.sequencer.v1.Sequencer/Submit"
 	Sequencer_RunCommand_FullMethodName    = "/tilelog.sequencer.v1.Sequencer/RunCommand"
 	Sequencer_Import_FullMethodName        = "/tilelog.sequencer.v1.Sequencer/Import"
 	Sequencer_GetNodeStatus_FullMethodName = "/tilelog.sequencer.v1.Sequencer/GetNodeStatus"
@@ -29,8 +28,6 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type SequencerClient interface {
-	// Submit needs the submit role.
-	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// RunCommand needs the operator role, or for take_over the sequencer role.
 	RunCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResponse, error)
 	// Import needs the operator role.
@@ -45,16 +42,6 @@ type sequencerClient struct {
 
 func NewSequencerClient(cc grpc.ClientConnInterface) SequencerClient {
 	return &sequencerClient{cc}
-}
-
-func (c *sequencerClient) Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SubmitResponse)
-	err := c.cc.Invoke(ctx, Sequencer_Submit_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *sequencerClient) RunCommand(ctx context.Context, in *Command, opts ...grpc.CallOption) (*CommandResponse, error) {
@@ -94,8 +81,6 @@ func (c *sequencerClient) GetNodeStatus(ctx context.Context, in *NodeStatusReque
 // All implementations must embed UnimplementedSequencerServer
 // for forward compatibility.
 type SequencerServer interface {
-	// Submit needs the submit role.
-	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// RunCommand needs the operator role, or for take_over the sequencer role.
 	RunCommand(context.Context, *Command) (*CommandResponse, error)
 	// Import needs the operator role.
@@ -112,9 +97,6 @@ type SequencerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSequencerServer struct{}
 
-func (UnimplementedSequencerServer) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
-}
 func (UnimplementedSequencerServer) RunCommand(context.Context, *Command) (*CommandResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RunCommand not implemented")
 }
@@ -143,24 +125,6 @@ func RegisterSequencerServer(s grpc.ServiceRegistrar, srv SequencerServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Sequencer_ServiceDesc, srv)
-}
-
-func _Sequencer_Submit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SubmitRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SequencerServer).Submit(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Sequencer_Submit_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SequencerServer).Submit(ctx, req.(*SubmitRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Sequencer_RunCommand_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -213,10 +177,6 @@ var Sequencer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tilelog.sequencer.v1.Sequencer",
 	HandlerType: (*SequencerServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Submit",
-			Handler:    _Sequencer_Submit_Handler,
-		},
 		{
 			MethodName: "RunCommand",
 			Handler:    _Sequencer_RunCommand_Handler,

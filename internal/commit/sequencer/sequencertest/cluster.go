@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
@@ -170,11 +172,11 @@ func (l *memoryLock) Get(context.Context, ct.LogID) ([]byte, error) {
 	return l.record, nil
 }
 
-func (l *memoryLock) CompareAndSwap(_ context.Context, _ ct.LogID, expected, next []byte) ([]byte, error) {
+func (l *memoryLock) SwapRecords(_ context.Context, swaps []lock.Swap) ([][]byte, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if bytes.Equal(l.record, expected) {
-		l.record = next
+	if slices.ContainsFunc(swaps[0].Expected, func(expected []byte) bool { return bytes.Equal(l.record, expected) }) {
+		l.record = swaps[0].Next
 	}
-	return l.record, nil
+	return [][]byte{l.record}, nil
 }

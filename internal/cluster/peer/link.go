@@ -1,0 +1,262 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+)
+
+var errLinkClosed = errors.New("the link was closed")
+
+// LinkService is a kind of call on the commit path. Each has its own connection to a peer.
+type LinkService struct {
+	Name string
+	// ServerRole must be in the server's certificate, and ClientRole, unless empty, in the client's.
+	ServerRole, ClientRole topology.Role
+}
+
+func (s LinkService) getProtocol() string { return wireProtocol + "/" + s.Name }
+
+// Link carries calls to one peer, which handles them in order. Unlike with gRPC, any number of
+// calls share one write, and no goroutine lies between the caller and the socket. It connects
+// on demand. Only Invoke blocks.
+type Link struct {
+	pool    *Pool
+	name    topology.NodeName
+	address string
+	service LinkService
+
+	mutex sync.Mutex
+	// session is nil while there is neither a connection nor an attempt.
+	session    *linkSession
+	lastCallID callID
+	// Calls fail with failure until redialTime.
+	failure     error
+	redialTime  time.Time
+	redialDelay time.Duration
+	// flushTime is that of the last flush that Invoke has scheduled, and may be in the future.
+	flushTime time.Time
+}
+
+// linkSession is one connection. The link's mutex guards it.
+type linkSession struct {
+	frameWriter
+	cancel context.CancelFunc
+	calls  map[callID]pendingCall
+	// timer calls expireCalls at expiryTime, which is no later than any call's deadline.
+	timer      *time.Timer
+	expiryTime time.Time
+	// receiveTime is that of the last response, or of the session's start.
+	receiveTime time.Time
+}
+
+type pendingCall struct {
+	deadline time.Time
+	callback func([]byte, error)
+}
+
+// frameWriter collects frames for one write. It has no connection before the handshake.
+type frameWriter struct {
+	frames     []byte
+	connection *tls.Conn
+	socket     *socket
+}
+
+func (w *frameWriter) isBacklogged() bool {
+	return len(w.frames) > maxBacklogBytes || w.socket != nil && w.socket.getBacklogBytes() > maxBacklogBytes
+}
+
+func (w *frameWriter) flush() {
+	if w.connection == nil || len(w.frames) == 0 {
+		return
+	}
+	if _, err := w.connection.Write(w.frames); err != nil {
+		w.socket.Close() // The reader reports the failure.
+	}
+	w.frames = recycleBuffer(w.frames)
+	w.socket.flush()
+}
+
+// Queue adds a call to the next Flush. callback runs once, on another goroutine. It delays later
+// responses, and must not retain the encoded response. After an error the call may still take effect.
+func (l *Link) Queue(request proto.Message, timeout time.Duration, callback func([]byte, error)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.queueCall(request, pendingCall{time.Now().Add(timeout), callback}); err != nil {
+		go callback(nil, l.wrapError(err))
+	}
+}
+
+func (l *Link) queueCall(request proto.Message, call pendingCall) (err error) {
+	if l.session == nil {
+		if l.address == "" || time.Now().Before(l.redialTime) {
+			return l.failure
+		}
+		l.startSession()
+	}
+	s := l.session
+	if s.isBacklogged() {
+		return errBacklog
+	}
+	l.lastCallID++
+	// An unanswered call suggests that the link is the limit. Otherwise compression only costs time.
+	if s.frames, err = appendMessage(s.frames, l.lastCallID, request, len(s.calls) > 0); err != nil {
+		return err
+	}
+	s.calls[l.lastCallID] = call
+	if call.deadline.Before(s.expiryTime) {
+		s.expiryTime = call.deadline
+		s.timer.Reset(time.Until(s.expiryTime))
+	}
+	return nil
+}
+
+// Flush sends the queued calls.
+func (l *Link) Flush() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.session != nil {
+		l.session.flush()
+	}
+}
+
+// Invoke makes one call and waits for its response. Concurrent calls share one write per
+// flushInterval; after an idle interval, a call is sent at once.
+func (l *Link) Invoke(ctx context.Context, request, response proto.Message, flushInterval time.Duration) error {
+	type result struct {
+		encoded []byte
+		err     error
+	}
+	results := make(chan result, 1)
+	l.Queue(request, keepaliveInterval, func(encoded []byte, err error) { results <- result{append([]byte(nil), encoded...), err} })
+	l.scheduleFlush(flushInterval)
+	select {
+	case r := <-results:
+		if r.err != nil {
+			return r.err
+		}
+		return proto.Unmarshal(r.encoded, response)
+	case <-ctx.Done():
+		return l.wrapError(ctx.Err())
+	}
+}
+
+func (l *Link) scheduleFlush(interval time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch now := time.Now(); {
+	case l.session == nil || l.flushTime.After(now):
+	case now.Sub(l.flushTime) >= interval:
+		l.flushTime = now
+		l.session.flush()
+	default:
+		l.flushTime = l.flushTime.Add(interval)
+		time.AfterFunc(l.flushTime.Sub(now), l.Flush)
+	}
+}
+
+func (l *Link) wrapError(err error) error { return fmt.Errorf("node %s: %w", l.name, err) }
+
+func (l *Link) startSession() {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &linkSession{cancel: cancel, calls: map[callID]pendingCall{}, receiveTime: time.Now(), expiryTime: time.Now().Add(idleTimeout)}
+	l.session, s.timer = s, time.AfterFunc(idleTimeout, func() { l.expireCalls(s) })
+	go func(address string) { l.endSession(s, l.runSession(ctx, s, address)) }(l.address)
+}
+
+// runSession connects, and delivers responses until an error.
+func (l *Link) runSession(ctx context.Context, s *linkSession, address string) error {
+	raw, err := dialStaggered(ctx, address, l.pool.RedialInterval)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { raw.Close() })
+	buffered, configuration := &socket{Conn: raw}, l.pool.identity.ClientTLSConfig(pki.NodeDNSName(l.name))
+	configuration.NextProtos = []string{l.service.getProtocol()}
+	connection := tls.Client(buffered, configuration)
+	// expireCalls cancels ctx if the peer stays silent.
+	if err := connection.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("negotiate protocol %s: %w", l.service.getProtocol(), err)
+	}
+	if !pki.HasRole(connection.ConnectionState().PeerCertificates[0], l.service.ServerRole) {
+		return fmt.Errorf("its certificate lacks the %s role", l.service.ServerRole)
+	}
+	if err := buffered.startBuffering(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	s.connection, s.socket = connection, buffered
+	s.flush()
+	l.mutex.Unlock()
+	for reader := newFrameReader(connection); ; {
+		response, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		call, isPending := s.calls[response.id]
+		delete(s.calls, response.id)
+		s.receiveTime, l.redialDelay = time.Now(), 0
+		l.mutex.Unlock()
+		if isPending && response.isError {
+			call.callback(nil, l.wrapError(errors.New(string(response.payload))))
+		} else if isPending {
+			call.callback(response.payload, nil)
+		}
+	}
+}
+
+// endSession fails the session's pending calls.
+func (l *Link) endSession(s *linkSession, cause error) {
+	l.mutex.Lock()
+	s.cancel()
+	s.timer.Stop()
+	calls := s.calls
+	l.session, s.calls, l.failure, l.redialTime = nil, nil, cause, time.Now().Add(l.redialDelay)
+	l.redialDelay = min(max(2*l.redialDelay, firstRedialDelay), l.pool.RedialInterval)
+	l.mutex.Unlock()
+	for _, call := range calls {
+		call.callback(nil, l.wrapError(cause))
+	}
+}
+
+// expireCalls fails the calls that are past their deadlines, and ends a silent or idle session.
+func (l *Link) expireCalls(s *linkSession) {
+	var expired []pendingCall
+	l.mutex.Lock()
+	now := time.Now()
+	s.expiryTime = now.Add(idleTimeout)
+	for id, call := range s.calls {
+		if !call.deadline.After(now) {
+			expired = append(expired, call)
+			delete(s.calls, id)
+		} else if call.deadline.Before(s.expiryTime) {
+			s.expiryTime = call.deadline
+		}
+	}
+	if silence := now.Sub(s.receiveTime); len(expired) > 0 && silence >= keepaliveInterval || len(s.calls) == 0 && silence >= idleTimeout {
+		s.cancel()
+	} else if l.session == s {
+		s.timer.Reset(s.expiryTime.Sub(now))
+	}
+	l.mutex.Unlock()
+	for _, call := range expired {
+		call.callback(nil, l.wrapError(context.DeadlineExceeded))
+	}
+}
+
+func (l *Link) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.address, l.failure = "", errLinkClosed; l.session != nil {
+		l.session.cancel()
+	}
+}

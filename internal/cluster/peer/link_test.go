@@ -1,0 +1,84 @@
+package peer_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+var echoService = peer.LinkService{Name: "echo", ServerRole: topology.RoleStorage}
+
+func echoRequest(request []byte, responder peer.Responder) {
+	var message wrapperspb.BytesValue
+	responder.Queue(&message, proto.Unmarshal(request, &message))
+}
+
+func startLink(t testing.TB, handle peer.LinkHandler) (*peertest.Peer, *peer.Link) {
+	cluster := peertest.New(t, 2)
+	cluster.Peers[0].Server.RegisterLink(echoService, handle)
+	cluster.Start()
+	return cluster.Peers[0], cluster.Peers[1].Pool.Link("n1", echoService)
+}
+
+func callLink(ctx context.Context, link *peer.Link, content []byte) error {
+	return link.Invoke(ctx, wrapperspb.Bytes(content), &wrapperspb.BytesValue{}, 0)
+}
+
+func TestLinkKeepsOrderAndContentWhileThePeerStalls(t *testing.T) {
+	resumed := make(chan struct{})
+	_, link := startLink(t, func(request []byte, responder peer.Responder) { <-resumed; echoRequest(request, responder) })
+	var pending sync.WaitGroup
+	responseCount := 0
+	for i := range 100 {
+		content := bytes.Repeat([]byte{byte(i)}, i*5000)
+		rand.Read(content[:len(content)*(i%2)])
+		pending.Add(1)
+		link.Queue(wrapperspb.Bytes(content), time.Minute, func(encoded []byte, err error) {
+			defer pending.Done()
+			var response wrapperspb.BytesValue
+			assert.NoError(t, err)
+			assert.NoError(t, proto.Unmarshal(encoded, &response))
+			assert.True(t, i == responseCount && bytes.Equal(content, response.Value), "response %d", i)
+			responseCount++
+		})
+		link.Flush()
+	}
+	close(resumed)
+	pending.Wait()
+}
+
+func TestLinkReportsTimeoutsAndLimitsAndReconnects(t *testing.T) {
+	server, link := startLink(t, func([]byte, peer.Responder) {})
+	results := make(chan error, 2)
+	for _, timeout := range []time.Duration{time.Minute, 50 * time.Millisecond} {
+		link.Queue(wrapperspb.Bytes(nil), timeout, func(_ []byte, err error) { results <- err })
+	}
+	link.Flush()
+	require.ErrorIs(t, <-results, context.DeadlineExceeded)
+	require.ErrorContains(t, callLink(t.Context(), link, make([]byte, peer.MaxMessageBytes)), "expected at most")
+	server.Stop()
+	require.Error(t, <-results)
+	server.Server.RegisterLink(echoService, echoRequest)
+	server.Start()
+	testutil.WaitUntil(t, 20*time.Second, "the link reconnects", func() bool { return callLink(t.Context(), link, nil) == nil })
+}
+
+func TestLinkChecksTheServersRole(t *testing.T) {
+	cluster := peertest.New(t, 1)
+	cluster.Add("reader", topology.RoleRead).Server.RegisterLink(echoService, echoRequest)
+	cluster.Start()
+	require.ErrorContains(t, callLink(t.Context(), cluster.Peers[0].Pool.Link("reader", echoService), nil), "lacks the storage role")
+}
