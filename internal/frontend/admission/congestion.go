@@ -36,6 +36,15 @@ type windowedMinimum struct {
 	startedAt         time.Time
 }
 
+func (m *windowedMinimum) recordLatency(latency time.Duration, now time.Time) {
+	if now.Sub(m.startedAt) > minimumWindow {
+		*m = windowedMinimum{current: latency, previous: cmp.Or(m.current, latency), startedAt: now}
+	}
+	m.current = min(m.current, latency)
+}
+
+func (m *windowedMinimum) getLatency() time.Duration { return min(m.current, m.previous) }
+
 // RecordLatency records the time from a request's header to the receipt for a new entry.
 func (c *Congestion) RecordLatency(shard ct.ShardName, latency time.Duration) {
 	c.mutex.Lock()
@@ -45,13 +54,10 @@ func (c *Congestion) RecordLatency(shard ct.ShardName, latency time.Duration) {
 		c.minimums = map[ct.ShardName]windowedMinimum{}
 	}
 	minimum := c.minimums[shard]
-	if now.Sub(minimum.startedAt) > minimumWindow {
-		minimum = windowedMinimum{current: latency, previous: cmp.Or(minimum.current, latency), startedAt: now}
-	}
-	minimum.current = min(minimum.current, latency)
+	minimum.recordLatency(latency, now)
 	c.minimums[shard] = minimum
 
-	excess := max(0, latency-normalFactor*min(minimum.current, minimum.previous)-normalMargin)
+	excess := max(0, latency-normalFactor*minimum.getLatency()-normalMargin)
 	weight := min(1, float64(now.Sub(c.sampledAt))/float64(smoothingPeriod))
 	c.meanExcess += time.Duration(weight * float64(excess-c.meanExcess))
 	c.sampledAt = now

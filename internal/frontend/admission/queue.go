@@ -30,7 +30,7 @@ var (
 // among clients, then in order of arrival.
 type Queue struct {
 	mutex sync.Mutex
-	// freeSlots > 0 implies waiterCount == 0.
+	// freeSlots > 0 implies waiterCount == 0. It is negative while removed slots are in use.
 	freeSlots, waiterCount int
 	levels                 []priorityLevel
 }
@@ -162,13 +162,26 @@ func (q *Queue) Release() {
 	}
 }
 
+// addSlots is count calls of Release, or removes slots if count is negative.
+func (q *Queue) addSlots(count int) {
+	if count < 0 {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.freeSlots += count
+		return
+	}
+	for range count {
+		q.Release()
+	}
+}
+
 // reassignSlot returns the waiter that now owns a released slot, or nil.
 func (q *Queue) reassignSlot() *waiter {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for i := range q.levels {
 		level := &q.levels[i]
-		if front := level.rotation.Front(); front != nil {
+		if front := level.rotation.Front(); front != nil && q.freeSlots >= 0 {
 			level.rotation.MoveToBack(front)
 			next := front.Value.(*flow).getOldestWaiter()
 			q.removeWaiter(level, next)

@@ -107,6 +107,7 @@ type shardState struct {
 	Shard
 	lookups      batcher[ct.DedupKey, dedup.Result]
 	submissions  batcher[sequencer.Submission, forwardResult]
+	window       *admission.Window
 	progress     progress
 	reachability reachability
 }
@@ -138,6 +139,7 @@ func NewHandler(options Options) *Handler {
 		name := shard.Signer.Name
 		h.shards[name] = &shardState{
 			Shard:       shard,
+			window:      admission.NewWindow(maxCreditDelays[:]...),
 			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
 			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
 		}
@@ -184,6 +186,10 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	if err := h.traffic.AdmitRequest(client, timing.HeaderTime); err != nil {
+		return err
+	}
+	// The request cannot have a higher priority than this once it is parsed.
+	if err := shard.window.CheckBacklog(selectPriority(isPrecertificate, 0, false), client); err != nil {
 		return err
 	}
 	reservation := h.memory.NewReservation(client)

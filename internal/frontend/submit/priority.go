@@ -33,6 +33,13 @@ var (
 		priorityOld:            500 * time.Millisecond,
 		priorityDuplicate:      maxSigningDelay,
 	}
+	// maxCreditDelays leave an admitted request most of admission.HoldTimeout.
+	maxCreditDelays = [...]time.Duration{
+		priorityPrecertificate: 600 * time.Millisecond,
+		priorityCertificate:    300 * time.Millisecond,
+		priorityOld:            200 * time.Millisecond,
+		priorityDuplicate:      100 * time.Millisecond,
+	}
 	memoryLimitPercents = [...]int{
 		priorityPrecertificate: 100,
 		priorityCertificate:    70,

@@ -37,6 +37,8 @@ type submission struct {
 	reservation   *admission.Reservation
 	priority      admission.Priority
 	parsed        *chain.Submission
+	// credit is held from the verification until the entry is logged or refused.
+	credit admission.Credit
 
 	// miss is valid while isMiss, and forwarded once isVerified.
 	miss               dedup.Result
@@ -54,6 +56,7 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
+	s.shard.window.ReleaseCredit(s.credit, err == nil && !logged.isDuplicate)
 	if err != nil || logged.signature != nil {
 		return logged, err
 	}
@@ -120,6 +123,10 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		}
 	}
 	if !s.isVerified {
+		var err error
+		if s.credit, err = s.shard.window.AcquireCredit(ctx, s.priority, s.client); err != nil {
+			return receipt{}, err
+		}
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
 		}
