@@ -65,9 +65,9 @@ type Store struct {
 
 // Open opens the store in directory, without reading its files.
 func Open(fs vfs.FS, directory string, state State) (*Store, error) {
-	s := &Store{fs: fs, directory: directory, state: state, pendingEnd: state.Length, pendingDER: map[ct.Fingerprint][]byte{}}
+	s := &Store{fs: fs, directory: directory, pendingDER: map[ct.Fingerprint][]byte{}}
 	s.known, _ = simplelru.NewLRU[ct.Fingerprint, struct{}](cachedFingerprintCount, nil) // The size is positive.
-	s.index.salt = state.Salt
+	s.Reset(state)
 	var err error
 	if s.data.File, err = fs.OpenReadWrite(filepath.Join(directory, dataFileName), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
@@ -76,6 +76,11 @@ func Open(fs vfs.FS, directory string, state State) (*Store, error) {
 		return nil, errors.Join(err, s.data.Close())
 	}
 	return s, nil
+}
+
+// Reset replaces the argument of Open by a later state. It must precede every other use.
+func (s *Store) Reset(state State) {
+	s.state, s.pendingEnd, s.index.salt = state, state.Length, state.Salt
 }
 
 // Close releases the file descriptors.

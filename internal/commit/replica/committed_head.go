@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
@@ -9,16 +11,15 @@ import (
 // protocol.Report.CommittedHead. head must be that of a lock record.
 func (r *Replica) StoreCommittedHead(head protocol.Head) error {
 	r.writeMutex.Lock()
-	defer r.writeMutex.Unlock()
-	if _, err := r.writeRecord(&protocolpb.WALRecord{CommittedHead: head.Encoded}, nil, r.wal.Append); err != nil {
-		return r.checkWrite(err)
-	}
-	r.updateState(func(s *state) { s.committedHead = head })
-	return nil
+	next := &change{storedState: r.getQueuedState().storedState}
+	next.committedHead = head
+	err := r.queueChange(next, &protocolpb.WALRecord{CommittedHead: head.Encoded}, nil, nil)
+	r.writeMutex.Unlock()
+	return errors.Join(err, r.set.journal.SyncAndWait())
 }
 
 // encodeCommittedHead returns nil if the tail's own head is as late.
-func (s *state) encodeCommittedHead() []byte {
+func (s *storedState) encodeCommittedHead() []byte {
 	if s.committedHead.IsAfter(s.head) {
 		return s.committedHead.Encoded
 	}

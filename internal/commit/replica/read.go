@@ -133,14 +133,19 @@ func (t *tail) findPageEnd(start, limit ct.TreeSize, pageBytes int) ct.TreeSize 
 // readEntries reads [start, end) from the WAL and verifies the checksum. A
 // failure restarts the node, which then replaces the damaged part from its peers.
 func (r *Replica) readEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
-	entries, err := r.readExtents(t.listExtents(start, end)...)
-	if err == nil && t.getChecksum(start).Extend(entries) != t.getChecksum(end) {
-		err = fmt.Errorf("%w: checksum mismatch in entries [%d, %d)", wal.ErrCorrupt, start, end)
-	}
+	entries, err := r.readVerifiedEntries(t, start, end)
 	if err != nil {
 		return nil, r.reportDiskFault(err)
 	}
 	return entries, nil
+}
+
+func (r *Replica) readVerifiedEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
+	entries, err := r.readExtents(t.listExtents(start, end)...)
+	if err == nil && t.getChecksum(start).Extend(entries) != t.getChecksum(end) {
+		err = fmt.Errorf("%w: checksum mismatch in entries [%d, %d)", wal.ErrCorrupt, start, end)
+	}
+	return entries, err
 }
 
 // ReadTile returns an uncompressed published tile. Tiles from ct.SegmentLevel up

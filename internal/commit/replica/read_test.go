@@ -73,6 +73,7 @@ func (f *fixture) appendEntries(count int) {
 	f.head.TreeHead = ct.TreeHead{Size: f.frontier.Size(), Root: f.frontier.Root(), Timestamp: f.head.Timestamp + 1}
 	f.head.Checksum = f.head.Checksum.Extend(chunk.Entries)
 	checkError(f.T, f.replica.append(&protocolpb.Append{Chunk: chunk, Head: f.head.Authenticate(f.signer).Encoded}))
+	checkError(f.T, f.replica.set.journal.SyncAndWait())
 }
 
 func (f *fixture) expectTile(path string, expected []byte, expectedErr error) {

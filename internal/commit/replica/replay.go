@@ -26,10 +26,11 @@ func (r *Replica) joinPath(name string) string {
 	return filepath.Join(r.options.Directory, string(r.log.Name), name)
 }
 
-// openReplica replays the shard's WAL and starts a new file.
-func openReplica(options *Options, log *ct.Log, suspect bool) (r *Replica, err error) {
+// openReplica replays the shard's WAL. log has only a name if the shard is not configured.
+func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
+	options := &s.options
 	r = &Replica{
-		options: options, log: log, complaints: map[complaint]time.Time{},
+		set: s, options: options, log: log, complaints: map[complaint]time.Time{}, unsynced: relocationPlan{},
 		publication: make(chan struct{}), acceptance: make(chan struct{}),
 	}
 	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
@@ -37,14 +38,13 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (r *Replica, err e
 	if r.wal, err = wal.Open(options.FS, directory); err != nil {
 		return nil, err
 	}
-	defer r.wal.CloseRemovedFiles()
 	switch err = r.restoreState(suspect); {
 	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
 		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
 		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
 			return nil, err
 		}
-		return openReplica(options, log, true)
+		return s.openReplica(log, true)
 	case err != nil:
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), r.closeFiles())
 	}
@@ -53,22 +53,29 @@ func openReplica(options *Options, log *ct.Log, suspect bool) (r *Replica, err e
 
 func (r *Replica) restoreState(suspect bool) error {
 	var snapshot *protocolpb.Snapshot
-	var last wal.Position
-	damage, err := r.wal.Replay(func(stored wal.Record) error {
+	visitRecord := func(stored wal.Record, writeStart wal.Position) error {
 		record := &protocolpb.WALRecord{}
 		if err := proto.Unmarshal(stored.Metadata, record); err != nil {
 			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 		}
-		if last = stored.Position; r.issuers == nil {
+		if record.Snapshot != nil || r.issuers == nil {
 			snapshot = record.Snapshot
+			r.state.journalPosition = wal.Position{File: wal.FileNumber(snapshot.GetJournalFile()), Offset: snapshot.GetJournalOffset()}
 			if err := r.openIssuers(snapshot); err != nil {
 				return err
 			}
+		} else if stored.Position.File.IsJournal() {
+			r.state.journalPosition = stored.Position
 		}
+		r.unsynced[writeStart.File] = writeStart.Offset
 		return r.replayRecord(record, stored)
-	})
-	if err == nil && r.issuers == nil {
+	}
+	damage, err := r.wal.Replay(func(stored wal.Record) error { return visitRecord(stored, stored.Position) })
+	switch {
+	case err == nil && r.issuers == nil:
 		err = cmp.Or(damage, r.openIssuers(nil))
+	case err == nil && damage == nil && r.state.journalPosition.File.IsJournal():
+		damage, err = r.set.journal.Replay(r.log.Name, r.state.journalPosition, visitRecord)
 	}
 	if err = cmp.Or(err, r.checkIdentity(snapshot)); err != nil {
 		return err
@@ -76,25 +83,31 @@ func (r *Replica) restoreState(suspect bool) error {
 	if damage != nil {
 		r.options.Logger.Warn("discarding the WAL after a damaged record", "shard", r.log.Name, "error", damage)
 	}
-	if _, err := r.options.FS.Stat(r.joinPath(verificationFileName)); err == nil {
-		if err := cmp.Or(r.verifyFiles(context.Background()), r.options.FS.Remove(r.joinPath(verificationFileName))); err != nil {
-			return err
-		}
-	}
 	r.staged, r.state.suspect = nil, r.state.suspect || suspect || damage != nil
-	// After a failed fsync the last record is readable but not durable, so its entries are written again.
-	return r.writeSnapshot(r.state.tail, findFirstEntryFrom(r.state.tail, last))
+	if _, err := r.options.FS.Stat(r.joinPath(verificationFileName)); err != nil && damage == nil {
+		return nil
+	}
+	return cmp.Or(r.verifyFiles(context.Background()), r.options.FS.RemoveAll(r.joinPath(verificationFileName)))
 }
 
 func (r *Replica) openIssuers(snapshot *protocolpb.Snapshot) (err error) {
-	r.issuers, err = issuerstore.Open(r.options.FS, r.joinPath(""), issuerstore.State{
+	state := issuerstore.State{
 		Length: snapshot.GetIssuerLength(), Count: snapshot.GetIssuerCount(), Salt: cmp.Or(snapshot.GetIssuerSalt(), uint64(r.options.BootID)),
-	})
+	}
+	if r.issuers != nil {
+		r.issuers.Reset(state)
+		return nil
+	}
+	r.issuers, err = issuerstore.Open(r.options.FS, r.joinPath(""), state)
 	return err
 }
 
 // checkIdentity refuses another log's WAL. One without a head belongs to no log yet.
 func (r *Replica) checkIdentity(snapshot *protocolpb.Snapshot) error {
+	if r.log.Origin == "" {
+		copy(r.log.ID[:], snapshot.GetLogId())
+		r.log.Origin = snapshot.GetOrigin()
+	}
 	if !r.state.head.Exists() && !r.state.committedHead.Exists() || bytes.Equal(snapshot.GetLogId(), r.log.ID[:]) && snapshot.GetOrigin() == r.log.Origin {
 		return nil
 	}
@@ -123,6 +136,21 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 	if r.staged, err = r.beginChunk(record.Chunk.Base, ct.TreeSize(record.Chunk.Start)); err != nil {
 		return err
 	}
+	head, err := protocol.ParseHead(record.Head)
+	if err = cmp.Or(r.replayChunk(record, stored), err); err == nil && head.Exists() {
+		err = r.checkHead(r.staged.tail, head)
+		r.state.head, r.state.tail, r.state.suspect = head, r.staged.tail, false
+	}
+	r.state.suspect = r.state.suspect || record.Snapshot.GetSuspect()
+	return err
+}
+
+// replayChunk extends r.staged by the record's entries.
+func (r *Replica) replayChunk(record *protocolpb.WALRecord, stored wal.Record) (err error) {
+	if record.Snapshot.GetHasRows() {
+		r.staged.tail, err = r.staged.extendFromSnapshot(record, stored)
+		return err
+	}
 	for _, extent := range slices.Concat(record.Snapshot.GetExtents(), record.Extents) {
 		entries, err := r.readExtents(extent)
 		if err == nil {
@@ -132,13 +160,7 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 			return err
 		}
 	}
-	head, err := protocol.ParseHead(record.Head)
-	if err = cmp.Or(r.replayEntries(stored.Payload, stored.Position), err); err == nil && head.Exists() {
-		err = r.checkHead(r.staged.tail, head)
-		r.state.head, r.state.tail, r.state.suspect = head, r.staged.tail, false
-	}
-	r.state.suspect = r.state.suspect || record.Snapshot.GetSuspect()
-	return err
+	return r.replayEntries(stored.Payload, stored.Position)
 }
 
 func (r *Replica) replayEntries(entries []byte, position wal.Position) error {

@@ -1,8 +1,11 @@
 // Package replica is a write set member: it fences old epochs, verifies and stores
 // a shard's unsealed tail, and serves the part of it that is published.
 //
-// Every operation is a synchronous call without timers or goroutines, so the
-// simulation runs this code unchanged.
+// Requests become durable in a journal that all shards share. Snapshots in each shard's
+// own files index the entries there, and take over those that outlive their neighbors.
+//
+// Nothing here has a timer, and Handle starts no goroutine, so the simulation runs
+// this code unchanged.
 package replica
 
 import (
@@ -27,19 +30,28 @@ var (
 
 // Replica is one node's copy of one shard's tail.
 type Replica struct {
+	set     *Set
 	options *Options
 	log     *ct.Log
 	issuers *issuerstore.Store
 
-	// writeMutex serializes WAL writes and guards staged and failure.
+	// Set.snapshotMutex guards these fields and the writes to wal.
+	wal *wal.Log
+	// The newest file has snapshots of a tail from snapshotBase, and is full at rotationOffset.
+	snapshotBase   ct.TreeSize
+	rotationOffset int64
+	// referencedFiles are those that a replay from the last snapshot needs.
+	referencedFiles fileUsage
+	// unsynced covers the last records that were replayed. After a failed fsync they are
+	// readable but not durable, so the first snapshot writes their entries again.
+	unsynced relocationPlan
+
+	// writeMutex orders the journal records, and guards staged and issuerCursor.
 	writeMutex sync.Mutex
-	wal        *wal.Log
 	// staged is nil unless a copy is in progress.
 	staged *staging
 	// issuerCursor says which issuers of another member have been copied.
 	issuerCursor *protocolpb.IssuerCursor
-	// failure is the first write error. No write follows it.
-	failure error
 
 	// filesMutex keeps WAL files from being removed while they are read.
 	filesMutex sync.RWMutex
@@ -47,6 +59,10 @@ type Replica struct {
 	// stateMutex guards state, and is never held during I/O.
 	stateMutex sync.Mutex
 	state      state
+	// pending follows state, in journal order. Appending to it also needs writeMutex.
+	pending []*change
+	// unchangedSize is the size below which state.tail equals that of the last snapshot.
+	unchangedSize ct.TreeSize
 	// complaints holds when each standby last failed to reach the sequencer.
 	complaints map[complaint]time.Time
 	// publication is closed and replaced when state.published grows.
@@ -55,14 +71,20 @@ type Replica struct {
 	acceptance chan struct{}
 }
 
-type state struct {
-	// These fields are durable, and change only under writeMutex. tail matches head.
+// storedState is what survives a restart. tail matches head.
+type storedState struct {
 	promised protocol.Epoch
 	head     protocol.Head
 	tail     *tail
 	suspect  bool
 	// committedHead is the argument of StoreCommittedHead.
 	committedHead protocol.Head
+	// journalPosition is that of the last record applied.
+	journalPosition wal.Position
+}
+
+type state struct {
+	storedState
 
 	// The remaining fields start from zero in every boot, because any restart may
 	// have been a rollback.
@@ -110,26 +132,27 @@ func (s *state) getCommittedSize() ct.TreeSize {
 	return max(s.head.CommittedSize, s.published, s.tail.base.Size())
 }
 
-// fence durably promises to refuse epochs below the request's. It returns where
+// fence queues a promise to refuse epochs below the request's. It returns where
 // an earlier epoch's copy can resume.
 func (r *Replica) fence(request *protocolpb.Fence) (*protocolpb.CopyProgress, error) {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	epoch, promised := protocol.ParseEpoch(request.Epoch), r.getState().promised
-	if !promised.Admits(epoch) {
+	if err := r.set.journal.CheckCapacity(); err != nil {
+		return nil, err
+	}
+	epoch, next := protocol.ParseEpoch(request.Epoch), &change{storedState: r.getQueuedState().storedState}
+	if !next.promised.Admits(epoch) {
 		return nil, errEpoch
 	}
-	if epoch != promised {
-		if _, err := r.writeRecord(&protocolpb.WALRecord{Promised: request.Epoch}, nil, r.wal.Append); err != nil {
-			return nil, r.checkWrite(err)
+	if epoch != next.promised {
+		next.promised, r.staged = epoch, r.staged.keepCommitted()
+		if err := r.queueChange(next, &protocolpb.WALRecord{Promised: request.Epoch}, nil, nil); err != nil {
+			return nil, err
 		}
-		r.staged = r.staged.keepCommitted()
 	}
-	r.updateState(func(s *state) {
-		s.promised, s.lastHeartbeat = epoch, r.options.MonotonicClock()
-		s.bindings = s.bindings.Merge(protocol.ParseBindings(request.Bindings))
-		if s.bindings.Supersedes(protocol.Binding{Member: r.options.Name, BootID: r.options.BootID, Counter: s.head.Epoch.Counter}) {
-			s.recovered = false
+	r.set.journal.AddCallback(func(err error) {
+		if err == nil {
+			r.mergeBindings(protocol.ParseBindings(request.Bindings))
 		}
 	})
 	progress := &protocolpb.CopyProgress{IssuerCursor: r.issuerCursor}
@@ -139,13 +162,23 @@ func (r *Replica) fence(request *protocolpb.Fence) (*protocolpb.CopyProgress, er
 	return progress, nil
 }
 
-// append stages a chunk and, if the request has a head, accepts the staged tail.
-// A sequencer addresses only boot IDs that it knew before it created its epoch,
-// so accepting any head recovers the member.
+func (r *Replica) mergeBindings(bindings protocol.Bindings) {
+	r.updateState(func(s *state) {
+		s.bindings, s.lastHeartbeat = s.bindings.Merge(bindings), r.options.MonotonicClock()
+		if s.bindings.Supersedes(protocol.Binding{Member: r.options.Name, BootID: r.options.BootID, Counter: s.head.Epoch.Counter}) {
+			s.recovered = false
+		}
+	})
+}
+
+// append stages a chunk and, if the request has a head, queues the acceptance of the staged tail.
 func (r *Replica) append(request *protocolpb.Append) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	current := r.getState()
+	if err := r.set.journal.CheckCapacity(); err != nil {
+		return err
+	}
+	current := r.getQueuedState()
 	if protocol.ParseEpoch(request.Epoch) != current.promised {
 		return errEpoch
 	}
@@ -156,28 +189,15 @@ func (r *Replica) append(request *protocolpb.Append) error {
 	if head.Exists() && head.Epoch == current.head.Epoch && !head.IsAfter(current.head) {
 		return nil // A retransmission: the accepted tail already extends head.
 	}
-	if err := r.checkWrite(r.storeChunk(request.Chunk, head)); err != nil {
-		return err
+	if err = r.storeChunk(request.Chunk, head, &change{storedState: current.storedState}); err != nil && !errors.Is(err, errMismatch) {
+		return r.reportDiskFault(err)
 	}
-	if head.Exists() {
-		r.updateState(func(s *state) {
-			if !s.recovered || head.Timestamp < s.recoveryTimestamp {
-				s.recovered, s.recoveryTimestamp = true, head.Timestamp
-			}
-			close(r.acceptance)
-			r.acceptance = make(chan struct{})
-		})
-	}
-	if r.wal.End().Offset < r.options.MaxFileBytes {
-		return nil
-	}
-	defer r.wal.CloseRemovedFiles()
-	return r.checkWrite(r.rotateFile(r.getState().tail))
+	return err
 }
 
-// storeChunk verifies chunk and head, which may not exist, makes them durable, and
-// only then changes the state. The caller holds writeMutex.
-func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head) error {
+// storeChunk verifies chunk and head, which may not exist, and queues them with their
+// effect on queued. The caller holds writeMutex.
+func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head, queued *change) error {
 	start := ct.TreeSize(chunk.GetStart())
 	next, err := r.beginChunk(chunk.GetBase(), start)
 	if err != nil {
@@ -188,28 +208,25 @@ func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head) error 
 	if err == nil {
 		err = r.extendStaging(next, chunk.GetEntries(), added)
 	}
+	if err != nil {
+		return err
+	}
 	// Replay skips the entries of a record without a head: the one with the head refers to them.
 	record := &protocolpb.WALRecord{Issuers: added.encode(), Head: head.Encoded}
-	if err == nil && head.Exists() {
-		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, next.listExtents(next.start, start)
-		err = r.checkHead(next.tail, head)
-	}
-	if err != nil {
-		return err
-	}
-	position, err := r.writeRecord(record, chunk.GetEntries(), r.wal.Append)
-	if err != nil {
-		return err
-	}
-	next.setPositions(start, position)
-	r.issuers.Add(added.issuers)
-	r.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), r.issuerCursor)
 	if head.Exists() {
-		r.updateState(func(s *state) { s.head, s.tail, s.suspect = head, next.tail, false })
+		if err := r.checkHead(next.tail, head); err != nil {
+			return err
+		}
+		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, next.listExtents(next.start, start)
+		if queued.head, queued.tail, queued.suspect, queued.acceptsHead = head, next.tail, false, true; next.newBase == nil {
+			queued.start = next.start
+		}
 	} else {
 		r.staged, next.committedSize = next, max(next.committedSize, ct.TreeSize(chunk.GetCommittedSize()))
 	}
-	return nil
+	r.issuers.Add(added.issuers)
+	r.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), r.issuerCursor)
+	return r.queueChange(queued, record, chunk.GetEntries(), func(position wal.Position) { next.setPositions(start, position) })
 }
 
 // publish retains checkpoint if it is the newest. The member need not hold its

@@ -39,7 +39,7 @@ func (s *staging) keepCommitted() *staging {
 
 // beginChunk returns the tail that a chunk with base and start extends.
 func (r *Replica) beginChunk(base *protocolpb.Base, start ct.TreeSize) (*staging, error) {
-	accepted := r.getState().tail
+	accepted := r.getQueuedState().tail
 	switch {
 	case base != nil:
 		if created, err := newTail(r.options.TileHeight, base); err == nil && created.end.Size() == start {
@@ -79,9 +79,9 @@ func (r *Replica) checkHead(next *tail, head protocol.Head) error {
 	if !next.matches(head) {
 		return fmt.Errorf("%w: entries up to %d do not give the root and checksum of the head of size %d", errMismatch, next.end.Size(), head.Size)
 	}
-	current := r.getState()
+	current := r.getQueuedState()
 	committed := current.getCommittedSize()
-	if head.Size < committed || next.contains(committed) && next.getChecksum(committed) != current.tail.getChecksum(committed) {
+	if head.Size < committed || next.contains(committed) && current.tail.contains(committed) && next.getChecksum(committed) != current.tail.getChecksum(committed) {
 		return fmt.Errorf("%w: head of size %d would rewrite the %d committed entries", errMismatch, head.Size, committed)
 	}
 	return nil

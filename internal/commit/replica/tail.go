@@ -24,6 +24,7 @@ type entry struct {
 // tail indexes the entries from a segment boundary to the end of a log. It is a
 // value: methods return a new tail and never change elements that an existing
 // one can see, so readers need no lock. Only one extension of a tail may be live.
+// Positions are the exception: they change under Replica.filesMutex and writeMutex.
 type tail struct {
 	tileHeight int
 
@@ -112,7 +113,7 @@ func (t *tail) trim(size ct.TreeSize) *tail {
 // extend appends serialized entries, computing every hash from their bytes. The
 // caller must then setPositions, before it shares the result.
 func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tail, error) {
-	next, tileWidth := *t, 1<<t.tileHeight
+	next := *t
 	checksum := t.getChecksum(t.end.Size())
 	for len(encoded) > 0 {
 		leaf, rest, err := ct.CutLeaf(encoded)
@@ -128,18 +129,32 @@ func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tai
 			}
 		}
 		encoded, checksum = rest, checksum.Extend(leaf.Bytes())
-		record, hash := ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()}, leaf.Hash()
-		next.entries.append(entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum})
-		next.leafHashes.append(hash)
-		next.end.Append(0, hash)
-		if next.leafHashes.length%tileWidth == 0 {
-			next.tileRoots = append(next.tileRoots, tree.ComputeRoot(next.leafHashes.slicePage(len(next.tileRoots), tileWidth)))
-			if len(next.tileRoots)%tileWidth == 0 {
-				next.segmentRoots = append(next.segmentRoots, tree.ComputeRoot(next.tileRoots[len(next.tileRoots)-tileWidth:]))
-			}
-		}
+		record := ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()}
+		next.appendEntry(entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum}, leaf.Hash())
 	}
 	return &next, nil
+}
+
+// appendEntry modifies a tail that is not yet shared.
+func (t *tail) appendEntry(added entry, hash ct.Hash) {
+	tileWidth := 1 << t.tileHeight
+	t.entries.append(added)
+	t.leafHashes.append(hash)
+	t.end.Append(0, hash)
+	if t.leafHashes.length%tileWidth == 0 {
+		t.tileRoots = append(t.tileRoots, tree.ComputeRoot(t.leafHashes.slicePage(len(t.tileRoots), tileWidth)))
+		if len(t.tileRoots)%tileWidth == 0 {
+			t.segmentRoots = append(t.segmentRoots, tree.ComputeRoot(t.tileRoots[len(t.tileRoots)-tileWidth:]))
+		}
+	}
+}
+
+// findEntry returns the entry at index, or nil.
+func (t *tail) findEntry(index ct.TreeSize) *entry {
+	if index < t.base.Size() || index >= t.end.Size() {
+		return nil
+	}
+	return t.entries.get(t.countEntries(index))
 }
 
 // setPositions records that the entries from start on are stored consecutively

@@ -1,29 +1,47 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // verificationFileName is an empty file that makes the next Open read all of a shard's files.
 const verificationFileName = "verify"
 
-// Run reads and verifies the stored bytes that Open has skipped, and then waits
-// for the end of ctx.
+// Run reads and verifies the stored bytes that Open has skipped, and compacts the WAL
+// until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	for _, r := range s.replicas {
-		if err := r.verifyFiles(ctx); err != nil && ctx.Err() == nil {
-			return r.reportDiskFault(err)
+	var verification sync.WaitGroup
+	defer verification.Wait()
+	verification.Go(func() { s.verifyReplicas(ctx) })
+	for {
+		select {
+		case <-s.compactionRequests:
+			s.compactJournal()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *Set) verifyReplicas(ctx context.Context) {
+	for _, r := range s.ordered {
+		if err := r.verifyFiles(ctx); err != nil {
+			if ctx.Err() == nil {
+				_ = r.reportDiskFault(err)
+			}
+			return
 		}
 	}
 	s.isVerified.Store(true)
-	<-ctx.Done()
-	return nil
 }
 
 // Waiting lists what keeps the node from being ready. Until then its disk counts as stale.
@@ -34,7 +52,26 @@ func (s *Set) Waiting() []string {
 	return []string{"the verification of the write-ahead log"}
 }
 
-func (r *Replica) verifyFiles(ctx context.Context) error { return r.issuers.Verify(ctx.Err) }
+func (r *Replica) verifyFiles(ctx context.Context) error {
+	verifyPage := func(start, limit ct.TreeSize) (ct.TreeSize, error) {
+		r.filesMutex.RLock()
+		defer r.filesMutex.RUnlock()
+		t := r.getState().tail
+		if start = max(start, t.base.Size()); start >= t.end.Size() {
+			return limit, nil
+		}
+		end := t.findPageEnd(start, t.end.Size(), r.options.MaxChunkBytes)
+		_, err := r.readVerifiedEntries(t, start, end)
+		return end, cmp.Or(err, ctx.Err())
+	}
+	for start, limit := ct.TreeSize(0), r.getState().tail.end.Size(); start < limit; {
+		var err error
+		if start, err = verifyPage(start, limit); err != nil {
+			return err
+		}
+	}
+	return r.issuers.Verify(ctx.Err)
+}
 
 // reportDiskFault restarts the node, which then replaces what is damaged from its peers.
 func (r *Replica) reportDiskFault(err error) error {

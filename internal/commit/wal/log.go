@@ -1,9 +1,10 @@
-// Package wal stores checksummed records in numbered files. Only the newest file
-// is replayed: its first record is a snapshot, which may refer to payloads in
-// older files by position.
+// Package wal stores checksummed records in numbered files. A record may refer to
+// payloads in older files by position. A node has one Journal for the requests of
+// all shards, and a Log of snapshots for each shard.
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,14 @@ type Position struct {
 	Offset int64
 }
 
+// Advance returns the position length bytes later.
+func (p Position) Advance(length int) Position { return Position{p.File, p.Offset + int64(length)} }
+
+// Compare orders two positions in one log.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.File, other.File), cmp.Compare(p.Offset, other.Offset))
+}
+
 // Log is the WAL in one directory. ReadAt may run concurrently with any method;
 // the caller serializes the others. After a write error the Log must not be
 // written again, because the page cache may then differ from the disk.
@@ -44,11 +53,9 @@ type Log struct {
 	// end is the position after the last record. writer is nil until StartFile.
 	end    Position
 	writer vfs.File
-	buffer []byte
 
 	readersMutex sync.RWMutex
 	readers      map[FileNumber]vfs.File
-	removed      []vfs.File
 }
 
 // Open opens the log in directory, which it creates if necessary.
@@ -96,16 +103,23 @@ func (l *Log) openReader(number FileNumber) error {
 // call. damage wraps ErrCorrupt if records were skipped that may have been durable.
 // The last record may be readable without being durable.
 func (l *Log) Replay(visit func(Record) error) (damage, err error) {
-	file := l.readers[l.end.File]
-	if file == nil {
+	if len(l.readers) == 0 {
 		return nil, nil
+	}
+	return l.replayFile(l.end.File, visit)
+}
+
+func (l *Log) replayFile(number FileNumber, visit func(Record) error) (damage, err error) {
+	file := l.readers[number]
+	if file == nil {
+		return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.formatPath(number)), nil
 	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	if damage, err = scanFile(l.end.File, io.NewSectionReader(file, 0, info.Size()), visit); damage != nil {
-		damage = fmt.Errorf("%s: %w", l.formatPath(l.end.File), damage)
+	if damage, err = scanFile(number, io.NewSectionReader(file, 0, info.Size()), visit); damage != nil {
+		damage = fmt.Errorf("%s: %w", l.formatPath(number), damage)
 	}
 	return damage, err
 }
@@ -137,18 +151,19 @@ func (l *Log) StartFile(snapshot Record) (Position, error) {
 }
 
 // Append durably adds record, and returns the position of its payload.
-func (l *Log) Append(record Record) (Position, error) { return l.writeRecord(l.buffer[:0], record) }
+func (l *Log) Append(record Record) (Position, error) { return l.writeRecord(nil, record) }
 
 func (l *Log) writeRecord(prefix []byte, record Record) (Position, error) {
-	buffer := appendRecord(prefix, record)
-	if cap(buffer) <= maxRetainedBufferBytes {
-		l.buffer = buffer
+	err := l.writeBytes(appendRecord(prefix, record))
+	return l.end.Advance(-len(record.Payload)), err
+}
+
+func (l *Log) writeBytes(content []byte) error {
+	if _, err := l.writer.Write(content); err != nil {
+		return err
 	}
-	if _, err := l.writer.Write(buffer); err != nil {
-		return Position{}, err
-	}
-	l.end.Offset += int64(len(buffer))
-	return Position{File: l.end.File, Offset: l.end.Offset - int64(len(record.Payload))}, l.writer.SyncData()
+	l.end = l.end.Advance(len(content))
+	return l.writer.SyncData()
 }
 
 // ReadAt fills buffer from position. The caller verifies the content.
@@ -169,30 +184,22 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 	return err
 }
 
-// RemoveFiles deletes every file but the newest for which isReferenced is false.
-// They keep their space until CloseRemovedFiles.
+// RemoveFiles deletes every file for which isReferenced is false, which takes
+// milliseconds for each. It may run concurrently with a write.
 func (l *Log) RemoveFiles(isReferenced func(FileNumber) bool) (err error) {
+	removed := map[FileNumber]vfs.File{}
 	l.readersMutex.Lock()
-	defer l.readersMutex.Unlock()
 	for number, file := range l.readers {
-		if number != l.end.File && !isReferenced(number) {
+		if !isReferenced(number) {
+			removed[number] = file
 			delete(l.readers, number)
-			l.removed, err = append(l.removed, file), errors.Join(err, l.fs.Remove(l.formatPath(number)))
 		}
 	}
-	return err
-}
-
-// CloseRemovedFiles frees the space of deleted files, which takes about 20 ms for
-// each. It may run concurrently with any method.
-func (l *Log) CloseRemovedFiles() {
-	l.readersMutex.Lock()
-	files := l.removed
-	l.removed = nil
 	l.readersMutex.Unlock()
-	for _, file := range files {
-		_ = file.Close() // It is read-only and deleted.
+	for number, file := range removed {
+		err = errors.Join(err, file.Close(), l.fs.Remove(l.formatPath(number)))
 	}
+	return err
 }
 
 // Close releases the file descriptors.

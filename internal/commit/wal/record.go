@@ -33,14 +33,20 @@ type Record struct {
 	Position Position
 }
 
-func appendRecord(buffer []byte, record Record) []byte {
-	start := len(buffer)
-	buffer = binary.BigEndian.AppendUint32(buffer, 0)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(record.Metadata)))
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(record.Payload)))
-	buffer = append(append(buffer, record.Metadata...), record.Payload...)
-	binary.BigEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+4:], castagnoli))
+// CanAppend reports whether the record is short enough for Log.Append.
+func (r Record) CanAppend() bool { return frameLength+len(r.Metadata)+len(r.Payload) <= maxAppendBytes }
+
+func appendRecord(prefix []byte, record Record) []byte {
+	buffer := slices.Concat(prefix, make([]byte, frameLength), record.Metadata, record.Payload)
+	completeFrame(buffer[len(prefix):], len(record.Metadata))
 	return buffer
+}
+
+// completeFrame fills in the first frameLength bytes of an encoded record.
+func completeFrame(encoded []byte, metadataLength int) {
+	binary.BigEndian.PutUint32(encoded[4:], uint32(metadataLength))
+	binary.BigEndian.PutUint32(encoded[8:], uint32(len(encoded)-frameLength-metadataLength))
+	binary.BigEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoli))
 }
 
 func encodeFileHeader() []byte {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -73,7 +74,7 @@ func (h *host) restoreDisk(snapshot *vfs.MemFS) {
 
 // flipBit damages one WAL file, also while the host is running.
 func (h *host) flipBit() {
-	directory := path.Join(walDirectory, string(shardName))
+	directory := path.Join(walDirectory, drawElement(h.world, []string{string(shardName), replica.JournalDirectory}))
 	names, err := h.disk.List(directory)
 	if err != nil || len(names) == 0 {
 		return // The disk is empty.

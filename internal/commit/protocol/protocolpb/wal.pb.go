@@ -24,7 +24,8 @@ const (
 )
 
 // WALRecord is the metadata of one WAL record; the chunk's entries follow it.
-// A record with a snapshot starts each file and replaces all earlier state.
+// Requests are recorded in the journal, and snapshots in each shard's own files.
+// In format 1, those files hold both.
 type WALRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Promised *Epoch                 `protobuf:"bytes,1,opt,name=promised,proto3" json:"promised,omitempty"`
@@ -197,9 +198,16 @@ type Snapshot struct {
 	// Only in format 1, instead of WALRecord.extents.
 	Extents []*Extent `protobuf:"bytes,4,rep,name=extents,proto3" json:"extents,omitempty"`
 	// An issuerstore.State.
-	IssuerLength  int64  `protobuf:"varint,5,opt,name=issuer_length,json=issuerLength,proto3" json:"issuer_length,omitempty"`
-	IssuerCount   int64  `protobuf:"varint,6,opt,name=issuer_count,json=issuerCount,proto3" json:"issuer_count,omitempty"`
-	IssuerSalt    uint64 `protobuf:"fixed64,7,opt,name=issuer_salt,json=issuerSalt,proto3" json:"issuer_salt,omitempty"`
+	IssuerLength int64  `protobuf:"varint,5,opt,name=issuer_length,json=issuerLength,proto3" json:"issuer_length,omitempty"`
+	IssuerCount  int64  `protobuf:"varint,6,opt,name=issuer_count,json=issuerCount,proto3" json:"issuer_count,omitempty"`
+	IssuerSalt   uint64 `protobuf:"fixed64,7,opt,name=issuer_salt,json=issuerSalt,proto3" json:"issuer_salt,omitempty"`
+	// The journal's records after this position follow the snapshot. Without a file, none does.
+	JournalFile   uint64 `protobuf:"varint,8,opt,name=journal_file,json=journalFile,proto3" json:"journal_file,omitempty"`
+	JournalOffset int64  `protobuf:"varint,9,opt,name=journal_offset,json=journalOffset,proto3" json:"journal_offset,omitempty"`
+	// Instead of the chunk's entries, the payload has a row for each entry in the
+	// record's extents, and then the relocated entries. Not in format 1.
+	HasRows       bool          `protobuf:"varint,10,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
+	Relocations   []*Relocation `protobuf:"bytes,11,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +291,87 @@ func (x *Snapshot) GetIssuerSalt() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetJournalFile() uint64 {
+	if x != nil {
+		return x.JournalFile
+	}
+	return 0
+}
+
+func (x *Snapshot) GetJournalOffset() int64 {
+	if x != nil {
+		return x.JournalOffset
+	}
+	return 0
+}
+
+func (x *Snapshot) GetHasRows() bool {
+	if x != nil {
+		return x.HasRows
+	}
+	return false
+}
+
+func (x *Snapshot) GetRelocations() []*Relocation {
+	if x != nil {
+		return x.Relocations
+	}
+	return nil
+}
+
+// Relocation is a range of entries that a snapshot has copied from other files.
+type Relocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relocation) Reset() {
+	*x = Relocation{}
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relocation) ProtoMessage() {}
+
+func (x *Relocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
+func (*Relocation) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Relocation) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Relocation) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_internal_commit_protocol_protocolpb_wal_proto protoreflect.FileDescriptor
 
 const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
@@ -300,7 +389,7 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\x06Extent\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\xf3\x01\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\x9b\x03\n" +
 	"\bSnapshot\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x18\n" +
@@ -309,7 +398,16 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\rissuer_length\x18\x05 \x01(\x03R\fissuerLength\x12!\n" +
 	"\fissuer_count\x18\x06 \x01(\x03R\vissuerCount\x12\x1f\n" +
 	"\vissuer_salt\x18\a \x01(\x06R\n" +
-	"issuerSaltBBZ@navarretrust.example/tilelog/internal/commit/protocol/protocolpbb\x06proto3"
+	"issuerSalt\x12!\n" +
+	"\fjournal_file\x18\b \x01(\x04R\vjournalFile\x12%\n" +
+	"\x0ejournal_offset\x18\t \x01(\x03R\rjournalOffset\x12\x19\n" +
+	"\bhas_rows\x18\n" +
+	" \x01(\bR\ahasRows\x12A\n" +
+	"\vrelocations\x18\v \x03(\v2\x1f.tilelog.protocol.v1.RelocationR\vrelocations\"4\n" +
+	"\n" +
+	"Relocation\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03endBBZ@navarretrust.example/tilelog/internal/commit/protocol/protocolpbb\x06proto3"
 
 var (
 	file_internal_commit_protocol_protocolpb_wal_proto_rawDescOnce sync.Once
@@ -323,25 +421,27 @@ func file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP() []byte {
 	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescData
 }
 
-var file_internal_commit_protocol_protocolpb_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_commit_protocol_protocolpb_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_commit_protocol_protocolpb_wal_proto_goTypes = []any{
-	(*WALRecord)(nil), // 0: tilelog.protocol.v1.WALRecord
-	(*Extent)(nil),    // 1: tilelog.protocol.v1.Extent
-	(*Snapshot)(nil),  // 2: tilelog.protocol.v1.Snapshot
-	(*Epoch)(nil),     // 3: tilelog.protocol.v1.Epoch
-	(*Chunk)(nil),     // 4: tilelog.protocol.v1.Chunk
+	(*WALRecord)(nil),  // 0: tilelog.protocol.v1.WALRecord
+	(*Extent)(nil),     // 1: tilelog.protocol.v1.Extent
+	(*Snapshot)(nil),   // 2: tilelog.protocol.v1.Snapshot
+	(*Relocation)(nil), // 3: tilelog.protocol.v1.Relocation
+	(*Epoch)(nil),      // 4: tilelog.protocol.v1.Epoch
+	(*Chunk)(nil),      // 5: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_protocol_protocolpb_wal_proto_depIdxs = []int32{
-	3, // 0: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
-	4, // 1: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
+	4, // 0: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
+	5, // 1: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
 	2, // 2: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
 	1, // 3: tilelog.protocol.v1.WALRecord.extents:type_name -> tilelog.protocol.v1.Extent
 	1, // 4: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Extent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 5: tilelog.protocol.v1.Snapshot.relocations:type_name -> tilelog.protocol.v1.Relocation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_wal_proto_init() }
@@ -356,7 +456,7 @@ func file_internal_commit_protocol_protocolpb_wal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_wal_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_wal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

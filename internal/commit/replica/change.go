@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// change is the state after a journal record that is not yet durable. Later requests
+// build on it, but nothing reveals it.
+type change struct {
+	storedState
+	// acceptsHead means that the record replaces the entries from start on.
+	acceptsHead bool
+	start       ct.TreeSize
+}
+
+// getQueuedState returns the state after all pending changes. The caller holds writeMutex.
+func (r *Replica) getQueuedState() state {
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	queued := r.state
+	if len(r.pending) > 0 {
+		queued.storedState = r.pending[len(r.pending)-1].storedState
+	}
+	return queued
+}
+
+// queueChange adds record and entries to the journal, and applies next once they are
+// durable. locate, if not nil, receives the position of entries. The caller holds writeMutex.
+func (r *Replica) queueChange(next *change, record *protocolpb.WALRecord, entries []byte, locate func(wal.Position)) (err error) {
+	metadata, err := proto.Marshal(record)
+	if err != nil {
+		return err
+	}
+	r.stateMutex.Lock()
+	r.pending = append(r.pending, next)
+	r.stateMutex.Unlock()
+	r.set.journal.Add(r.log.Name, wal.Record{Metadata: metadata, Payload: entries}, func(position wal.Position) {
+		if next.journalPosition = position; locate != nil {
+			locate(position)
+		}
+	}, r.applyFirstChange)
+	return nil
+}
+
+func (r *Replica) applyFirstChange(writeErr error) {
+	if writeErr != nil {
+		return
+	}
+	r.updateState(func(s *state) {
+		applied := r.pending[0]
+		r.pending[0] = nil
+		if s.storedState, r.pending = applied.storedState, r.pending[1:]; !applied.acceptsHead {
+			return
+		}
+		r.unchangedSize = min(r.unchangedSize, applied.start)
+		// A sequencer addresses only boot IDs that it knew before it created its epoch,
+		// so accepting any head recovers the member.
+		if !s.recovered || s.head.Timestamp < s.recoveryTimestamp {
+			s.recovered, s.recoveryTimestamp = true, s.head.Timestamp
+		}
+		close(r.acceptance)
+		r.acceptance = make(chan struct{})
+	})
+}
