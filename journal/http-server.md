@@ -50,3 +50,16 @@ section, so the final gain on receipts may be smaller. In one P-256 profile each
 
 Two differences remain. A connection that has sent a request holds a 16 KiB buffer instead of 8 KiB, and one that never sends
 a byte is closed without a 408.
+
+## Measured again on five nodes
+
+The reference workload (8 shards, 3,000/s, 40 tailing monitors), before the commit path was rebuilt. Two alternating rounds at a load average of 56
+to 131, so the totals are noisy.
+
+| | `net/http` | fasthttp |
+|---|---|---|
+| Cores of all nodes | 4.83, 4.45 | 4.50, 4.16 |
+| Wakeups per second | 24,360, 21,910 | 22,643, 19,659 |
+| Cores in the HTTP library's own goroutines, outside the router | 0.34, 0.28 | 0.30, 0.25 |
+
+fasthttp stays. The totals agree with the earlier 6%, although the profile attributes only 0.04 cores to the library itself.

@@ -76,3 +76,23 @@ rejected because disks are untrusted.
 
 System calls are now 60% (`sendfile` 26, writes 15, reading the tile 14, reading the request 5), and the checksum is 6%.
 [Performance under load](../docs/performance-under-load.md) has the current comparison with Skylight.
+
+## Compressing a tile once per cluster
+
+On five nodes at 3,000/s with 40 tailing monitors, each member compresses the full tiles that its own readers ask for. Two alternating rounds
+on a busy machine; gzip includes partial tiles.
+
+| Variant | Cores in gzip | Kept |
+|---|---|---|
+| Each member compresses for itself | 0.22, 0.18 | yes |
+| One member, chosen by the tile's index, compresses, and the others fetch the result | 0.10, 0.12 | no |
+| Sealing reuses the compressed tiles | Not built: 8 shards would keep about 200 MB in memory to save one compression of each tile | no |
+
+The saving of 0.09 cores is 2% of the total, before the cost of the transfers, and the totals were too noisy to show a net gain. It would add
+a round trip between sites to a monitor's read, and traffic to the links that commits use.
+
+## Monitors beside a flood of duplicates
+
+`stress mixed`, with three nodes and the client on 8 cores that other programs also used. The precertificate p99 was 1,813 and 975 ms on 7b3c1ef,
+and 1,777 and 1,056 ms with [paged reads](read-memory.md), in alternating runs. The client's own send lag was 170 to 1,000 ms. Producing read responses
+took about 3% of the sequencer's CPU, and the submission handler 45%, so slowing monitors further cannot reach the goal of 250 ms.
