@@ -40,6 +40,7 @@ linters:
             - pkg: navarretrust.example/tilelog/internal/testkit
             - pkg: navarretrust.example/tilelog/internal/client/staticlog/synthetic
             - pkg: testing
+            - pkg: github.com/cockroachdb/pebble
         checker-shares-no-log-code:
           list-mode: lax
           files: ["**/internal/testkit/{history,load,testca}/**", "!$test"]

@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/dirlock"
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
@@ -92,7 +92,7 @@ func probeDisk(fs vfs.FS, directory string) error {
 		return fmt.Errorf("%w: %s has %d MiB free, expected at least %d MiB", syscall.ENOSPC, directory, usage.AvailBytes>>20, minFreeBytes>>20)
 	}
 	path := filepath.Join(directory, "disk-probe")
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.Create(path)
 	if err != nil {
 		return err
 	}

@@ -11,9 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"navarretrust.example/tilelog/internal/base/descriptors"
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 const (

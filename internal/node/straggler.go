@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"navarretrust.example/tilelog/internal/cluster/straggler"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -36,7 +34,7 @@ func (n *node) openStragglerDetector(c *components) error {
 }
 
 func (n *node) syncLatencyProbe() error {
-	file, err := n.options.FS.OpenReadWrite(n.joinDataPath(latencyProbeFile), vfs.WriteCategoryUnspecified)
+	file, err := n.options.FS.OpenReadWrite(n.joinDataPath(latencyProbeFile))
 	if err != nil {
 		return err
 	}

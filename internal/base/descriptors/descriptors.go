@@ -8,8 +8,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 const retryDelay = 10 * time.Millisecond
@@ -25,18 +26,18 @@ func IsShortage(err error) bool {
 type WaitingFS struct{ vfs.FS }
 
 // Create implements vfs.FS.
-func (fs WaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+func (fs WaitingFS) Create(name string) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Create(name) })
 }
 
 // Open implements vfs.FS.
-func (fs WaitingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+func (fs WaitingFS) Open(name string) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Open(name) })
 }
 
 // OpenReadWrite implements vfs.FS.
-func (fs WaitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+func (fs WaitingFS) OpenReadWrite(name string) (vfs.File, error) {
+	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name) })
 }
 
 // OpenDir implements vfs.FS.

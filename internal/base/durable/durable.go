@@ -7,8 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 // WriteFile atomically replaces path, creating its directory if necessary. A new

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 func requireFile(t *testing.T, path, expectedContent string, expectedMode fs.FileMode) {
@@ -45,7 +47,7 @@ func TestEntrySurvivesCrashOnlyAfterSync(t *testing.T) {
 	_, err := filesystem.CrashClone(vfs.CrashCloneCfg{}).Stat("/created")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
-	require.NoError(t, SyncDirectory(filesystem, "/"))
+	require.NoError(t, SyncDirectory(pebblefs.Adapt(filesystem), "/"))
 	_, err = filesystem.CrashClone(vfs.CrashCloneCfg{}).Stat("/created")
 	require.NoError(t, err)
 }

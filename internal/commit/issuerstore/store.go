@@ -14,10 +14,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -69,10 +69,10 @@ func Open(fs vfs.FS, directory string, state State) (*Store, error) {
 	s.known, _ = simplelru.NewLRU[ct.Fingerprint, struct{}](cachedFingerprintCount, nil) // The size is positive.
 	s.Reset(state)
 	var err error
-	if s.data.File, err = fs.OpenReadWrite(filepath.Join(directory, dataFileName), vfs.WriteCategoryUnspecified); err != nil {
+	if s.data.File, err = fs.OpenReadWrite(filepath.Join(directory, dataFileName)); err != nil {
 		return nil, err
 	}
-	if s.index.file, err = fs.OpenReadWrite(filepath.Join(directory, indexFileName), vfs.WriteCategoryUnspecified); err != nil {
+	if s.index.file, err = fs.OpenReadWrite(filepath.Join(directory, indexFileName)); err != nil {
 		return nil, errors.Join(err, s.data.Close())
 	}
 	return s, nil
@@ -234,7 +234,7 @@ func (s *Store) Verify(checkCanceled func() error) error {
 // caller holds writeMutex.
 func (s *Store) rebuildIndex(state State) error {
 	path := filepath.Join(s.directory, indexFileName)
-	file, err := s.fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	file, err := s.fs.Create(path + ".tmp")
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -42,7 +43,7 @@ func TestReopeningAtAnEarlierStateForgetsLaterIssuers(t *testing.T) {
 	random, fs, state := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem(), State{Salt: 7}
 	var expected []ct.Issuer
 	for range 20 {
-		store, added := testutil.Must(Open(fs, "/", state)), drawIssuers(random, random.IntN(80))
+		store, added := testutil.Must(Open(pebblefs.Adapt(fs), "/", state)), drawIssuers(random, random.IntN(80))
 		store.Add(added)
 		expected = append(expected, added...)
 		requireContent(t, store, expected)
@@ -53,7 +54,7 @@ func TestReopeningAtAnEarlierStateForgetsLaterIssuers(t *testing.T) {
 		store.Add(lost)
 		testutil.Must(store.Flush())
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
-		store = testutil.Must(Open(fs, "/", state))
+		store = testutil.Must(Open(pebblefs.Adapt(fs), "/", state))
 		requireContent(t, store, expected)
 		for _, issuer := range lost {
 			require.False(t, testutil.Must(store.Contains(issuer.Fingerprint)))
@@ -63,7 +64,7 @@ func TestReopeningAtAnEarlierStateForgetsLaterIssuers(t *testing.T) {
 
 func createStore(issuers []ct.Issuer) (*Store, *vfs.MemFS) {
 	fs := vfs.NewMem()
-	store := testutil.Must(Open(fs, "/", State{}))
+	store := testutil.Must(Open(pebblefs.Adapt(fs), "/", State{}))
 	store.Add(issuers)
 	testutil.Must(store.Flush())
 	return store, fs
@@ -81,7 +82,7 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 	require.NoError(t, store.Verify(t.Context().Err))
 	requireContent(t, store, issuers)
 	require.NoError(t, fs.Remove(indexFileName))
-	requireContent(t, testutil.Must(Open(fs, "/", store.getState())), issuers)
+	requireContent(t, testutil.Must(Open(pebblefs.Adapt(fs), "/", store.getState())), issuers)
 }
 
 func TestDamagedDataIsNeverReportedAsAbsent(t *testing.T) {

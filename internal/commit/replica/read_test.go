@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 func checkError(t *testing.T, err error) {
@@ -47,7 +48,7 @@ func newFixture(t *testing.T, maxFileBytes int64) *fixture {
 	checkError(t, err)
 	f := &fixture{T: t, signer: signer, head: protocol.Head{Membership: protocol.Membership{Current: protocol.WriteSet{"a"}}}}
 	f.options = Options{
-		Logs: []*ct.Log{signer.Log}, FS: vfs.NewMem(), Directory: "/wal", WallClock: time.Now, MaxFileBytes: maxFileBytes,
+		Logs: []*ct.Log{signer.Log}, FS: pebblefs.Adapt(vfs.NewMem()), Directory: "/wal", WallClock: time.Now, MaxFileBytes: maxFileBytes,
 		Fail: func(err error) { t.Error(err) }, Logger: slog.New(slog.DiscardHandler),
 	}
 	f.reopen()

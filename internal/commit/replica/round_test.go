@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -48,12 +49,12 @@ func (m *member) openShards(logs ...*modelLog) {
 	options := Options{
 		Directory: "/wal", WallClock: time.Now, Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { m.faults = append(m.faults, err) },
 		BootID: modelBootID, TileHeight: 2, MaxFileBytes: 5000, StartTask: func(task func()) { m.tasks = append(m.tasks, task) },
-		FS: errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		FS: pebblefs.Adapt(errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.onOperation(operation)
 			return nil
-		})),
+		}))),
 	}
 	for _, log := range logs {
 		options.Logs = append(options.Logs, log.signer.Log)

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -77,7 +75,7 @@ func (r *Replica) verifyFiles(ctx context.Context) error {
 func (r *Replica) reportDiskFault(err error) error {
 	if errors.Is(err, wal.ErrCorrupt) {
 		// If this fails, the next boot finds the damage again.
-		if file, err := r.options.FS.Create(r.joinPath(verificationFileName), vfs.WriteCategoryUnspecified); err == nil {
+		if file, err := r.options.FS.Create(r.joinPath(verificationFileName)); err == nil {
 			_ = file.Close()
 		}
 	}

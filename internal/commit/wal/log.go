@@ -8,13 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 const (
@@ -63,8 +63,8 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	parent := fs.PathDir(directory)
-	if err := errors.Join(durable.SyncDirectory(fs, parent), durable.SyncDirectory(fs, fs.PathDir(parent))); err != nil {
+	parent := filepath.Dir(directory)
+	if err := errors.Join(durable.SyncDirectory(fs, parent), durable.SyncDirectory(fs, filepath.Dir(parent))); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(directory)
@@ -85,7 +85,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 }
 
 func (l *Log) formatPath(number FileNumber) string {
-	return l.fs.PathJoin(l.directory, fmt.Sprintf("%012d%s", number, fileSuffix))
+	return filepath.Join(l.directory, fmt.Sprintf("%012d%s", number, fileSuffix))
 }
 
 func (l *Log) openReader(number FileNumber) error {
@@ -114,7 +114,7 @@ func (l *Log) replayFile(number FileNumber, visit func(Record) error) (damage, e
 	if file == nil {
 		return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.formatPath(number)), nil
 	}
-	info, err := file.Stat()
+	info, err := l.fs.Stat(l.formatPath(number))
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +130,8 @@ func (l *Log) End() Position { return l.end }
 // StartFile atomically and durably adds a file that begins with snapshot, and
 // returns the position of its payload. It must precede the first Append.
 func (l *Log) StartFile(snapshot Record) (Position, error) {
-	temporaryPath := l.fs.PathJoin(l.directory, temporaryName)
-	file, err := l.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	temporaryPath := filepath.Join(l.directory, temporaryName)
+	file, err := l.fs.Create(temporaryPath)
 	if err != nil {
 		return Position{}, err
 	}

@@ -1,9 +1,10 @@
 package wal
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 // MeasureSyncs returns a file system for Open that times the fsync of each record.
@@ -19,8 +20,8 @@ type measuredFS struct {
 	duration prometheus.Observer
 }
 
-func (fs measuredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
+func (fs measuredFS) Create(name string) (vfs.File, error) {
+	file, err := fs.FS.Create(name)
 	if err != nil {
 		return nil, err
 	}

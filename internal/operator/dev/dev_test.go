@@ -24,6 +24,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/node"
 	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -42,7 +43,7 @@ func TestMain(m *testing.M) {
 		}
 		return nil
 	}))
-	err := node.Serve(ctx, node.Options{ConfigFile: os.Args[3], FS: fs})
+	err := node.Serve(ctx, node.Options{ConfigFile: os.Args[3], FS: pebblefs.Adapt(fs)})
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

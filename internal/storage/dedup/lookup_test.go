@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -78,7 +79,7 @@ func (c *testCluster) writeFalseRecord(node *testNode, falseKey segment.IndexedK
 		}
 	}
 	sortKeys(keys)
-	store, err := keystore.Open(keystore.Options{LogID: testLog.ID, Directory: getStorePath(node.directory, testLog.ID), FS: vfs.Default})
+	store, err := keystore.Open(keystore.Options{LogID: testLog.ID, Directory: getStorePath(node.directory, testLog.ID), FS: pebblefs.Adapt(vfs.Default)})
 	require.NoError(c.t, err)
 	produceChunks := func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(keys) }
 	require.NoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))

@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -47,7 +48,7 @@ func TestScrubIsPeriodicAndRateLimitedOverAllStores(t *testing.T) {
 		var store *keystore.Store
 		for range storeCount {
 			filesystem = vfs.NewMem()
-			store, err = keystore.Open(keystore.Options{Directory: "store", FS: filesystem})
+			store, err = keystore.Open(keystore.Options{Directory: "store", FS: pebblefs.Adapt(filesystem)})
 			require.NoError(t, err)
 			defer store.Close()
 			require.NoError(t, store.Ingest(t.Context(), 0, 0, 8*runBytes-1, func(func([]segment.IndexedKey) error) error { return nil }))

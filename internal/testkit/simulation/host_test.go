@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 // limits are small enough that a few dozen entries reach each of them.
@@ -82,7 +83,7 @@ func (h *host) start() {
 	}
 	var err error
 	p.replicas, err = replica.Open(replica.Options{
-		Name: h.name, Logs: logs, Settings: h.settings, FS: faultyFS{h.disk, h}, Directory: walDirectory, WasCopied: h.wasCopied,
+		Name: h.name, Logs: logs, Settings: h.settings, FS: pebblefs.Adapt(faultyFS{h.disk, h}), Directory: walDirectory, WasCopied: h.wasCopied,
 		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
 		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
 		Fail: func(error) { p.After(w.drawDuration(100*time.Millisecond), h.restart) },

@@ -28,6 +28,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -76,7 +77,7 @@ func (c *Cluster) listNodes() []topology.Node { return c.nodes }
 func (c *Cluster) startNode(node *peertest.Peer) {
 	logger := slog.New(slog.DiscardHandler)
 	replicas, err := replica.Open(replica.Options{
-		Name: node.Name, Logs: []*ct.Log{c.Signer.Log}, FS: vfs.NewMem(), Directory: "/wal",
+		Name: node.Name, Logs: []*ct.Log{c.Signer.Log}, FS: pebblefs.Adapt(vfs.NewMem()), Directory: "/wal",
 		WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
 	})
 	require.NoError(c.t, err)

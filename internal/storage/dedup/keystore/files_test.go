@@ -17,6 +17,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 // appendRun writes log[start:end] to a run of each partition, and finishes the merges that follow.
@@ -46,7 +47,7 @@ func TestStoresShareALimitOfOpenFiles(t *testing.T) {
 	directory, cache := t.TempDir(), NewFileCache(fileLimit)
 	var stores []*Store
 	for i := range 3 {
-		store, err := Open(Options{Directory: filepath.Join(directory, strconv.Itoa(i)), FS: vfs.Default, FileCache: cache})
+		store, err := Open(Options{Directory: filepath.Join(directory, strconv.Itoa(i)), FS: pebblefs.Adapt(vfs.Default), FileCache: cache})
 		require.NoError(t, err)
 		stores = append(stores, store)
 		appendRun(t, store, 0b1111, log, 0, len(log))
@@ -64,7 +65,7 @@ func TestStoresShareALimitOfOpenFiles(t *testing.T) {
 func TestLookupsAreCorrectDuringEvictionsAndMerges(t *testing.T) {
 	log, _ := makeEntries(0, 800)
 	directory := t.TempDir()
-	store, err := Open(Options{Directory: directory, FS: vfs.Default, FileCache: NewFileCache(1)})
+	store, err := Open(Options{Directory: directory, FS: pebblefs.Adapt(vfs.Default), FileCache: NewFileCache(1)})
 	require.NoError(t, err)
 	checkLookups := newInvariantChecker(t, log)
 	var readers sync.WaitGroup

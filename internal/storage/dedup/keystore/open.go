@@ -6,15 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -65,7 +66,7 @@ func (s *Store) loadRuns() error {
 	}
 	names, err := filesystem.List(s.options.Directory)
 	// The previous process may have stopped between a rename and its fsync.
-	if err := errors.Join(err, s.syncDirectory(filesystem.PathDir(s.options.Directory)), s.syncDirectory(s.options.Directory)); err != nil {
+	if err := errors.Join(err, s.syncDirectory(filepath.Dir(s.options.Directory)), s.syncDirectory(s.options.Directory)); err != nil {
 		return err
 	}
 	var ids []runID
@@ -91,7 +92,7 @@ func (s *Store) loadRuns() error {
 	return err
 }
 
-func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
+func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 func (s *Store) syncDirectory(path string) error { return durable.SyncDirectory(s.options.FS, path) }
 

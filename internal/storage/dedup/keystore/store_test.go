@@ -24,6 +24,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 func makeEntry(index int) ct.KeyRecord {
@@ -54,7 +55,7 @@ func waitUntilMerged(store *Store) {
 
 func openStore(t rapid.TB, filesystem vfs.FS, directory string) *Store {
 	t.Helper()
-	options := Options{Directory: directory, FS: filesystem}
+	options := Options{Directory: directory, FS: pebblefs.Adapt(filesystem)}
 	if filesystem == vfs.Default {
 		options.FileCache = NewFileCache(64)
 	}
@@ -208,7 +209,7 @@ func TestDamagedFilesNeverCauseAWrongAnswer(t *testing.T) {
 			_, err = file.Write(slices.Clone(content))
 			require.NoError(t, errors.Join(err, file.Close()))
 		}
-		store, err := Open(Options{Directory: "store", FS: filesystem})
+		store, err := Open(Options{Directory: "store", FS: pebblefs.Adapt(filesystem)})
 		if err == nil {
 			err = errors.Join(checkLookups(store), store.Close())
 		}
@@ -273,8 +274,8 @@ func TestUnreadableAndForeignRunsAreCorruption(t *testing.T) {
 		return nil
 	}))
 	for name, options := range map[string]Options{
-		"unreadable sector": {Directory: "store", FS: unreadable},
-		"another log":       {Directory: "store", FS: filesystem, LogID: ct.LogID{1}},
+		"unreadable sector": {Directory: "store", FS: pebblefs.Adapt(unreadable)},
+		"another log":       {Directory: "store", FS: pebblefs.Adapt(filesystem), LogID: ct.LogID{1}},
 	} {
 		if _, err := Open(options); !errors.Is(err, ErrCorrupt) || errors.Is(err, ErrDisk) {
 			t.Errorf("%s: Open returned %v, expected only ErrCorrupt", name, err)

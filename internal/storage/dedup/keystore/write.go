@@ -115,7 +115,7 @@ func (s *Store) Ingest(ctx context.Context, partition Partition, start, end ct.T
 // createRun writes run id and installs it. An error is a fault of the store unless ctx has ended.
 func (s *Store) createRun(ctx context.Context, id runID, dropCount int, limiter *rate.Limiter, source recordSource) error {
 	path, isInstalled := s.getPath(fmt.Sprint(s.temporaryFileCount.Add(1), temporarySuffix)), false
-	file, err := s.options.FS.Create(path, "")
+	file, err := s.options.FS.Create(path)
 	if err != nil {
 		return s.reportFault(err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/node"
 	"navarretrust.example/tilelog/internal/testkit/harness/inject"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 func main() {
@@ -25,7 +26,7 @@ func main() {
 		log.Fatal(err)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err = node.Serve(ctx, node.Options{ConfigFile: os.Args[3], Now: injector.Now, FS: injector.FS()})
+	err = node.Serve(ctx, node.Options{ConfigFile: os.Args[3], Now: injector.Now, FS: pebblefs.Adapt(injector.FS())})
 	stop()
 	if err != nil {
 		log.Fatal(err)
