@@ -1,10 +1,24 @@
 # Prometheus alert rules for one cluster. Test: promtool test rules alerts_test.yml
 # runbook_url names the manual as the Debian package installs it.
 groups:
+  # This outage lasts until an operator acts, so its alert has no delay.
+  - name: tilelog-recovery
+    interval: 5s
+    rules:
+      - alert: TilelogRecoveryNeeded
+        expr: count by (member) (max by (shard, member) (tilelog_shard_awaited_member))
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes have stopped after a cold start without node {{ $labels.member }}. Start it, or else run `tilelog recover`."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogrecoveryneeded
+
   - name: tilelog
     rules:
       - alert: TilelogShardUnavailable
-        expr: max by (shard) (tilelog_shard_available) == 0
+        # A shard that was available and is no longer created has lost its data.
+        expr: |
+          max by (shard) (tilelog_shard_available) == 0
+            unless on (shard) (tilelog_shard_not_created == 1 unless on (shard) max_over_time(tilelog_shard_available[1d]) == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -93,6 +107,24 @@ groups:
           summary: "Shard {{ $labels.shard }} has {{ $value }} live copies of its {{ $labels.data }}."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogredundancylost
 
+      - alert: TilelogShardNotCreated
+        expr: max by (shard) (tilelog_shard_not_created) == 1
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} awaits `tilelog shard create` or `tilelog import cutover`."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardnotcreated
+
+      - alert: TilelogSubmissionsRejected
+        expr: |
+          sum by (cause) (rate(tilelog_http_refusals_total{endpoint=~"add-chain|add-pre-chain", code=~"4..", cause!="shard_frozen"}[5m]))
+            > scalar(clamp_min(sum(rate(tilelog_receipt_duration_seconds_count[5m])), 1))
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "More submissions are rejected with {{ $labels.cause }} than get a receipt."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogsubmissionsrejected
+
       - alert: TilelogNodeDown
         expr: up{job="tilelog"} == 0
         for: 5m
@@ -110,10 +142,10 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodenotready
 
       - alert: TilelogNodeRestarting
-        expr: changes(tilelog_node_boot_timestamp_seconds[30m]) > 4
+        expr: changes(tilelog_node_unplanned_boot_timestamp_seconds[30m]) > 2
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} restarts repeatedly."
+          summary: "{{ $labels.instance }} crashes repeatedly."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognoderestarting
 
       - alert: TilelogFrequentFailovers
@@ -173,6 +205,14 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from that of Prometheus by over 1 s."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogclockskew
+
+      - alert: TilelogClocksDisagree
+        expr: max by (shard) (tilelog_shard_lacks_clock_agreement) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Too few clocks agree in the write set of shard {{ $labels.shard }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogclocksdisagree
 
       - alert: TilelogNodeCertificateExpiring
         expr: tilelog_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400

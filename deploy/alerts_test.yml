@@ -78,14 +78,78 @@ tests:
       - {expr: *firing, eval_time: 30m, exp_samples: []}
       - {expr: *firing, eval_time: 36m, exp_samples: [{labels: '{alertname="TilelogNodeNotReady"}', value: 1}]}
 
-  - name: the three restarts of a CA rotation are no restart loop
+  - name: planned restarts are no restart loop, but four crashes are
     interval: 1m
     input_series:
       - *up
-      - {series: 'tilelog_node_boot_timestamp_seconds', values: '1 2 3 4x5 5 6'}
+      - {series: 'tilelog_node_boot_timestamp_seconds', values: '1+1x12'}
+      - {series: 'tilelog_node_unplanned_boot_timestamp_seconds', values: '_x9 10+1x3'}
     promql_expr_test:
-      - {expr: *firing, eval_time: 8m, exp_samples: []}
-      - {expr: *firing, eval_time: 10m, exp_samples: [{labels: '{alertname="TilelogNodeRestarting"}', value: 1}]}
+      - {expr: *firing, eval_time: 11m, exp_samples: []}
+      - {expr: *firing, eval_time: 12m, exp_samples: [{labels: '{alertname="TilelogNodeRestarting"}', value: 1}]}
+
+  - name: an import is no outage
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_available{shard="a"}', values: '0x150'}
+      - {series: 'tilelog_shard_not_created{shard="a"}', values: '1x150'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 3m, exp_samples: []}
+
+  - name: a shard that is never created
+    interval: 5m
+    input_series:
+      - {series: 'up{job="tilelog"}', values: 1x300}
+      - {series: 'tilelog_shard_not_created{shard="a"}', values: '1x300'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 23h, exp_samples: []}
+      - {expr: *firing, eval_time: 25h, exp_samples: [{labels: '{alertname="TilelogShardNotCreated"}', value: 1}]}
+
+  - name: a shard that ceases to exist is an outage
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_available{shard="a"}', values: '1x5 0x5'}
+      - {series: 'tilelog_shard_not_created{shard="a"}', values: '0x5 1x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogShardUnavailable"}', value: 1}]}
+
+  - name: a root is missing
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_receipt_duration_seconds_count', values: '0+6000x30 180000x30'}
+      - {series: 'tilelog_http_refusals_total{endpoint="add-pre-chain",code="400",cause="unknown_root"}', values: '0+600x60'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 30m, exp_samples: []}
+      - {expr: *firing, eval_time: 58m, exp_samples: [{labels: '{alertname="TilelogSubmissionsRejected"}', value: 1}]}
+
+  - name: clocks disagree
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_lacks_clock_agreement{shard="a"}', values: '0x5 1x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="TilelogClocksDisagree"}', value: 1}]}
+
+  - name: a machine is absent after a power cut
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_awaited_member{shard="a",member="n3"}', values: '_ 1'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="TilelogRecoveryNeeded"}', value: 1}]}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: TilelogRecoveryNeeded
+        exp_alerts:
+          - exp_labels: {severity: critical, member: n3}
+            exp_annotations:
+              summary: "Writes have stopped after a cold start without node n3. Start it, or else run `tilelog recover`."
+              runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogrecoveryneeded
 
   - name: handovers are no failovers
     interval: 1m

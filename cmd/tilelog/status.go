@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,23 +12,32 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	var isJSON bool
+	var isJSON, showsClients bool
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, the shards and every problem",
-		Long:  "Show the nodes, the shards and every problem. The exit status is 1 unless the cluster is healthy.",
-		Args:  cobra.NoArgs,
+		Long: `Show the cause, the effect and the next step of every problem, then the nodes and
+the shards. The exit status is 1 if there is a problem, other than refused or
+rejected requests, which clients can cause.`,
+		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&showsClients, "clients", false, "also show the heaviest clients and samples of error responses")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this `duration` for the cluster to become healthy")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
 		status := connection.WaitUntilHealthy(ctx, command.ErrOrStderr())
-		if err := printTextOrJSON(command, status, isJSON); err != nil || len(status.Problems) == 0 {
+		if err := printTextOrJSON(command, status, isJSON); err != nil {
 			return err
 		}
-		return errors.New("the cluster is degraded")
+		if showsClients && !isJSON {
+			fmt.Fprint(command.OutOrStdout(), "\n", status.FormatClients())
+		}
+		if len(status.Problems) > 0 {
+			return errors.New("the cluster is not healthy")
+		}
+		return nil
 	})
 }

@@ -17,9 +17,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
-// optionalMetrics need outside_evidence, public_tls and `tilelog monitor`.
+// optionalMetrics need outside_evidence, public_tls, `tilelog monitor` or a power cut.
 var optionalMetrics = []string{
 	"tilelog_evidence_conflict", "tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
+	"tilelog_shard_awaited_member",
 }
 
 func readText(t *testing.T, pathElements ...string) string {

@@ -2,11 +2,15 @@ package deploy
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +20,9 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
@@ -50,6 +56,79 @@ func (page browserPage) waitForText(selector, pattern string) {
 	}))
 }
 
+func (page browserPage) saveScreenshot(path string) {
+	image, err := chromedp.Run(page.tab, chromedp.FullScreenshot(100))
+	require.NoError(page.t, err)
+	require.NoError(page.t, os.WriteFile(path, image, 0o600))
+}
+
+// requireDiagnosis expects health and a first cause from `tilelog status`, and the same finding on the page.
+func (page browserPage) requireDiagnosis(cluster *harness.Cluster, step string, health diagnosis.Health, causePattern string) (finding diagnosis.Finding) {
+	page.t.Helper()
+	page.waitForText("#findings", "^"+causePattern)
+	page.waitForText("#health", "^"+string(health)+"$")
+	page.saveScreenshot(filepath.Join(page.t.ArtifactDir(), step+".png"))
+	require.NoError(page.t, harness.WaitUntil(page.tab, func() error {
+		var report diagnosis.Report
+		output := runStatus(page.t, cluster, "--json")
+		if json.Unmarshal([]byte(output), &report) != nil || report.Health != health || !regexp.MustCompile(causePattern).MatchString(report.Findings[0].Cause) {
+			return fmt.Errorf("expected %s with the cause %s: %s", health, causePattern, output)
+		}
+		finding = report.Findings[0]
+		return nil
+	}))
+	page.waitForText("#findings", "^"+causePattern+`.*\s+Effect: `+regexp.QuoteMeta(finding.Effect)+`\s+Next step: `+regexp.QuoteMeta(strings.ReplaceAll(finding.NextStep, "`", "")))
+	return finding
+}
+
+// runStatus returns the standard output, whatever the exit status.
+func runStatus(t *testing.T, cluster *harness.Cluster, flag string) string {
+	output, _ := exec.CommandContext(t.Context(), binaries[harness.Tilelog], "status", flag, "--operator", cluster.GetBundles().OperatorDirectory()).Output()
+	return string(output)
+}
+
+func TestStatusNamesCauseEffectAndNextStep(t *testing.T) {
+	requireProgram(t, "chromium")
+	cluster := startCluster(t, 2)
+	n1, n2, n3, shard := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2], cluster.Target.Logs[0].Name
+	runCommand := func(arguments ...string) {
+		_, err := cluster.RunCommand(t.Context(), append(arguments, "--operator", cluster.GetBundles().OperatorDirectory())...)
+		require.NoError(t, err)
+	}
+	page := openPage(t, n1.AdminURL)
+	page.waitForText("#health", "^healthy$")
+	successor := cluster.Exclude(findSequencer(t, cluster.Nodes))[0]
+	runCommand("shard", "move", shard, successor.Name)
+	page.waitForText("#moves", shard+`\tn\d → `+successor.Name)
+
+	options := harness.NewLoadOptions(submissionRate)
+	options.Duration, options.InvalidShare = 2*time.Second, 0.75
+	_, err := cluster.RunLoad(t.Context(), options)
+	require.NoError(t, err)
+	page.requireDiagnosis(cluster, "rejections", diagnosis.Degraded, `\d+% of recent submissions were rejected`)
+	page.waitForText("#clients", `submit\t127\.`)
+	require.Regexp(t, `submit +400 \w+ .* 127\..* chain\[`, runStatus(t, cluster, "--clients"))
+
+	require.NoError(t, harness.KillNodes(n3))
+	page.requireDiagnosis(cluster, "one-down", diagnosis.Degraded, `Node n3 does not answer\.`)
+
+	require.NoError(t, harness.KillNodes(n2))
+	page.requireDiagnosis(cluster, "two-down", diagnosis.Outage, `Nodes n2 and n3 do not answer, so the write set has no majority\.`)
+	page.waitForText("#shards", `^\w+\tunavailable\t\S+\t–\t`)
+
+	require.NoError(t, harness.StartNodes(n2, n3))
+	require.NoError(t, harness.WaitUntilReady(t.Context(), cluster.Nodes...))
+	require.NoError(t, harness.KillNodes(cluster.Nodes...))
+	require.NoError(t, harness.StartNodes(n1, n2))
+	startTime := time.Now()
+	waitForMetrics(t, cluster, n2, `tilelog_shard_awaited_member{member="n3",shard="`+shard+`"} 1`)
+	t.Logf("the metric names the absent node %s after the start", time.Since(startTime))
+	finding := page.requireDiagnosis(cluster, "power-cut", diagnosis.Outage, `Node n3 does not answer, and no majority of the write set has kept running`)
+	require.Contains(t, finding.NextStep, "`tilelog recover`")
+	runCommand("recover")
+	page.waitForText("#health", "^degraded$")
+}
+
 // This test is serial, because Chromium's startup starves other clusters on 2 cores.
 func TestStatusPageShowsFailover(t *testing.T) {
 	requireProgram(t, "chromium")
@@ -81,9 +160,7 @@ func TestStatusPageShowsFailover(t *testing.T) {
 	page.waitForText("#health", "^healthy$")
 	if *screenshotFile != "" {
 		time.Sleep(screenshotDelay)
-		image, err := chromedp.Run(page.tab, chromedp.FullScreenshot(100))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(*screenshotFile, image, 0o600))
+		page.saveScreenshot(*screenshotFile)
 	}
 	require.NoError(t, harness.KillNodes(survivors[1]))
 	page.waitForText("#health", "^disconnected$")
@@ -91,22 +168,28 @@ func TestStatusPageShowsFailover(t *testing.T) {
 
 func TestStatusPageComputesTrafficAndEscapesText(t *testing.T) {
 	const markup = `<img src="x" onerror="alert(1)">`
-	var pollCount atomic.Uint64
+	var pollCount, clock, pollMilliseconds atomic.Uint64
+	pollMilliseconds.Store(2000)
 	server := httptest.NewServer(admin.NewServer(admin.Options{ReadOverview: func(context.Context) admin.Overview {
 		count := pollCount.Add(1)
-		traffic := admin.Traffic{Receipts: 1000 * count, Refusals: 7 * count, Latency: []admin.Bucket{
+		counters := admin.Traffic{Receipts: 1000 * count, Refusals: 7 * count, Rejections: 3 * count, Duplicates: 5 * count, Latency: []admin.Bucket{
 			{Seconds: 0.01, Count: 0}, {Seconds: 0.02, Count: 500 * count}, {Seconds: 0.12, Count: 1000 * count},
 		}}
 		return admin.Overview{
-			Time:   ct.Timestamp(2000 * count),
-			Status: admin.Status{Nodes: []topology.Node{}, Shards: []admin.ShardStatus{{Name: "a", Error: markup}}},
+			Time:        ct.Timestamp(clock.Add(pollMilliseconds.Load())),
+			Report:      diagnosis.Report{Findings: []diagnosis.Finding{{Details: []string{markup}}}},
+			Submissions: traffic.Report{Errors: []traffic.ErrorRate{{Samples: []traffic.Sample{{Message: markup}}}}},
+			Status:      admin.Status{Nodes: []topology.Node{}, Shards: []admin.ShardStatus{{Name: "a", Error: markup}}},
 			// n3 restarts between polls, so its counters are not comparable.
-			Activity: []admin.Activity{{Node: "n1", Traffic: traffic}, {Node: "n2", Traffic: traffic}, {Node: "n3", BootID: fmt.Sprint(count), Traffic: traffic}},
+			Activity: []admin.Activity{{Node: "n1", Traffic: counters}, {Node: "n2", Traffic: counters}, {Node: "n3", BootID: fmt.Sprint(count), Traffic: counters}},
 		}
 	}}).Handler)
 	t.Cleanup(server.Close)
 	page := openPage(t, server.URL)
-	page.waitForText("#problems", regexp.QuoteMeta(markup))
-	page.waitForText("#rate p", `^● receipts 1,000\s● refusals 7$`)
+	page.waitForText("#findings", regexp.QuoteMeta(markup))
+	page.waitForText("#errors", regexp.QuoteMeta(markup))
+	page.waitForText("#rate p", `^● receipts 1,000\s● refusals 7\s● rejections 3\s● duplicates 5$`)
 	page.waitForText("#latency p", `^● p50 20\s● p99 118$`)
+	pollMilliseconds.Store(60_000) // An interval without samples has no rate.
+	page.waitForText("#rate p", `^● receipts –`)
 }

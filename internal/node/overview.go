@@ -4,13 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"navarretrust.example/tilelog/internal/base/version"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 	"navarretrust.example/tilelog/internal/storage/placement"
 )
 
@@ -21,10 +24,10 @@ func (n *node) openActivityService(c *components) error {
 
 func (n *node) readActivity(c *components) admin.Activity {
 	activity := admin.Activity{
-		Node: n.config.Name, BootID: string(c.registry.BootID()), Version: version.Get(),
+		Node: n.config.Name, BootID: string(c.registry.BootID()), NodeDescription: n.describeNode(c), Observations: n.readObservations(c),
 		LockLeader: c.isLockLeader(), Traffic: admin.ReadTraffic(n.metrics),
 	}
-	_, activity.Waiting = c.refreshState()
+	activity.Version = version.Get()
 	if c.sequencer == nil {
 		return activity
 	}
@@ -34,6 +37,7 @@ func (n *node) readActivity(c *components) admin.Activity {
 				activity.Takeovers = append(activity.Takeovers, admin.Takeover{
 					Time: takeover.Time, Shard: shard.Name, Epoch: uint64(takeover.Epoch.Counter), From: takeover.Predecessor, To: takeover.Epoch.Owner,
 					Cause: string(takeover.Cause), Seconds: takeover.Duration.Seconds(), CommitGapSeconds: takeover.CommitGap.Seconds(),
+					IsPlanned: takeover.Cause == machine.CauseHandover,
 				})
 			}
 		}
@@ -42,20 +46,52 @@ func (n *node) readActivity(c *components) admin.Activity {
 }
 
 func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
-	overview.Time = ct.NewTimestamp(n.options.Now())
+	now := n.options.Now()
+	overview.Time = ct.NewTimestamp(now)
 	c := n.components.Load()
 	if c == nil {
 		overview.Status = n.readStatus(ctx)
-		overview.Activity = []admin.Activity{{Node: n.config.Name, Version: version.Get(), Waiting: overview.Waiting}}
+		overview.Activity = []admin.Activity{}
+		overview.Report = diagnosis.NewStartupReport(n.config.Name, overview.Waiting)
 		return overview
 	}
 	var group sync.WaitGroup
+	var shards []diagnosis.Shard
+	var lockErr error
 	group.Go(func() { overview.Activity = n.collectActivity(ctx, c) })
-	group.Go(func() { overview.Redundancy = n.readStorageRedundancy(ctx, c) })
+	group.Go(func() { shards = n.readStorageRedundancy(ctx, c) })
+	group.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		_, lockErr = c.lock.Get(ctx, n.keys.Logs[0].ID)
+	})
 	overview.Status = n.readStatus(ctx)
 	group.Wait()
-	overview.Redundancy = append(overview.Redundancy, n.computeWriteSetRedundancy(overview.Status)...)
+	cluster := n.newCluster(now, overview.Status, overview.Activity, shards)
+	cluster.LockError = lockErr
+	overview.Report, overview.Redundancy = cluster.BuildReport(), n.listRedundancy(overview.Status, shards)
+	overview.Submissions, overview.Reads = cluster.MergeTraffic()
 	return overview
+}
+
+// newCluster completes shards, which is in the order of status.Shards.
+func (n *node) newCluster(now time.Time, status admin.Status, activities []admin.Activity, shards []diagnosis.Shard) diagnosis.Cluster {
+	cluster := diagnosis.Cluster{Time: now, WriteSetSize: n.config.WriteSetSize, Shards: shards}
+	byName := map[topology.NodeName]admin.Activity{}
+	for _, activity := range activities {
+		byName[activity.Node] = activity
+	}
+	for _, member := range status.Nodes {
+		cluster.Nodes = append(cluster.Nodes, diagnosis.Node{Node: member, NodeDescription: byName[member.Name].NodeDescription, Observations: byName[member.Name].Observations})
+	}
+	for i, queried := range status.Shards {
+		shard := &shards[i]
+		shard.Name, shard.LogID, shard.IsNotCreated, shard.WriteSet = queried.Name, n.keys.Logs[i].ID[:], queried.NotCreated, queried.WriteSet
+		if queried.Error == "" {
+			shard.CheckpointTime = queried.Timestamp.Time()
+		}
+	}
+	return cluster
 }
 
 // collectActivity asks at most maxProbedNodeCount other nodes, first those whose
@@ -82,42 +118,40 @@ func (n *node) collectActivity(ctx context.Context, c *components) []admin.Activ
 	return slices.DeleteFunc(activities, func(activity admin.Activity) bool { return activity.Node == "" })
 }
 
-func (n *node) computeWriteSetRedundancy(status admin.Status) (redundancy []admin.Redundancy) {
-	for _, shard := range status.Shards {
-		item := admin.Redundancy{Shard: shard.Name, Data: admin.WriteSetData, ExpectedCopies: n.config.WriteSetSize}
-		for _, member := range status.Nodes {
-			if member.State.IsServing() && slices.Contains(shard.WriteSet, member.Name) {
-				item.Copies++
+// listRedundancy omits the segments of a shard that has none, or whose repair coordinator does not answer.
+func (n *node) listRedundancy(status admin.Status, shards []diagnosis.Shard) (redundancy []admin.Redundancy) {
+	for i, shard := range status.Shards {
+		addItem := func(data admin.DataKind, copies, expectedCopies int) {
+			if copies >= 0 && !shard.NotCreated {
+				redundancy = append(redundancy, admin.Redundancy{Shard: shard.Name, Data: data, Copies: copies, ExpectedCopies: expectedCopies})
 			}
 		}
 		if len(shard.WriteSet) > 0 {
-			redundancy = append(redundancy, item)
+			addItem(admin.WriteSetData, protocol.WriteSet(shard.WriteSet).Count(func(name topology.NodeName) bool {
+				member, _ := topology.Find(status.Nodes, name)
+				return member.State.IsServing()
+			}), n.config.WriteSetSize)
 		}
+		copyCount := min(n.config.WriteSetSize, placement.CopyCount)
+		addItem(admin.SegmentData, shards[i].Segments.FindFewestCopies(), copyCount)
+		addItem(admin.IndexData, shards[i].Partitions.FindFewestCopies(), copyCount)
 	}
 	return redundancy
 }
 
-// readStorageRedundancy omits the segments of a shard that has none, or whose
-// repair coordinator does not answer.
-func (n *node) readStorageRedundancy(ctx context.Context, c *components) (redundancy []admin.Redundancy) {
+// readStorageRedundancy sets only the counts of segments and partitions, for each configured shard.
+func (n *node) readStorageRedundancy(ctx context.Context, c *components) []diagnosis.Shard {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	partitions := make([]topology.Redundancy, len(n.config.Shards))
+	shards := make([]diagnosis.Shard, len(n.config.Shards))
 	var group sync.WaitGroup
 	for i, shard := range n.config.Shards {
-		group.Go(func() { partitions[i], _ = c.index.ReadRedundancy(ctx, shard.Name) }) // It fails only for an unknown shard.
+		group.Go(func() { shards[i].Partitions, _ = c.index.ReadRedundancy(ctx, shard.Name) }) // It fails only for an unknown shard.
 	}
-	segmentsByShard, _ := c.segments.ReadRedundancy(ctx)
+	segmentsByShard, _ := c.segments.ReadRedundancy(ctx) // After an error, it lacks some shards.
 	group.Wait()
 	for i, shard := range n.config.Shards {
-		segments := segmentsByShard[shard.Name]
-		for data, copies := range map[admin.DataKind]int{admin.SegmentData: segments.FindFewestCopies(), admin.IndexData: partitions[i].FindFewestCopies()} {
-			if copies >= 0 {
-				redundancy = append(redundancy, admin.Redundancy{
-					Shard: shard.Name, Data: data, Copies: copies, ExpectedCopies: min(n.config.WriteSetSize, placement.CopyCount),
-				})
-			}
-		}
+		shards[i].Segments, shards[i].HasSegmentCounts = segmentsByShard[shard.Name]
 	}
-	return redundancy
+	return shards
 }

@@ -8,6 +8,7 @@ import (
 	metricspb "github.com/prometheus/client_model/go"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 func convertFlag(flag bool) float64 {
@@ -23,12 +24,15 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	setGauge := func(name, help string, labels prometheus.Labels, value float64) {
 		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}).Set(value)
 	}
-	status := n.readStatus(context.Background())
+	ctx, now, c := context.Background(), n.options.Now(), n.components.Load()
+	status := n.readStatus(ctx)
 	setGauge("tilelog_lock_leader", "1 if this node's embedded etcd member is the leader.", nil, convertFlag(status.LockLeader))
-	ownShards := map[ct.ShardName]bool{}
+	ownShards, hasStalledShard := map[ct.ShardName]bool{}, false
 	for i, shard := range status.Shards {
 		labels := prometheus.Labels{"shard": string(shard.Name)}
 		setGauge("tilelog_shard_available", "1 if a majority of the write set returns the checkpoint to this node.", labels, convertFlag(shard.Error == ""))
+		setGauge("tilelog_shard_not_created", "1 if the shard awaits its creation or the cutover of its import.", labels, convertFlag(shard.NotCreated))
+		hasStalledShard = hasStalledShard || !shard.NotCreated && (shard.Error != "" || diagnosis.IsStalled(shard.Timestamp.Time(), now))
 		if shard.Error != "" {
 			continue
 		}
@@ -43,10 +47,26 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		setGauge("tilelog_shard_not_after_limit_timestamp_seconds", "End of the shard's range of expiry dates.", labels,
 			float64(n.config.Shards[i].NotAfterLimit.Unix()))
 	}
+	if c == nil {
+		return registry.Gather()
+	}
+	for _, shard := range n.describeShards(c) {
+		setGauge("tilelog_shard_lacks_clock_agreement", "1 if this node sequences the shard although fewer than f+1 members' clocks agree.",
+			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.LacksClockAgreement))
+	}
+	if hasStalledShard {
+		cluster := n.newCluster(now, status, n.collectActivity(ctx, c), make([]diagnosis.Shard, len(status.Shards)))
+		for _, shard := range cluster.Shards {
+			for _, member := range cluster.ListAwaitedMembers(shard) {
+				setGauge("tilelog_shard_awaited_member", "1 for each absent member without which the shard resumes only after `tilelog recover`.",
+					prometheus.Labels{"shard": string(shard.Name), "member": string(member)}, 1)
+			}
+		}
+	}
 	if len(ownShards) == 0 {
 		return registry.Gather()
 	}
-	for _, item := range append(n.computeWriteSetRedundancy(status), n.readStorageRedundancy(context.Background(), n.components.Load())...) {
+	for _, item := range n.listRedundancy(status, n.readStorageRedundancy(ctx, c)) {
 		if ownShards[item.Shard] {
 			labels := prometheus.Labels{"shard": string(item.Shard), "data": string(item.Data)}
 			setGauge("tilelog_shard_copies", "Live copies of the least replicated data. Only the shard's sequencer exports it.", labels, float64(item.Copies))

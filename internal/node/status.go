@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/admin"
 )
@@ -50,6 +52,7 @@ func (c *components) refreshState() (topology.State, []string) {
 
 // reportState keeps the registry and the log informed until ctx ends.
 func (n *node) reportState(ctx context.Context, c *components) {
+	n.classifyBoot(ctx)
 	lastReady, warningDelay, loggedState := time.Now(), firstWaitWarning, topology.StateRecovering
 	for {
 		if usage, err := n.options.FS.GetDiskUsage(n.config.DataDirectory); err == nil {
@@ -114,11 +117,12 @@ func (n *node) readStatus(ctx context.Context) admin.Status {
 func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) admin.ShardStatus {
 	description, err := c.writeSets.Describe(ctx, name)
 	status := admin.ShardStatus{
-		Name:      name,
-		Sequencer: description.Sequencer,
-		WriteSet:  description.WriteSet,
-		Epoch:     uint64(description.Epoch),
-		Frozen:    description.Frozen,
+		Name:       name,
+		Sequencer:  description.Sequencer,
+		WriteSet:   description.WriteSet,
+		Epoch:      uint64(description.Epoch),
+		Frozen:     description.Frozen,
+		NotCreated: errors.Is(err, writeset.ErrNotCreated),
 	}
 	if err != nil {
 		status.Error, description.Checkpoint = err.Error(), c.writeSets.LatestCheckpoint(name)

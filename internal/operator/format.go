@@ -10,6 +10,9 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+
+	"navarretrust.example/tilelog/internal/frontend/traffic"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 // formatTable aligns tab-separated header and rows. Empty cells become "-".
@@ -47,7 +50,43 @@ func formatTime(instant time.Time, layout string) string {
 	return instant.UTC().Format(layout)
 }
 
-// String returns a table of the nodes, a table of the shards, and the problems.
+func formatReport(report diagnosis.Report) string {
+	var text strings.Builder
+	text.WriteString(map[diagnosis.Health]string{
+		diagnosis.Healthy: "The cluster is healthy.\n", diagnosis.Degraded: "The cluster is degraded.\n", diagnosis.Outage: "The cluster has an OUTAGE.\n",
+	}[report.Health])
+	for _, finding := range report.Findings {
+		lines := []string{"Effect:    " + finding.Effect, "Next step: " + finding.NextStep}
+		for _, detail := range finding.Details {
+			lines = append(lines, "- "+detail)
+		}
+		fmt.Fprintf(&text, "\n%s%s\n", replaceControls(finding.Cause), formatList(lines))
+	}
+	return text.String()
+}
+
+// FormatClients returns tables of the heaviest clients and of the samples of errors.
+func (s Status) FormatClients() string {
+	formatRate := func(rate float64) string { return fmt.Sprintf("%.1f", rate) }
+	var clientRows, errorRows [][]string
+	addRows := func(api string, report traffic.Report) {
+		for _, item := range report.Clients {
+			rates := item.PerSecond
+			clientRows = append(clientRows, []string{api, item.Client, formatRate(rates.Requests), formatRate(rates.Errors), humanize.Bytes(uint64(rates.Bytes))})
+		}
+		for _, item := range report.Errors {
+			for _, sample := range item.Samples {
+				errorRows = append(errorRows, []string{api, fmt.Sprint(item.Status, " ", item.Cause), formatRate(item.PerSecond),
+					formatTime(sample.Time, time.RFC3339), sample.Client, sample.Shard, sample.Message})
+			}
+		}
+	}
+	addRows("submit", s.Submissions)
+	addRows("read", s.Reads)
+	return formatTable("API\tCLIENT\tREQUESTS/S\tERRORS/S\tBYTES/S", clientRows) + "\n" + formatTable("API\tERROR\tERRORS/S\tSAMPLE TIME\tCLIENT\tSHARD\tMESSAGE", errorRows)
+}
+
+// String returns the findings, a table of the nodes and a table of the shards.
 func (s Status) String() string {
 	var nodeRows, shardRows [][]string
 	for _, node := range s.Nodes {
@@ -62,12 +101,8 @@ func (s Status) String() string {
 		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), shard.formatSegmentCount(),
 			string(shard.Sequencer), joinNames(shard.WriteSet), formatTime(shard.CheckpointTime, time.RFC3339)})
 	}
-	text := formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY\tVERSION", nodeRows) + "\n" +
-		formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT", shardRows) + "\n"
-	if len(s.Problems) == 0 {
-		return text + "The cluster is healthy."
-	}
-	return text + "Problems:" + formatList(s.Problems)
+	return formatReport(s.Report) + "\n" + formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY\tVERSION", nodeRows) + "\n" +
+		strings.TrimSuffix(formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT", shardRows), "\n")
 }
 
 // String returns a table of the shards' identities.

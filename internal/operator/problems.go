@@ -2,11 +2,10 @@ package operator
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 // problemList collects the messages of the conditions that hold.
@@ -26,38 +25,35 @@ func (node NodeStatus) listWaits() (problems problemList) {
 	return problems
 }
 
-func (c *Connection) listNodeProblems(node NodeStatus) []string {
-	problems := node.listWaits()
-	if node.State == topology.StateDown {
-		return problems
+func (c *Connection) newCluster(nodes []NodeStatus, shards []ShardStatus, now time.Time) diagnosis.Cluster {
+	cluster := diagnosis.Cluster{Time: now, WriteSetSize: c.Config.WriteSetSize}
+	for _, node := range nodes {
+		cluster.Nodes = append(cluster.Nodes, diagnosis.Node{Node: node.Node, NodeDescription: node.NodeDescription})
 	}
-	problems.addIf(time.Until(node.CertificateExpiry) < minCertificateLifetime,
-		"the certificate of node %s expires on %s", node.Name, node.CertificateExpiry.Format(time.DateOnly))
-	problems.addIf(node.WriteSetSize != c.Config.WriteSetSize,
-		"node %s has write_set_size %d, expected %d; install its current bundle and restart it", node.Name, node.WriteSetSize, c.Config.WriteSetSize)
-	for _, log := range c.Logs {
-		problems.addIf(!node.hasLog(log), "node %s lacks shard %s; install its current bundle and restart it", node.Name, log.Name)
+	for _, shard := range shards {
+		cluster.Shards = append(cluster.Shards, diagnosis.Shard{
+			Name: shard.Name, LogID: shard.LogID, IsNotCreated: shard.State == ShardNotCreated, CheckpointTime: shard.CheckpointTime,
+			WriteSet: shard.WriteSet, Segments: shard.Segments, Partitions: shard.Partitions, HasSegmentCounts: shard.hasSegmentCounts,
+		})
 	}
-	return problems
+	return cluster
 }
 
-func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) (problems problemList) {
-	switch shard.State {
-	case ShardNotCreated:
-		if slices.Contains(c.Config.ImportedShards, shard.Name) {
-			return problemList{fmt.Sprintf("shard %s is not created until `tilelog import cutover`", shard.Name)}
-		}
-		return problemList{fmt.Sprintf("shard %s is not created", shard.Name)}
-	case ShardUnavailable:
-		return problemList{shard.Error}
-	default:
+func (c *Connection) listNodeProblems(node NodeStatus) []string {
+	return diagnosis.ListProblems(c.newCluster([]NodeStatus{node}, c.listConfiguredShards(), time.Now()).DiagnoseNodes())
+}
+
+func (c *Connection) listShardProblems(shard ShardStatus, now time.Time) []string {
+	var nodes []NodeStatus
+	for _, node := range c.Table.Nodes() {
+		nodes = append(nodes, NodeStatus{Node: node})
 	}
-	age, copyCount := now.Sub(shard.CheckpointTime), min(c.Config.WriteSetSize, placement.CopyCount)
-	problems.addIf(age > maxCheckpointAge, "the checkpoint of shard %s is %s old", shard.Name, age.Round(time.Second))
-	problems.addIf(len(shard.WriteSet) < c.Config.WriteSetSize,
-		"the write set of shard %s has %d members, expected %d", shard.Name, len(shard.WriteSet), c.Config.WriteSetSize)
-	segmentCount, partitionCount := shard.Segments.CountBelow(copyCount), shard.Partitions.CountBelow(copyCount)
-	problems.addIf(segmentCount > 0, "%d segments of shard %s have fewer than %d copies", segmentCount, shard.Name, copyCount)
-	problems.addIf(partitionCount > 0, "%d index partitions of shard %s have fewer than %d current copies", partitionCount, shard.Name, copyCount)
-	return problems
+	return diagnosis.ListProblems(c.newCluster(nodes, []ShardStatus{shard}, now).DiagnoseRedundancy())
+}
+
+func (c *Connection) listConfiguredShards() (shards []ShardStatus) {
+	for i, log := range c.Logs {
+		shards = append(shards, newShardStatus(c.Config.Shards[i], log))
+	}
+	return shards
 }

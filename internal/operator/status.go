@@ -12,21 +12,19 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
+	"navarretrust.example/tilelog/internal/operator/admin"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
 
-const (
-	maxConcurrentCalls = 128
-	// maxCheckpointAge allows for skew between the operator's clock and the cluster's.
-	maxCheckpointAge = 10 * time.Second
-	// minCertificateLifetime is the remaining validity below which a certificate is a problem.
-	minCertificateLifetime = 30 * 24 * time.Hour
-)
+const maxConcurrentCalls = 128
 
 // NodeStatus is a row of the membership table, with the State that the node itself
 // reports. A node that does not answer is down, and has no description.
@@ -78,7 +76,10 @@ type ShardStatus struct {
 type Status struct {
 	Nodes  []NodeStatus  `json:"nodes"`
 	Shards []ShardStatus `json:"shards"`
-	// Problems is empty exactly when the cluster is healthy.
+	diagnosis.Report
+	Submissions traffic.Report `json:"submissions"`
+	Reads       traffic.Report `json:"reads"`
+	// Problems is empty exactly when the cluster is healthy, apart from the findings that clients can cause.
 	Problems []string `json:"problems"`
 }
 
@@ -151,16 +152,18 @@ func (c *Connection) ReadLockRecord(ctx context.Context, log *ct.Log) (protocol.
 // ReadStatus asks every node and every write set for its state.
 func (c *Connection) ReadStatus(ctx context.Context) Status {
 	var (
-		status              = Status{Problems: []string{}}
-		segments            map[ct.ShardName]topology.Redundancy
-		partitions          []topology.Redundancy
-		segmentErr, lockErr error
-		group               sync.WaitGroup
+		status     Status
+		segments   map[ct.ShardName]topology.Redundancy
+		partitions []topology.Redundancy
+		lockErr    error
+		group      sync.WaitGroup
 	)
 	startTime := time.Now()
 	group.Go(func() { status.Nodes = c.describeNodes(ctx) })
+	var observations map[topology.NodeName]operatorpb.Observations
+	group.Go(func() { observations = c.fetchObservations(ctx) })
 	group.Go(func() { status.Shards = c.describeShards(ctx) })
-	group.Go(func() { segments, segmentErr = c.Segments.ReadRedundancy(ctx) })
+	group.Go(func() { segments, _ = c.Segments.ReadRedundancy(ctx) }) // After an error, it lacks some shards.
 	group.Go(func() { _, lockErr = c.ReadLockRecord(ctx, c.Logs[0]) })
 	group.Go(func() {
 		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) topology.Redundancy {
@@ -169,37 +172,32 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		})
 	})
 	group.Wait()
-	if lockErr != nil {
-		status.Problems = append(status.Problems, lockErr.Error())
-	}
-	for _, node := range status.Nodes {
-		status.Problems = append(status.Problems, c.listNodeProblems(node)...)
-		status.Problems = append(status.Problems, node.LaggingEvidence...)
-	}
-	status.Problems = append(status.Problems, listMissingEvidence(status.Nodes)...)
 	for i := range status.Shards {
 		shard := &status.Shards[i]
 		shard.Segments, shard.hasSegmentCounts = segments[shard.Name]
 		shard.Partitions = partitions[i]
-		status.Problems = append(status.Problems, c.listShardProblems(*shard, startTime)...)
 	}
-	if segmentErr != nil {
-		status.Problems = append(status.Problems, fmt.Sprintf("the segment redundancy of %d shards is unknown", len(c.Logs)-len(segments)))
+	cluster := c.newCluster(status.Nodes, status.Shards, startTime)
+	cluster.LockError = lockErr
+	for i, node := range cluster.Nodes {
+		cluster.Nodes[i].Observations = observations[node.Name]
 	}
+	status.Report = cluster.BuildReport()
+	status.Submissions, status.Reads = cluster.MergeTraffic()
+	status.Problems = diagnosis.ListProblems(status.Findings)
 	return status
 }
 
-// listMissingEvidence names the sequencer nodes that would neither ask nor update a
-// source that another node has.
-func listMissingEvidence(nodes []NodeStatus) (problems problemList) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.EvidenceSourceCount == nil })
-	expected := 0
-	for _, node := range nodes {
-		expected = max(expected, *node.EvidenceSourceCount)
+// fetchObservations returns the zero value for a node that does not answer.
+func (c *Connection) fetchObservations(ctx context.Context) map[topology.NodeName]operatorpb.Observations {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	observations := map[topology.NodeName]operatorpb.Observations{}
+	for _, activity := range parallel.Map(maxConcurrentCalls, c.Table.Nodes(), func(_ int, node topology.Node) admin.Activity {
+		activity, _ := admin.FetchActivity(ctx, c.Pool.Conn(node.Name, peer.Commit)) // describeNode reports the error.
+		return activity
+	}) {
+		observations[activity.Node] = activity.Observations
 	}
-	for _, node := range nodes {
-		problems.addIf(*node.EvidenceSourceCount < expected,
-			"node %s has %d sources of outside evidence, expected %d; install its current bundle and restart it", node.Name, *node.EvidenceSourceCount, expected)
-	}
-	return problems
+	return observations
 }

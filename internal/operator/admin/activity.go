@@ -13,34 +13,41 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/admin/adminpb"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
 
 // Activity is what one node has done in its current boot.
 type Activity struct {
 	Node       topology.NodeName `json:"node"`
 	BootID     string            `json:"boot_id"`
-	Version    string            `json:"version"`
 	LockLeader bool              `json:"lock_leader"`
-	Waiting    []string          `json:"waiting,omitempty"`
 	Takeovers  []Takeover        `json:"takeovers,omitempty"`
 	Traffic
+	operatorpb.NodeDescription
+	operatorpb.Observations
 }
 
 // Takeover is a change of a shard's sequencer.
 type Takeover struct {
-	Time             time.Time         `json:"time"`
-	Shard            ct.ShardName      `json:"shard"`
-	Epoch            uint64            `json:"epoch"`
-	From             topology.NodeName `json:"from"`
-	To               topology.NodeName `json:"to"`
-	Cause            string            `json:"cause"`
-	Seconds          float64           `json:"seconds"`
-	CommitGapSeconds float64           `json:"commit_gap_seconds"`
+	Time  time.Time         `json:"time"`
+	Shard ct.ShardName      `json:"shard"`
+	Epoch uint64            `json:"epoch"`
+	From  topology.NodeName `json:"from"`
+	To    topology.NodeName `json:"to"`
+	Cause string            `json:"cause"`
+	// IsPlanned is set unless the predecessor failed.
+	IsPlanned        bool    `json:"is_planned"`
+	Seconds          float64 `json:"seconds"`
+	CommitGapSeconds float64 `json:"commit_gap_seconds"`
 }
 
 // Traffic has the counters of the submission API.
 type Traffic struct {
-	Receipts uint64 `json:"receipts"`
+	// Receipts and Latency cover new entries only, because duplicates are answered even during an outage.
+	Receipts   uint64 `json:"receipts"`
+	Duplicates uint64 `json:"duplicates"`
+	// Rejections counts the errors that are not Refusals.
+	Rejections uint64 `json:"rejections"`
 	// Refusals counts those with status 429 or 503.
 	Refusals uint64   `json:"refusals"`
 	Latency  []Bucket `json:"latency,omitempty"`
@@ -59,10 +66,18 @@ func ReadTraffic(gatherer prometheus.Gatherer) (traffic Traffic) {
 		for _, metric := range family.Metric {
 			switch family.GetName() {
 			case "tilelog_receipt_duration_seconds":
-				traffic.addReceipts(metric.Histogram)
+				if hasLabel(metric, "kind", "duplicate") {
+					traffic.Duplicates += metric.Histogram.GetSampleCount()
+				} else {
+					traffic.addReceipts(metric.Histogram)
+				}
 			case "tilelog_http_refusals_total":
-				if hasLabel(metric, "code", "429", "503") && hasLabel(metric, "endpoint", "add-chain", "add-pre-chain") {
-					traffic.Refusals += uint64(metric.Counter.GetValue())
+				switch count := uint64(metric.Counter.GetValue()); {
+				case !hasLabel(metric, "endpoint", "add-chain", "add-pre-chain"):
+				case hasLabel(metric, "code", "429", "503"):
+					traffic.Refusals += count
+				default:
+					traffic.Rejections += count
 				}
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 //go:embed page
@@ -14,6 +16,9 @@ var pageFiles embed.FS
 // Overview is the status page's data. Unlike Status, it is not a stable interface.
 type Overview struct {
 	Status
+	diagnosis.Report
+	Submissions traffic.Report `json:"submissions"`
+	Reads       traffic.Report `json:"reads"`
 	// Time is when the query began, by the answering node's clock.
 	Time       ct.Timestamp `json:"time"`
 	Redundancy []Redundancy `json:"redundancy,omitempty"`

@@ -33,13 +33,14 @@ type Status struct {
 
 // ShardStatus is what a majority of a shard's write set reports.
 type ShardStatus struct {
-	Name      ct.ShardName        `json:"name"`
-	Sequencer topology.NodeName   `json:"sequencer"`
-	TreeSize  ct.TreeSize         `json:"tree_size"`
-	Timestamp ct.Timestamp        `json:"timestamp"`
-	WriteSet  []topology.NodeName `json:"write_set"`
-	Epoch     uint64              `json:"epoch"`
-	Frozen    bool                `json:"frozen,omitempty"`
+	Name       ct.ShardName        `json:"name"`
+	Sequencer  topology.NodeName   `json:"sequencer"`
+	TreeSize   ct.TreeSize         `json:"tree_size"`
+	Timestamp  ct.Timestamp        `json:"timestamp"`
+	WriteSet   []topology.NodeName `json:"write_set"`
+	Epoch      uint64              `json:"epoch"`
+	Frozen     bool                `json:"frozen,omitempty"`
+	NotCreated bool                `json:"not_created,omitempty"`
 	// Error says why no majority answered. TreeSize and Timestamp are then the
 	// newest that this node has seen.
 	Error string `json:"error,omitempty"`

@@ -163,7 +163,8 @@ func (l *layout) printSummary(output io.Writer, manifest Manifest) {
 	for _, node := range manifest.Nodes {
 		fmt.Fprintf(output, "  %-4s %s/%s/checkpoint   %s/status.json   pid %d\n", node.Name, node.URL, first.Name, node.AdminURL, node.PID)
 	}
-	fmt.Fprintf(output, "\nDetails: %s\nLogs:    %s\n\nNext, in another terminal:\n\n", l.join("cluster.json"), l.join("logs"))
+	fmt.Fprintf(output, "\nStatus page: %s/\nDetails:     %s\nLogs:        %s\n\nNext, in another terminal:\n\n",
+		manifest.Nodes[0].AdminURL, l.join("cluster.json"), l.join("logs"))
 	fmt.Fprintf(output, "  %s status --operator %s\n", manifest.Nodes[0].Command[0], manifest.OperatorDirectory)
 	if manifest.TestCADirectory == "" {
 		fmt.Fprintf(output, "  curl %s/%s/ct/v1/get-roots\n", manifest.Nodes[0].URL, first.Name)

@@ -69,7 +69,7 @@ export function renderPlot(id, samples, classesByField, createScale, failoverTim
   for (const x of failoverTimes.map(computeX).filter((x) => x >= MARGIN.left)) {
     shapes.push(createShape("line", { class: "failover", x1: x, x2: x, y1: MARGIN.top, y2: bottom }));
   }
-  for (const [field, className] of series) {
+  for (const [field, className] of series.toReversed()) {
     const commands = samples.map((sample, index) => {
       if (sample[field] === undefined) return "";
       // "h0" makes an isolated point visible.

@@ -5,16 +5,15 @@ import { TrafficHistory } from "./traffic.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 3000;
-const MAX_CHECKPOINT_AGE_MILLISECONDS = 5000;
-const MAX_FAILOVER_COUNT = 16;
+const MAX_CHECKPOINT_AGE_MILLISECONDS = 10000;
+const MAX_TAKEOVER_COUNT = 16;
 const MAX_NODE_ROW_COUNT = 100;
-const MAX_PROBLEM_COUNT = 20;
-const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", active: "ok", degraded: "warning", recovering: "warning", frozen: "muted" };
-const DATA_NAMES = { write_set: "write set", segments: "sealed segments", index: "deduplication index" };
+const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", serving: "ok", active: "ok", degraded: "warning", recovering: "warning", frozen: "muted", "not-created": "muted" };
+const DATA_KINDS = ["write_set", "segments", "index"];
 
 const traffic = new TrafficHistory();
 // Newest first. A node forgets its takeovers when it restarts, so the page retains them.
-let failovers = [];
+const takeoversByTable = { failovers: [], moves: [] };
 
 const getStateClass = (state) => `badge ${CLASSES_BY_STATE[state] ?? "error"}`;
 const createBadge = (state) => createElement("span", getStateClass(state), state);
@@ -26,32 +25,31 @@ const formatTime = (time) => new Date(time).toISOString().slice(0, 19).replace("
 const formatDuration = (seconds) => (seconds < 10 ? `${formatNumber(1000 * seconds)} ms` : `${formatNumber(seconds)} s`);
 
 function getShardState(shard, now) {
+  if (shard.not_created) return "not-created";
   if (shard.error) return "unavailable";
   if (now - shard.timestamp > MAX_CHECKPOINT_AGE_MILLISECONDS) return "stalled";
   return shard.frozen ? "frozen" : "active";
 }
 
-function listProblems({ time, nodes, shards, redundancy, activity }) {
-  return [
-    ...shards.filter((shard) => shard.error).map((shard) => `${shard.name}: ${shard.error}`),
-    ...shards.filter((shard) => getShardState(shard, time) === "stalled").map((shard) => `${shard.name}: no commit since ${formatTime(shard.timestamp)}`),
-    ...nodes.filter((node) => node.state !== "ready").map((node) => `Node ${node.name} is ${node.state}`),
-    ...activity.flatMap(({ node, waiting = [] }) => waiting.map((reason) => `Node ${node} is waiting: ${reason}`)),
-    ...listRedundancyProblems(redundancy.filter((item) => item.copies < item.expected_copies)),
-  ];
+const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+
+function createFinding({ health, cause, effect, next_step, details = [] }) {
+  const createLine = (label, text) => createElement("p", "", createElement("b", "", label), ...formatCommands(text));
+  return createElement(
+    "section",
+    CLASSES_BY_STATE[health] ?? "error",
+    createElement("h2", "", cause),
+    createLine("Effect: ", effect),
+    createLine("Next step: ", next_step),
+    createElement("ul", "", ...details.map((text) => createElement("li", "", text))),
+  );
 }
 
-function listRedundancyProblems(items) {
-  const joinDistinct = (values) => [...new Set(values)].sort().join(", ");
-  if (items.length === 0) return [];
-  return [`Copies are missing in ${joinDistinct(items.map((item) => item.shard))}: ${joinDistinct(items.map((item) => DATA_NAMES[item.data]))}`];
-}
-
-function renderHealth(state, problems) {
+function renderHealth(state, findings) {
   Object.assign(document.getElementById("health"), { className: getStateClass(state), textContent: state });
   document.title = `tilelog: ${state}`;
   document.querySelector("main").classList.toggle("stale", state === "disconnected");
-  updateChildren("problems", [...problems.slice(0, MAX_PROBLEM_COUNT), ...describeOmitted(problems, MAX_PROBLEM_COUNT)].map((text) => createElement("li", "", text)));
+  updateChildren("findings", findings.map(createFinding));
 }
 
 function createShardRow(shard, { time, redundancy }) {
@@ -64,10 +62,10 @@ function createShardRow(shard, { time, redundancy }) {
     createCell(shard.name),
     createCell(createBadge(getShardState(shard, time))),
     createCell(shard.sequencer || "–"),
-    createNumberCell(formatNumber(shard.tree_size)),
+    createNumberCell(shard.error ? "–" : formatNumber(shard.tree_size)),
     createNumberCell(shard.timestamp ? formatTime(shard.timestamp) : "–"),
     createCell(shard.write_set?.join(", ") ?? "–"),
-    ...Object.keys(DATA_NAMES).map(createCopiesCell),
+    ...DATA_KINDS.map(createCopiesCell),
   );
 }
 
@@ -96,35 +94,48 @@ function renderNodes(overview) {
   ]);
 }
 
-function renderFailovers(activity) {
-  const all = [...failovers, ...activity.flatMap((item) => item.takeovers ?? [])];
-  const distinct = new Map(all.map((failover) => [`${failover.shard} ${failover.epoch}`, failover]));
-  failovers = [...distinct.values()].sort((a, b) => Date.parse(b.time) - Date.parse(a.time)).slice(0, MAX_FAILOVER_COUNT);
-  const rows = failovers.map((failover) =>
+const renderRows = (id, rows) => updateChildren(id, rows.length > 0 ? rows : [createRow(createElement("td", "muted", "None"))]);
+
+function renderTakeovers(id, reported) {
+  const distinct = new Map([...takeoversByTable[id], ...reported].map((takeover) => [`${takeover.shard} ${takeover.epoch}`, takeover]));
+  takeoversByTable[id] = [...distinct.values()].sort((a, b) => Date.parse(b.time) - Date.parse(a.time)).slice(0, MAX_TAKEOVER_COUNT);
+  const rows = takeoversByTable[id].map((takeover) =>
     createRow(
-      createCell(formatTime(failover.time)),
-      createCell(failover.shard),
-      createCell(`${failover.from} → ${failover.to}`),
-      createCell(failover.cause),
-      createNumberCell(formatDuration(failover.seconds)),
-      createNumberCell(formatDuration(failover.commit_gap_seconds)),
+      createCell(formatTime(takeover.time)),
+      createCell(takeover.shard),
+      createCell(`${takeover.from} → ${takeover.to}`),
+      createCell(takeover.cause),
+      createNumberCell(formatDuration(takeover.seconds)),
+      createNumberCell(formatDuration(takeover.commit_gap_seconds)),
     ),
   );
-  updateChildren("failovers", rows.length > 0 ? rows : [createRow(createElement("td", "muted", "None"))]);
+  renderRows(id, rows);
+}
+
+function renderClients(reportsByAPI) {
+  const createClientRow = (api, { client, per_second: { requests, errors, bytes } }) =>
+    createRow(createCell(api), createCell(client), ...[requests, errors, bytes / 1000].map((rate) => createNumberCell(formatNumber(rate))));
+  const createSample = ({ time, client, shard, message }) => createElement("div", "", createElement("span", "muted", `${formatTime(time)} ${client} ${shard} `), message);
+  const createErrorRow = (api, { status, cause, per_second, samples }) =>
+    createRow(createCell(api), createCell(`${status} ${cause}`), createNumberCell(formatNumber(per_second)), createElement("td", "samples", ...samples.map(createSample)));
+  renderRows("clients", reportsByAPI.flatMap(([api, { clients = [] }]) => clients.map((item) => createClientRow(api, item))));
+  renderRows("errors", reportsByAPI.flatMap(([api, { errors = [] }]) => errors.map((item) => createErrorRow(api, item))));
 }
 
 function renderOverview(overview) {
-  const problems = listProblems(overview);
-  renderHealth(problems.length > 0 ? "degraded" : "healthy", problems);
+  renderHealth(overview.health, overview.findings);
   document.getElementById("source").textContent =
     `seen from ${overview.name} at ${formatTime(overview.time)} UTC · traffic of ${overview.activity.length} of ${overview.nodes.length} nodes`;
   updateChildren("shards", overview.shards.map((shard) => createShardRow(shard, overview)));
   renderNodes(overview);
-  renderFailovers(overview.activity);
+  const takeovers = overview.activity.flatMap((item) => item.takeovers ?? []);
+  renderTakeovers("failovers", takeovers.filter((takeover) => !takeover.is_planned));
+  renderTakeovers("moves", takeovers.filter((takeover) => takeover.is_planned));
+  renderClients(Object.entries({ submit: overview.submissions, read: overview.reads }));
 
   traffic.addSample(overview.time, overview.activity);
-  const failoverTimes = failovers.map((failover) => Date.parse(failover.time));
-  renderPlot("rate", traffic.samples, { receipts: "primary", refusals: "error" }, createLinearScale, failoverTimes);
+  const failoverTimes = takeoversByTable.failovers.map((failover) => Date.parse(failover.time));
+  renderPlot("rate", traffic.samples, { receipts: "primary", refusals: "error", rejections: "warning", duplicates: "muted" }, createLinearScale, failoverTimes);
   renderPlot("latency", traffic.samples, { p50: "primary", p99: "warning" }, createLogarithmicScale, failoverTimes);
 }
 
@@ -134,7 +145,9 @@ async function pollOverview() {
     const response = await fetch("overview.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
     renderOverview({ redundancy: [], ...(await response.json()) });
   } catch (error) {
-    renderHealth("disconnected", [`This node does not answer (${error.message}). The figures below are old; try another node.`]);
+    renderHealth("disconnected", [
+      { cause: "This node does not answer.", effect: "The figures below are old.", next_step: "Open the status page of another node, or run `tilelog status`.", details: [error.message] },
+    ]);
   }
   setTimeout(pollOverview, nextPollTime - performance.now());
 }

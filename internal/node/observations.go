@@ -1,0 +1,42 @@
+package node
+
+import (
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+)
+
+func (n *node) readObservations(c *components) operatorpb.Observations {
+	observations := operatorpb.Observations{Shards: n.describeShards(c)}
+	if c.submissions != nil {
+		observations.Submissions = c.submissions.ReportTraffic()
+	}
+	return observations
+}
+
+func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDescription) {
+	proposals, statuses := n.listSettings(), map[ct.ShardName]machine.ShardStatus{}
+	if c.sequencer != nil {
+		for _, status := range c.sequencer.Status() {
+			statuses[status.Name] = status
+		}
+	}
+	for _, name := range n.config.ShardNames() {
+		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, LacksClockAgreement: statuses[name].LacksClockAgreement}
+		if c.replicas != nil {
+			replica := c.replicas.Get(name)
+			head, proposed := replica.Head(), proposals[name]
+			proposed.Revision = head.Settings.Revision // Equal settings can have different revisions.
+			description.HasDifferentSettings = replica.IsFollowing() && head.Settings.Exists() && proposed != head.Settings
+			description.HeadTimestamp, description.WriteSet, description.NextWriteSet = head.Timestamp, head.Membership.Current, head.Membership.Next
+			// A query fails only for an unknown shard.
+			response, _ := c.replicas.Handle(&protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}})
+			report, _ := protocol.ParseReport(n.config.Name, response, 0)
+			description.IsRecovered = report.Recovered
+		}
+		descriptions = append(descriptions, description)
+	}
+	return descriptions
+}

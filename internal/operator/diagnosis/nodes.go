@@ -1,0 +1,174 @@
+package diagnosis
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// A certificate with less remaining validity is reported. deploy/alerts.yml has the same values.
+const (
+	minClusterCertificateLifetime = 30 * 24 * time.Hour
+	minPublicCertificateLifetime  = 10 * 24 * time.Hour
+)
+
+func (c Cluster) listDownNodes() []topology.NodeName {
+	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown })
+}
+
+// collectLines returns the nodes for which listLines returns any, and those lines with their node's name.
+func (c Cluster) collectLines(listLines func(Node) []string) (names []topology.NodeName, details []string) {
+	names = c.selectNodes(func(node Node) bool {
+		lines := listLines(node)
+		for _, line := range lines {
+			details = append(details, fmt.Sprintf("node %s %s", node.Name, line))
+		}
+		return len(lines) > 0
+	})
+	return names, details
+}
+
+func addPrefix(prefix string, lines []string) (prefixed []string) {
+	for _, line := range lines {
+		prefixed = append(prefixed, prefix+line)
+	}
+	return prefixed
+}
+
+// describeDownNodes sets neither Health nor Effect.
+func (c Cluster) describeDownNodes(consequence string) Finding {
+	names := c.listDownNodes()
+	finding := Finding{
+		Cause:    formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
+		NextStep: fmt.Sprintf(`Start or reconnect %s. If a machine is lost, follow "Replace a dead host" in the runbook.`, formatNames("node", names)),
+	}
+	for _, name := range names {
+		finding.Details = append(finding.Details, fmt.Sprintf("node %s does not answer at %s", name, c.findNode(name).Address))
+	}
+	return finding
+}
+
+func (c Cluster) diagnoseDownNodes() []Finding {
+	finding := c.describeDownNodes("")
+	finding.Health, finding.Effect = Degraded, "The log keeps serving, but tolerates fewer failures."
+	if names := c.selectShards(func(shard Shard) bool { return len(c.listMissingCopies(shard)) > 0 }); len(names) > 0 {
+		finding.Effect += fmt.Sprintf(" Copies of %s are missing.", c.formatShards(names))
+	}
+	return reportIf(len(finding.Details) > 0, finding)
+}
+
+func (c Cluster) diagnoseLock() []Finding {
+	return reportIf(c.LockError != nil, Finding{
+		Health: Degraded, Cause: "The lock does not answer.", Effect: "No shard commits while this lasts.",
+		NextStep: "Check the disks of the lock nodes and the network between them, or the etcd cluster of `external_lock`.",
+	})
+}
+
+func (c Cluster) diagnoseRecovery() []Finding {
+	recovering := c.selectNodes(func(node Node) bool { return node.State == topology.StateRecovering })
+	_, waits := c.collectLines(func(node Node) []string { return addPrefix("is waiting: ", node.Waiting) })
+	verifying, unverified := c.collectLines(func(node Node) []string { return addPrefix("has not verified ", node.Unverified) })
+	return slices.Concat(reportIf(len(recovering) > 0, Finding{
+		Health: Degraded, Cause: formatClause("Node", recovering, "is", "are") + " recovering.", Details: waits,
+		Effect:   "The log keeps serving, but tolerates fewer failures.",
+		NextStep: "Wait, and stop no other node. If the details do not change, check the peer and lock ports in both directions.",
+	}), reportIf(len(verifying) > 0, Finding{
+		Health: Healthy, Cause: formatClause("Node", verifying, "is", "are") + " verifying stored data.", Details: unverified,
+		Effect: "Clients are unaffected.", NextStep: "None is needed.",
+	}))
+}
+
+func (c Cluster) diagnoseCertificates() []Finding {
+	return slices.Concat(
+		c.diagnoseExpiry("public TLS", minPublicCertificateLifetime, "Clients and load balancers", func(node Node) time.Time { return node.PublicCertificateExpiry }),
+		c.diagnoseExpiry("cluster", minClusterCertificateLifetime, "Other nodes", func(node Node) time.Time { return node.CertificateExpiry }))
+}
+
+// diagnoseExpiry reports an outage if the certificate of every node that has one has expired.
+func (c Cluster) diagnoseExpiry(kind string, minLifetime time.Duration, verifiers string, getExpiry func(Node) time.Time) []Finding {
+	selectExpiring := func(after, before time.Time) ([]topology.NodeName, []string) {
+		return c.collectLines(func(node Node) []string {
+			if expiry := getExpiry(node); expiry.After(after) && !expiry.After(before) {
+				return []string{"has the expiry time " + expiry.UTC().Format(time.RFC3339)}
+			}
+			return nil
+		})
+	}
+	health := Outage
+	if slices.ContainsFunc(c.Nodes, func(node Node) bool { return getExpiry(node).After(c.Time) }) {
+		health = Degraded
+	}
+	const nextStep = `Follow "Rotate certificates" in the runbook.`
+	expired, expiredDetails := selectExpiring(time.Time{}, c.Time)
+	expiring, expiringDetails := selectExpiring(c.Time, c.Time.Add(minLifetime))
+	return slices.Concat(reportIf(len(expired) > 0, Finding{
+		Health: health, Cause: fmt.Sprintf("The %s certificate of %s has expired.", kind, formatNames("node", expired)), Details: expiredDetails,
+		Effect: verifiers + " refuse to connect to such a node.", NextStep: nextStep,
+	}), reportIf(len(expiring) > 0, Finding{
+		Health: Degraded, Details: expiringDetails,
+		Cause:  fmt.Sprintf("The %s certificate of %s expires within %.0f days.", kind, formatNames("node", expiring), minLifetime.Hours()/24),
+		Effect: verifiers + " will then refuse to connect to such a node.", NextStep: nextStep,
+	}))
+}
+
+// diagnoseConfiguration compares each node with the observer and with the other nodes, because the
+// observer may be the one that is outdated.
+func (c Cluster) diagnoseConfiguration() []Finding {
+	logIDs, sourceCount := map[ct.ShardName][]byte{}, 0
+	for _, node := range c.Nodes {
+		for i, shard := range node.Shards[:min(len(node.Shards), len(node.LogIDs))] {
+			logIDs[shard.Name] = node.LogIDs[i]
+		}
+		if node.EvidenceSourceCount != nil {
+			sourceCount = max(sourceCount, *node.EvidenceSourceCount)
+		}
+	}
+	for _, shard := range c.Shards {
+		logIDs[shard.Name] = shard.LogID
+	}
+	names, details := c.collectLines(func(node Node) (lines []string) {
+		if !node.isDescribed() {
+			return nil
+		}
+		for name, expected := range logIDs {
+			if !slices.ContainsFunc(node.LogIDs, func(id []byte) bool { return bytes.Equal(id, expected) }) {
+				lines = append(lines, fmt.Sprintf("lacks shard %s", name))
+			} else if own, _ := node.findShard(name); own.HasDifferentSettings {
+				lines = append(lines, fmt.Sprintf("has settings for shard %s that differ from the replicated ones, which apply", name))
+			}
+		}
+		if node.WriteSetSize != c.WriteSetSize {
+			lines = append(lines, fmt.Sprintf("has write_set_size %d, expected %d", node.WriteSetSize, c.WriteSetSize))
+		}
+		if count := node.EvidenceSourceCount; count != nil && *count < sourceCount {
+			lines = append(lines, fmt.Sprintf("has %d sources of outside evidence, expected %d", *count, sourceCount))
+		}
+		return lines
+	})
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, Cause: formatClause("Node", names, "runs", "run") + " with a different configuration.", Details: details,
+		Effect:   "A node answers 404 for a shard that it lacks, and neither asks nor updates outside evidence that it lacks.",
+		NextStep: "Run `tilelog apply` with the current cluster file.",
+	})
+}
+
+func (c Cluster) diagnoseEvidence() []Finding {
+	names, details := c.collectLines(func(node Node) []string { return addPrefix("reports: ", node.LaggingEvidence) })
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, Cause: "A witness or the mirror is not current.", Details: details,
+		Effect:   "Receipts are unaffected, but that source cannot reveal a rollback of every machine to a time within its lag.",
+		NextStep: "Check that source. The log of the reporting node has the error.",
+	})
+}
+
+// NewStartupReport is the report of a node that cannot observe the cluster yet.
+func NewStartupReport(name topology.NodeName, waiting []string) Report {
+	return Report{Degraded, []Finding{{
+		Health: Degraded, Cause: fmt.Sprintf("Node %s is starting.", name), Details: addPrefix("it is waiting: ", waiting),
+		Effect: "It serves nothing, and does not know the state of the other nodes.", NextStep: "Open the status page of another node, or run `tilelog status`.",
+	}}}
+}

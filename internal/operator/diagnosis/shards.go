@@ -1,0 +1,173 @@
+package diagnosis
+
+import (
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+	"navarretrust.example/tilelog/internal/storage/placement"
+)
+
+func (c Cluster) isStalled(shard Shard) bool {
+	return !shard.IsNotCreated && IsStalled(shard.CheckpointTime, c.Time)
+}
+
+func (c Cluster) isAnswering(name topology.NodeName) bool {
+	return c.findNode(name).State != topology.StateDown
+}
+
+// findMembership uses the members' own heads, which need no majority.
+func (c Cluster) findMembership(shard Shard) protocol.Membership {
+	latest := operatorpb.ShardDescription{WriteSet: shard.WriteSet}
+	for _, node := range c.Nodes {
+		if own, _ := node.findShard(shard.Name); own.HeadTimestamp > latest.HeadTimestamp {
+			latest = own
+		}
+	}
+	return protocol.Membership{Current: latest.WriteSet, Next: latest.NextWriteSet}
+}
+
+// ListAwaitedMembers returns the absent members of a shard that resumes only once they return or
+// an operator runs `tilelog recover`. It is empty if too few members answer for that command.
+func (c Cluster) ListAwaitedMembers(shard Shard) []topology.NodeName {
+	mayBeRecovered := func(name topology.NodeName) bool {
+		own, isKnown := c.findNode(name).findShard(shard.Name)
+		return c.isAnswering(name) && (own.IsRecovered || !isKnown)
+	}
+	membership := c.findMembership(shard)
+	if !c.isStalled(shard) || !membership.IntersectsEveryMajority(c.isAnswering) || membership.HasTakeoverQuorum(mayBeRecovered, c.isAnswering) {
+		return nil
+	}
+	return slices.DeleteFunc(membership.Members(), c.isAnswering)
+}
+
+// findStallCause leaves Effect unset.
+func (c Cluster) findStallCause(shard Shard) Finding {
+	if awaited := c.ListAwaitedMembers(shard); len(awaited) > 0 {
+		return Finding{
+			Cause: formatClause("Node", awaited, "does", "do") + " not answer, and no majority of the write set has kept running, as after a power cut.",
+			NextStep: fmt.Sprintf("Start %s. If that is impossible, run `tilelog recover`; see \"A machine is lost during a cold start\" in the runbook.",
+				formatNames("node", awaited)),
+		}
+	}
+	countAnswering := func(role topology.Role) (answeringCount, nodeCount int) {
+		names := protocol.WriteSet(c.selectNodes(func(node Node) bool { return node.HasRole(role) }))
+		return names.Count(c.isAnswering), len(names)
+	}
+	if membership := c.findMembership(shard); len(c.listDownNodes()) > 0 && !membership.HasMajority(c.isAnswering) {
+		return c.describeDownNodes(", so the write set has no majority")
+	}
+	if answeringCount, nodeCount := countAnswering(topology.RoleLock); nodeCount > 0 && answeringCount <= nodeCount/2 {
+		return c.describeDownNodes(", so the lock has no majority")
+	}
+	if answeringCount, nodeCount := countAnswering(topology.RoleSequencer); nodeCount > 0 && answeringCount == 0 {
+		return c.describeDownNodes(", so no node has the sequencer role")
+	}
+	finding := Finding{Cause: "No sequencer commits.", NextStep: `Follow "A shard signs nothing" in the runbook.`}
+	if c.LockError != nil {
+		return c.diagnoseLock()[0]
+	}
+	for _, node := range c.Nodes {
+		if own, _ := node.findShard(shard.Name); own.TakeoverError != "" {
+			finding.Cause = "No sequencer can take over."
+			finding.Details = append(finding.Details, own.TakeoverError)
+		}
+	}
+	return finding
+}
+
+// diagnoseStalledShards returns one finding for all shards with the same cause.
+func (c Cluster) diagnoseStalledShards() (findings []Finding) {
+	stalled, unreadable := map[string][]ct.ShardName{}, map[string][]ct.ShardName{}
+	for _, shard := range c.Shards {
+		if !c.isStalled(shard) {
+			continue
+		}
+		finding := c.findStallCause(shard)
+		if index := slices.IndexFunc(findings, func(other Finding) bool { return other.Cause == finding.Cause }); index >= 0 {
+			findings[index].Details = append(findings[index].Details, finding.Details...)
+		} else {
+			findings = append(findings, finding)
+		}
+		stalled[finding.Cause] = append(stalled[finding.Cause], shard.Name)
+		if shard.CheckpointTime.IsZero() {
+			unreadable[finding.Cause] = append(unreadable[finding.Cause], shard.Name)
+		}
+	}
+	for i, finding := range findings {
+		finding.Health, finding.Details = Outage, limitDetails(finding.Details)
+		finding.Effect = fmt.Sprintf("New submissions to %s get status 503.", c.formatShards(stalled[finding.Cause]))
+		if names := unreadable[finding.Cause]; len(names) > 0 {
+			finding.Effect += fmt.Sprintf(" So do requests for the checkpoint of %s.", c.formatShards(names))
+		}
+		findings[i] = finding
+	}
+	return findings
+}
+
+func (c Cluster) formatShards(names []ct.ShardName) string {
+	if len(names) == len(c.Shards) && len(names) > 1 {
+		return "every shard"
+	}
+	return formatNames("shard", names)
+}
+
+func (c Cluster) listMissingCopies(shard Shard) (lines []string) {
+	if shard.IsNotCreated {
+		return nil
+	}
+	addIf := func(condition bool, line string) {
+		if condition {
+			lines = append(lines, fmt.Sprintf("shard %s: %s", shard.Name, line))
+		}
+	}
+	copyCount := min(c.WriteSetSize, placement.CopyCount)
+	memberCount, segmentCount, partitionCount := shard.WriteSet.Count(c.isAnswering), shard.Segments.CountBelow(copyCount), shard.Partitions.CountBelow(copyCount)
+	addIf(c.isStalled(shard), "no sequencer commits")
+	addIf(memberCount < c.WriteSetSize, fmt.Sprintf("the write set has %d live members, expected %d", memberCount, c.WriteSetSize))
+	addIf(!shard.HasSegmentCounts, "the segment redundancy is unknown")
+	addIf(segmentCount > 0, fmt.Sprintf("%d segments have fewer than %d copies", segmentCount, copyCount))
+	addIf(partitionCount > 0, fmt.Sprintf("%d index partitions have fewer than %d current copies", partitionCount, copyCount))
+	return lines
+}
+
+// DiagnoseRedundancy returns no finding exactly when every created shard commits with all its copies.
+func (c Cluster) DiagnoseRedundancy() []Finding {
+	var details []string
+	names := c.selectShards(func(shard Shard) bool {
+		lines := c.listMissingCopies(shard)
+		details = append(details, lines...)
+		return len(lines) > 0
+	})
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,
+		Effect:   "The log keeps serving, but tolerates fewer failures.",
+		NextStep: fmt.Sprintf("Stop no node until the repair ends. It is automatic, and needs %d storage hosts that are not draining.", c.WriteSetSize),
+	})
+}
+
+func (c Cluster) diagnoseCreation() []Finding {
+	names := c.selectShards(func(shard Shard) bool { return shard.IsNotCreated })
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, Cause: formatClause("Shard", names, "is", "are") + " not created.",
+		Effect:   "Such a shard serves nothing yet. Other shards are unaffected.",
+		NextStep: "For a new shard, run `tilelog shard create`. An imported shard is in this state until `tilelog import cutover`.",
+	})
+}
+
+func (c Cluster) diagnoseClocks() []Finding {
+	names := c.selectShards(func(shard Shard) bool {
+		return slices.ContainsFunc(c.Nodes, func(node Node) bool {
+			own, _ := node.findShard(shard.Name)
+			return own.LacksClockAgreement
+		})
+	})
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, Cause: fmt.Sprintf("Too few clocks agree in the write set of %s.", c.formatShards(names)),
+		Effect:   "The log keeps serving, but cannot confirm its timestamps, and postpones `freeze_at`.",
+		NextStep: "Correct the time synchronization of the hosts, and start the nodes that are down.",
+	})
+}

@@ -1,0 +1,31 @@
+package operatorpb
+
+import (
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
+)
+
+// Observations is what a diagnosis needs from a node beyond its NodeDescription.
+type Observations struct {
+	// Shards is in the order of NodeDescription.LogIDs.
+	Shards      []ShardDescription `json:"shards,omitempty"`
+	Submissions traffic.Report     `json:"submissions,omitzero"`
+	Reads       traffic.Report     `json:"reads,omitzero"`
+}
+
+// ShardDescription is what a node knows of a shard without asking another node.
+type ShardDescription struct {
+	Name ct.ShardName `json:"name"`
+	// HeadTimestamp, WriteSet and NextWriteSet are those of the node's own head, if it has one.
+	HeadTimestamp ct.Timestamp      `json:"head_timestamp,omitempty"`
+	WriteSet      protocol.WriteSet `json:"write_set,omitempty"`
+	NextWriteSet  protocol.WriteSet `json:"next_write_set,omitempty"`
+	// IsRecovered means that the node has accepted a head since its start.
+	IsRecovered bool `json:"is_recovered,omitempty"`
+	// HasDifferentSettings compares the node's file with the replicated settings.
+	HasDifferentSettings bool `json:"has_different_settings,omitempty"`
+	// Only a node with the sequencer role sets the remaining fields.
+	TakeoverError       string `json:"takeover_error,omitempty"`
+	LacksClockAgreement bool   `json:"lacks_clock_agreement,omitempty"`
+}
