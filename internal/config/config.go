@@ -46,7 +46,8 @@ type Shared struct {
 	BlockedKeysFiles []string       `json:"blocked_keys_files,omitempty"`
 	TrustedProxies   []netip.Prefix `json:"trusted_proxies,omitempty"`
 	// CCADBURL is off by default; see roots.Options.
-	CCADBURL string `json:"ccadb_url,omitempty"`
+	CCADBURL           string `json:"ccadb_url,omitempty"`
+	CCADBApplicantsURL string `json:"ccadb_applicants_url,omitempty"`
 	// BulkReadBytesPerSecond caps downloads of old tiles. Zero sets no cap.
 	BulkReadBytesPerSecond int `json:"bulk_read_bytes_per_second,omitempty"`
 

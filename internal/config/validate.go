@@ -81,6 +81,7 @@ func (n *Node) Validate() Problems {
 	p.Require(len(n.RootsFiles) > 0 || !n.HasRole(topology.RoleSubmit), "roots_files", "is required by the submit role")
 	p.Require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
 	p.Require(n.CCADBURL == "" || strings.HasPrefix(n.CCADBURL, "https://") || !n.HasRole(topology.RoleSubmit), "ccadb_url", "must be an https URL")
+	p.Require(n.CCADBApplicantsURL == "" || strings.HasPrefix(n.CCADBApplicantsURL, "https://"), "ccadb_applicants_url", "must be an https URL")
 	for i, prefix := range n.TrustedProxies {
 		p.Require(prefix.IsValid(), fmt.Sprintf("trusted_proxies[%d]", i), "must be an IP address, or a CIDR prefix such as 192.0.2.128/28")
 	}

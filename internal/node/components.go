@@ -262,15 +262,16 @@ func (n *node) openRoots(c *components) (err error) {
 		return nil
 	}
 	c.roots, err = roots.NewManager(roots.Options{
-		Node:         n.config.Name,
-		Files:        roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
-		StatePath:    n.joinDataPath(rootsFile),
-		Lock:         c.lock.Etcd(),
-		Signers:      n.keys.Signers,
-		DefersWrites: !slices.ContainsFunc(n.config.Seeds, func(seed config.Seed) bool { return seed.Name == n.config.Name }),
-		CCADBURL:     n.config.CCADBURL,
-		Registerer:   n.metrics,
-		Logger:       slog.Default(),
+		Node:               n.config.Name,
+		Files:              roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
+		StatePath:          n.joinDataPath(rootsFile),
+		Lock:               c.lock.Etcd(),
+		Signers:            n.keys.Signers,
+		DefersWrites:       !slices.ContainsFunc(n.config.Seeds, func(seed config.Seed) bool { return seed.Name == n.config.Name }),
+		CCADBURL:           n.config.CCADBURL,
+		CCADBApplicantsURL: n.config.CCADBApplicantsURL,
+		Registerer:         n.metrics,
+		Logger:             slog.Default(),
 	})
 	if err != nil {
 		return err

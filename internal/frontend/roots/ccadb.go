@@ -12,20 +12,20 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 const (
 	ccadbCertificateColumn = "X.509 Certificate (PEM)"
 	ccadbUsageColumn       = "Intended Use Case(s) Served"
 	ccadbServerAuth        = "Server Authentication"
+	// ccadbMonitoring marks the root under which a browser tests a log's merge delay.
+	ccadbMonitoring = "CT Monitoring"
 
 	ccadbTimeout  = time.Minute
 	maxCCADBBytes = 16 << 20
 )
 
-func fetchCCADB(ctx context.Context, client *http.Client, url string) ([][]byte, error) {
+func fetchCCADB(ctx context.Context, client *http.Client, url string, reportSkipped func(error)) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, ccadbTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
@@ -45,11 +45,11 @@ func fetchCCADB(ctx context.Context, client *http.Client, url string) ([][]byte,
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s returned HTTP status %d", url, response.StatusCode)
 	}
-	return parseCCADB(http.MaxBytesReader(nil, response.Body, maxCCADBBytes))
+	return parseCCADB(http.MaxBytesReader(nil, response.Body, maxCCADBBytes), reportSkipped)
 }
 
-// parseCCADB returns the report's TLS server roots that have RSA or ECDSA keys.
-func parseCCADB(report io.Reader) ([][]byte, error) {
+// parseCCADB returns the report's usable roots for TLS servers and for CT monitoring.
+func parseCCADB(report io.Reader, reportSkipped func(error)) ([][]byte, error) {
 	rows, err := csv.NewReader(unicode.UTF8BOM.NewDecoder().Reader(report)).ReadAll()
 	if err != nil {
 		return nil, fmt.Errorf("read CCADB report: %w", err)
@@ -63,12 +63,12 @@ func parseCCADB(report io.Reader) ([][]byte, error) {
 	}
 	var certificates [][]byte
 	for index, row := range rows[1:] {
-		if row[certificateIndex] == "" || !strings.Contains(row[usageIndex], ccadbServerAuth) {
+		if row[certificateIndex] == "" || !strings.Contains(row[usageIndex], ccadbServerAuth) && !strings.Contains(row[usageIndex], ccadbMonitoring) {
 			continue
 		}
 		parsed, err := parsePEM([]byte(row[certificateIndex]), parseRootBlock)
-		if err != nil && !errors.Is(err, certificate.ErrUnsupported) {
-			return nil, fmt.Errorf("CCADB report, row %d: %w", index+2, err)
+		if err != nil {
+			reportSkipped(fmt.Errorf("row %d: %w", index+2, err))
 		}
 		certificates = append(certificates, parsed...)
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -44,7 +45,7 @@ func TestCCADBUpdates(t *testing.T) {
 		{serveText(formatReport()), "no TLS server root"},
 		{serveText("<html>maintenance</html>"), "lacks the column"},
 		{serveText(strings.TrimSuffix(formatReport(rootC, rootB), "\"\r\n")), "read CCADB report"},
-		{serveText(formatReport(rootC, &chaintest.Certificate{DER: []byte{1}})), "row 4"},
+		{serveText(formatReport(&chaintest.Certificate{DER: []byte{1}})), "no TLS server root"},
 		{serveText(formatReport(rootC) + strings.Repeat("x", maxCCADBBytes)), "too large"},
 		{http.NotFound, "status 404"},
 		{http.RedirectHandler(plainServer.URL, http.StatusFound).ServeHTTP, "without TLS"},
@@ -62,6 +63,27 @@ func TestCCADBUpdates(t *testing.T) {
 	m.options.CCADBURL = plainServer.URL
 	if _, err := NewManager(m.options); err == nil {
 		t.Error("a URL without TLS was accepted")
+	}
+}
+
+func TestBothReportsAreReadAndUnusableRootsSkipped(t *testing.T) {
+	m, mux := newTestManager(t, unavailableLock{}, "first", rootA), http.NewServeMux()
+	mux.Handle("/included", serveText(reportHeader+`CT Monitoring,CA,"`+chaintest.EncodePEM(rootB)+`"`))
+	mux.Handle("/applicants", serveText(formatReport(&chaintest.Certificate{DER: []byte{1}}, rootC)))
+	server := httptest.NewTLSServer(mux)
+	defer server.Close()
+	var log strings.Builder
+	m.options.CCADBURL, m.options.CCADBApplicantsURL = server.URL+"/included", server.URL+"/applicants"
+	m.options.HTTPClient, m.options.Logger = server.Client(), slog.New(slog.NewTextHandler(&log, nil))
+	if err := m.addCCADBRoots(t.Context()); err != nil || !hasExactly(m.Store().Current(), rootA, rootB, rootC) || !strings.Contains(log.String(), "row 3") {
+		t.Errorf("the error is %v and the log %q, expected roots A, B and C and a warning about row 3", err, log.String())
+	}
+}
+
+func TestRootsFileErrorListsEveryUnusableRoot(t *testing.T) {
+	unusable := &chaintest.Certificate{DER: []byte{1}}
+	if _, err := parsePEM([]byte(chaintest.EncodePEM(unusable, rootA, unusable)), parseRootBlock); strings.Count(fmt.Sprint(err), "line ") != 2 {
+		t.Errorf("the error is %v, expected two line numbers", err)
 	}
 }
 
@@ -90,7 +112,7 @@ func TestRunSharesCCADBRoots(t *testing.T) {
 func FuzzParseCCADB(f *testing.F) {
 	f.Add(formatReport(rootA, rootB))
 	f.Fuzz(func(t *testing.T, report string) {
-		certificates, _ := parseCCADB(strings.NewReader(report))
+		certificates, _ := parseCCADB(strings.NewReader(report), func(error) {})
 		for _, der := range certificates {
 			if _, err := NewSet([][]byte{der}, nil); err != nil {
 				t.Fatalf("the report gave an unusable root: %v", err)

@@ -92,23 +92,30 @@ func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byt
 	}
 	text := decodeASCII(content)
 	var values []T
+	var errs []error
 	for _, match := range pemPattern.FindAllSubmatchIndex(text, -1) {
-		addLine := func(err error) error {
-			return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:match[0]], []byte("\n")), err)
+		addError := func(err error) {
+			errs = append(errs, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:match[0]], []byte("\n")), err))
 		}
 		if match[2] < 0 {
-			return nil, addLine(errors.New("PEM block is truncated or has a damaged BEGIN or END line"))
+			addError(errors.New("PEM block is truncated or has a damaged BEGIN or END line"))
+			continue
 		}
 		body := bytes.ToValidUTF8(text[match[4]:match[5]], nil) // A UTF-16 no-break space leaves one invalid byte.
 		der, err := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(body), nil))
 		if err != nil {
-			return nil, addLine(err)
+			addError(err)
+			continue
 		}
 		value, err := parseBlock(string(text[match[2]:match[3]]), der)
 		if err != nil {
-			return nil, addLine(err)
+			addError(err)
+			continue
 		}
 		values = append(values, value)
+	}
+	if len(errs) > 0 {
+		return nil, errors.Join(errs...)
 	}
 	if len(values) == 0 {
 		return nil, errNoBlock

@@ -43,6 +43,8 @@ type Options struct {
 	// trust. It is empty by default because it lets an outside server extend the
 	// accepted roots; set it for a public log. See journal/chain-validation.md.
 	CCADBURL string
+	// CCADBApplicantsURL is a second report, of the roots that browsers are considering.
+	CCADBApplicantsURL string
 	// CCADBInterval defaults to 15 minutes, and HTTPClient to http.DefaultClient.
 	CCADBInterval time.Duration
 	HTTPClient    *http.Client
@@ -136,7 +138,7 @@ func (m *Manager) Waiting() []string {
 func (m *Manager) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	if m.options.CCADBURL != "" {
+	if m.options.CCADBURL != "" || m.options.CCADBApplicantsURL != "" {
 		group.Go(func() {
 			runPeriodically(ctx, m.options.CCADBInterval, func() { m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx)) })
 		})
@@ -193,8 +195,18 @@ func (m *Manager) loadFiles() error {
 	})
 }
 
+// addCCADBRoots adds the roots of each report, even if the other fails.
 func (m *Manager) addCCADBRoots(ctx context.Context) error {
-	certificates, err := fetchCCADB(ctx, m.options.HTTPClient, m.options.CCADBURL)
+	return errors.Join(m.addCCADBReport(ctx, m.options.CCADBURL), m.addCCADBReport(ctx, m.options.CCADBApplicantsURL))
+}
+
+func (m *Manager) addCCADBReport(ctx context.Context, url string) error {
+	if url == "" {
+		return nil
+	}
+	certificates, err := fetchCCADB(ctx, m.options.HTTPClient, url, func(err error) {
+		m.options.Logger.Warn("skipping an unusable root of a CCADB report", "url", url, "error", err)
+	})
 	if err != nil {
 		return err
 	}
