@@ -147,7 +147,7 @@ func (t *transfer) WriteTo(output io.Writer) (total int64, err error) {
 			}
 			total += int64(count)
 		}
-		if readErr == io.EOF {
+		if readErr == io.EOF { //nolint:errorlint // A wrapped io.EOF reports a truncated tile.
 			chunks.Put(chunk)
 			return total, nil
 		}
