@@ -104,11 +104,6 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		if checkpoint, err = replica.log.VerifyCheckpoint(operation.WriteBackNote); err == nil {
 			replica.publish(checkpoint)
 		}
-	case *protocolpb.Request_ReadTilePath:
-		var tile ct.Tile
-		if tile, err = ct.ParseTilePath(operation.ReadTilePath); err == nil {
-			response.Content, err = replica.ReadTile(tile)
-		}
 	case *protocolpb.Request_ReadIssuerFingerprint:
 		// The report comes first: the issuers then cover at least its head.
 		addReport((*state).encodeProgress)

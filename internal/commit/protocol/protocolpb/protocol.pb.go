@@ -908,12 +908,9 @@ type Request struct {
 	//	*Request_Publish
 	//	*Request_Query
 	//	*Request_WriteBackNote
-	//	*Request_ReadTilePath
 	//	*Request_ReadIssuerFingerprint
 	//	*Request_ReadKeys
-	Operation isRequest_Operation `protobuf_oneof:"operation"`
-	// For read_tile_path: the member may compress a full data tile.
-	AcceptsGzip   bool `protobuf:"varint,13,opt,name=accepts_gzip,json=acceptsGzip,proto3" json:"accepts_gzip,omitempty"`
+	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,15 +1029,6 @@ func (x *Request) GetWriteBackNote() []byte {
 	return nil
 }
 
-func (x *Request) GetReadTilePath() string {
-	if x != nil {
-		if x, ok := x.Operation.(*Request_ReadTilePath); ok {
-			return x.ReadTilePath
-		}
-	}
-	return ""
-}
-
 func (x *Request) GetReadIssuerFingerprint() []byte {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ReadIssuerFingerprint); ok {
@@ -1057,13 +1045,6 @@ func (x *Request) GetReadKeys() *ReadKeys {
 		}
 	}
 	return nil
-}
-
-func (x *Request) GetAcceptsGzip() bool {
-	if x != nil {
-		return x.AcceptsGzip
-	}
-	return false
 }
 
 type isRequest_Operation interface {
@@ -1100,10 +1081,6 @@ type Request_WriteBackNote struct {
 	WriteBackNote []byte `protobuf:"bytes,9,opt,name=write_back_note,json=writeBackNote,proto3,oneof"`
 }
 
-type Request_ReadTilePath struct {
-	ReadTilePath string `protobuf:"bytes,10,opt,name=read_tile_path,json=readTilePath,proto3,oneof"`
-}
-
 type Request_ReadIssuerFingerprint struct {
 	ReadIssuerFingerprint []byte `protobuf:"bytes,11,opt,name=read_issuer_fingerprint,json=readIssuerFingerprint,proto3,oneof"`
 }
@@ -1125,8 +1102,6 @@ func (*Request_Publish) isRequest_Operation() {}
 func (*Request_Query) isRequest_Operation() {}
 
 func (*Request_WriteBackNote) isRequest_Operation() {}
-
-func (*Request_ReadTilePath) isRequest_Operation() {}
 
 func (*Request_ReadIssuerFingerprint) isRequest_Operation() {}
 
@@ -1500,9 +1475,7 @@ type Response struct {
 	// The index of the first key record, which skips trimmed entries.
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
 	// For read_keys: the member hears from the sequencer and keeps up with it.
-	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
-	// For accepts_gzip: content is compressed.
-	IsGzip        bool `protobuf:"varint,9,opt,name=is_gzip,json=isGzip,proto3" json:"is_gzip,omitempty"`
+	IsFollowing   bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,13 +1569,6 @@ func (x *Response) GetStart() uint64 {
 func (x *Response) GetIsFollowing() bool {
 	if x != nil {
 		return x.IsFollowing
-	}
-	return false
-}
-
-func (x *Response) GetIsGzip() bool {
-	if x != nil {
-		return x.IsGzip
 	}
 	return false
 }
@@ -1876,7 +1842,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1f\n" +
 	"\vstaged_size\x18\x01 \x01(\x04R\n" +
 	"stagedSize\x12F\n" +
-	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xfd\x04\n" +
+	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xb2\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
@@ -1886,12 +1852,9 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\tread_tail\x18\x06 \x01(\v2\x1d.tilelog.protocol.v1.ReadTailH\x00R\breadTail\x12;\n" +
 	"\apublish\x18\a \x01(\v2\x1f.tilelog.protocol.v1.CheckpointH\x00R\apublish\x122\n" +
 	"\x05query\x18\b \x01(\v2\x1a.tilelog.protocol.v1.QueryH\x00R\x05query\x12(\n" +
-	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x12&\n" +
-	"\x0eread_tile_path\x18\n" +
-	" \x01(\tH\x00R\freadTilePath\x128\n" +
+	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
-	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeys\x12!\n" +
-	"\faccepts_gzip\x18\r \x01(\bR\vacceptsGzipB\v\n" +
+	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeysB\v\n" +
 	"\toperation\"\xed\x01\n" +
 	"\x04Poll\x127\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x12\x16\n" +
@@ -1918,7 +1881,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
 	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
-	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\x8e\x03\n" +
+	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\xf5\x02\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -1928,8 +1891,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\rcopy_progress\x18\x0f \x01(\v2!.tilelog.protocol.v1.CopyProgressR\fcopyProgress\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
-	"\fis_following\x18\b \x01(\bR\visFollowing\x12\x17\n" +
-	"\ais_gzip\x18\t \x01(\bR\x06isGzip\"\xa2\x04\n" +
+	"\fis_following\x18\b \x01(\bR\visFollowing\"\xa2\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -2049,7 +2011,6 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_Publish)(nil),
 		(*Request_Query)(nil),
 		(*Request_WriteBackNote)(nil),
-		(*Request_ReadTilePath)(nil),
 		(*Request_ReadIssuerFingerprint)(nil),
 		(*Request_ReadKeys)(nil),
 	}
