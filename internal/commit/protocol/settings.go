@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -27,14 +28,19 @@ type Settings struct {
 // Exists distinguishes settings from the zero value, which heads of format version 1 have.
 func (s Settings) Exists() bool { return s.WriteSetSize != 0 }
 
-// SelectSettings returns what a majority of writeSet proposes, or else current. A proposal
-// of an earlier revision comes from a restored file, and does not count.
+// SelectSettings returns the values that a majority of writeSet proposes, or else current. Their
+// revision is the highest that such a majority has reached: not every revision restarts the nodes.
+// A proposal of an earlier revision than current comes from a restored file, and does not count.
 func SelectSettings(current Settings, writeSet WriteSet, reports Reports) Settings {
-	counts := map[Settings]int{}
 	for _, member := range writeSet {
-		proposed := reports.Get(member).ProposedSettings
-		if counts[proposed]++; counts[proposed] == writeSet.Majority() && proposed.Exists() && proposed.Revision >= current.Revision {
-			return proposed
+		candidate := reports.Get(member).ProposedSettings
+		supportsCandidate := func(other topology.NodeName) bool {
+			proposed := reports.Get(other).ProposedSettings
+			proposed.Revision = min(proposed.Revision, candidate.Revision)
+			return proposed == candidate
+		}
+		if candidate.Exists() && candidate.Revision >= current.Revision && writeSet.Count(supportsCandidate) >= writeSet.Majority() {
+			current = candidate
 		}
 	}
 	return current

@@ -51,12 +51,16 @@ func (r *Replica) applyFirstChange(writeErr error) {
 		return
 	}
 	r.updateState(func(s *state) {
-		applied := r.pending[0]
+		applied, previous := r.pending[0], s.tail
 		r.pending[0] = nil
 		if s.storedState, r.pending = applied.storedState, r.pending[1:]; !applied.acceptsHead {
 			return
 		}
 		r.unchangedSize = min(r.unchangedSize, applied.start)
+		// A later epoch's checkpoint may have published replaced entries since checkHead.
+		if applied.start < s.published && s.tail.rewritesPrefix(previous, s.published) {
+			s.published = max(applied.start, min(s.published, s.tail.base.Size()))
+		}
 		// A sequencer addresses only boot IDs that it knew before it created its epoch,
 		// so accepting any head recovers the member.
 		if !s.recovered || s.head.Timestamp < s.recoveryTimestamp {

@@ -81,8 +81,13 @@ func (r *Replica) checkHead(next *tail, head protocol.Head) error {
 	}
 	current := r.getQueuedState()
 	committed := current.getCommittedSize()
-	if head.Size < committed || next.contains(committed) && current.tail.contains(committed) && next.getChecksum(committed) != current.tail.getChecksum(committed) {
+	if next.rewritesPrefix(current.tail, committed) {
 		return fmt.Errorf("%w: head of size %d would rewrite the %d committed entries", errMismatch, head.Size, committed)
 	}
 	return nil
+}
+
+// rewritesPrefix reports whether t lacks or changes an entry of previous below size.
+func (t *tail) rewritesPrefix(previous *tail, size ct.TreeSize) bool {
+	return t.end.Size() < size || t.contains(size) && previous.contains(size) && t.getChecksum(size) != previous.getChecksum(size)
 }

@@ -14,6 +14,9 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 	if t.latestHead.IsCreated() {
 		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
 	}
+	if err := t.checkOwnWriteSetSize(); err != nil {
+		return err
+	}
 	writeSet := t.selectWriteSet(nil)
 	t.probePeers(writeSet, func() bool { return writeSet.Count(t.machine.isReachable) == len(writeSet) })
 	if count := writeSet.Count(t.machine.isReachable); count < t.getSettings().WriteSetSize {
@@ -32,6 +35,22 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 		return nil
 	}
 	return t.checkCreation(t.record.Head.TreeHead)
+}
+
+// checkOwnWriteSetSize keeps this node's file from choosing a first write set in which it outvotes the others.
+func (t *term) checkOwnWriteSetSize() error {
+	ownSize, fileCount, largerCount := t.getSettings().WriteSetSize, 0, 0
+	for _, node := range t.env.Nodes() {
+		if report, _ := t.getReport(node.Name); report.ProposedSettings.Exists() {
+			if fileCount++; report.ProposedSettings.WriteSetSize > ownSize {
+				largerCount++
+			}
+		}
+	}
+	if largerCount > 0 && 2*largerCount >= fileCount {
+		return fmt.Errorf("node %s has write_set_size %d, but %d of %d storage nodes have a larger one; run `tilelog apply`", t.machine.Name, ownSize, largerCount, fileCount)
+	}
+	return nil
 }
 
 // checkCreation makes the checks of a cold start on tree before anything is written, so

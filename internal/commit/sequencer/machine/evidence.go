@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -74,13 +75,13 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	}
 	if mirror := evidence.Mirror; mirror != nil {
 		t.claim.proposed = protocol.Generation{Number: mirror.Generation.Number + 1, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
-		return t.prepareClaim(*mirror, adopted)
+		return t.prepareClaim(*mirror, reports, adopted)
 	}
 	return nil
 }
 
 // prepareClaim completes what must precede the claim of t.claim.proposed.
-func (t *term) prepareClaim(mirror MirrorEvidence, adopted protocol.Head) error {
+func (t *term) prepareClaim(mirror MirrorEvidence, reports protocol.Reports, adopted protocol.Head) error {
 	// These disks are from an outage of the mirror. If they are a copy, the original
 	// must get the time to update the mirror, which then refuses the claim.
 	if mirror.Signed.Timestamp != 0 && adopted.Timestamp.Time().Sub(mirror.Signed.Timestamp.Time()) > maxContactInterval {
@@ -88,7 +89,9 @@ func (t *term) prepareClaim(mirror MirrorEvidence, adopted protocol.Head) error 
 			return t.err
 		}
 	}
-	if adopted.Generation.Number <= mirror.Generation.Number {
+	// A generation that only a minority holds could be lost after its claim, so it is replaced instead.
+	holdsGeneration := func(member topology.NodeName) bool { return reports.Get(member).Head.Generation == adopted.Generation }
+	if adopted.Generation.Number <= mirror.Generation.Number || !adopted.Membership.HasMajority(holdsGeneration) {
 		return nil
 	}
 	// An earlier cold start was interrupted, and its claim may still arrive.
