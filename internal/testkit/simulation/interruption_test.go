@@ -201,3 +201,15 @@ func TestCreatorsOwnFileCannotShrinkTheFirstWriteSet(t *testing.T) {
 		t.Error(w.violation)
 	}
 }
+
+// The sequencer changes the record more often than a distant standby can read and swap it.
+func TestBusySequencerDoesNotStarveDistantClaim(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	b.responseDelay, c.responseDelay = 70*time.Millisecond, 70*time.Millisecond
+	for step := range 500 {
+		w.schedule(time.Duration(step)*10*time.Millisecond, a.submitNew)
+	}
+	w.holdMessages(func(m message) bool { return m.to == a && m.from != a })
+	w.expect(w.runUntil(4*time.Second, func() bool { return b.getStatus().IsServing || c.getStatus().IsServing }), "another sequencer")
+	w.expectRecovery()
+}

@@ -154,7 +154,13 @@ func (s *shard) newEpoch() protocol.Epoch {
 // claimEpoch swaps the record to a new epoch.
 func (t *term) claimEpoch() error {
 	epoch := t.newEpoch()
-	for previous := t.record.Epoch; t.record.Epoch != epoch; {
+	for previous, conflictCount := t.record.Epoch, 0; t.record.Epoch != epoch; conflictCount++ {
+		// More conflicts than swaps in flight mean that the previous sequencer still commits, and may
+		// always be faster. A fence stops it, and is safe without a claim, as after a rollback of the lock.
+		if conflictCount > maxPipelineDepth {
+			t.epoch = epoch
+			t.startFenceRound(t.followers)
+		}
 		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
 		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
 			t.env.SwapRecord(t.signer.ID, [][]byte{t.record.Encoded}, next.Encoded, callTimeout, callback)
