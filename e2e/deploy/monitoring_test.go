@@ -1,8 +1,11 @@
 package deploy
 
 import (
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"html"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -130,4 +133,27 @@ func TestMetricsAndLogs(t *testing.T) {
 	for _, line := range findCaptures(t, `(.*)\n`, readText(t, sequencer.LogFile)) {
 		require.True(t, json.Valid([]byte(line)), line)
 	}
+}
+
+func TestIndexPagesAndPlannedRestart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2)
+	node, second := cluster.Nodes[0], cluster.Target.Logs[1]
+	logID := sha256.Sum256(second.PublicKey)
+	for path, shardCount := range map[string]int{"/": 2, "/" + second.Name + "/": 1} {
+		body, err := cluster.FetchBody(t.Context(), node.URL+path)
+		require.NoError(t, err)
+		page := html.UnescapeString(string(body))
+		require.Equal(t, shardCount, strings.Count(page, "<h2>"))
+		require.Contains(t, page, base64.StdEncoding.EncodeToString(second.PublicKey))
+		require.Contains(t, page, base64.StdEncoding.EncodeToString(logID[:]))
+		require.Contains(t, page, second.NotAfterLimit.UTC().Format(time.RFC3339))
+	}
+
+	require.NoError(t, node.Stop(t.Context()))
+	require.NoError(t, node.Start())
+	require.NotContains(t, waitForMetrics(t, cluster, node, "tilelog_node_ready 1"), "tilelog_node_unplanned_boot")
+	require.NoError(t, harness.KillNodes(node))
+	require.NoError(t, node.Start())
+	waitForMetrics(t, cluster, node, `tilelog_node_unplanned_boot_timestamp_seconds .*`)
 }

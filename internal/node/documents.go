@@ -37,7 +37,13 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	for _, shard := range n.config.RetiredShards {
 		addRoute(string(shard.Name), metadata.LogPath, jsonType, func(context.Context) ([]byte, error) { return builder.BuildRetiredLog(shard) })
 	}
+	addIndexPage := func(pagePath string, start, end int) {
+		build := func(context.Context) ([]byte, error) { return builder.BuildIndexPage(start, end) }
+		routes[pagePath] = public.Document{Endpoint: "index", ContentType: "text/html; charset=utf-8", Build: build}.NewHandler(c.refusals)
+	}
+	addIndexPage("/", 0, len(n.keys.Logs))
 	for i, log := range n.keys.Logs {
+		addIndexPage("/"+string(log.Name)+"/", i, i+1)
 		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
 		if len(n.config.OutsideEvidence.Witnesses) > 0 {
 			addRoute(string(log.Name), evidence.CosignedPath, textType, func(ctx context.Context) ([]byte, error) { return cosigned.ReadNote(ctx, log) })
