@@ -141,6 +141,14 @@ groups:
           summary: "{{ $labels.instance }} is still recovering."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodenotready
 
+      - alert: TilelogVerificationSlow
+        expr: tilelog_node_serving > tilelog_node_ready
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not finished verifying its disk."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogverificationslow
+
       - alert: TilelogNodeRestarting
         expr: changes(tilelog_node_unplanned_boot_timestamp_seconds[30m]) > 2
         labels: {severity: warning}

@@ -125,6 +125,16 @@ tests:
       - {expr: *firing, eval_time: 30m, exp_samples: []}
       - {expr: *firing, eval_time: 58m, exp_samples: [{labels: '{alertname="TilelogSubmissionsRejected"}', value: 1}]}
 
+  - name: a verification does not end
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_serving', values: '1x160'}
+      - {series: 'tilelog_node_ready', values: '0x160'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11h, exp_samples: []}
+      - {expr: *firing, eval_time: 13h, exp_samples: [{labels: '{alertname="TilelogVerificationSlow"}', value: 1}]}
+
   - name: clocks disagree
     interval: 1m
     input_series:

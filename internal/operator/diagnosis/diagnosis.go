@@ -59,9 +59,8 @@ type Shard struct {
 	LogID        []byte
 	IsNotCreated bool
 	// CheckpointTime is zero if the query failed.
-	CheckpointTime time.Time
-	WriteSet       protocol.WriteSet
-	// Segments and Partitions are nil if they are unknown.
+	CheckpointTime       time.Time
+	WriteSet             protocol.WriteSet
 	Segments, Partitions topology.Redundancy
 	HasSegmentCounts     bool
 }

@@ -38,7 +38,7 @@ func (c Cluster) ListAwaitedMembers(shard Shard) []topology.NodeName {
 		return c.isAnswering(name) && (own.IsRecovered || !isKnown)
 	}
 	membership := c.findMembership(shard)
-	if !c.isStalled(shard) || !membership.IntersectsEveryMajority(c.isAnswering) || membership.HasTakeoverQuorum(mayBeRecovered, c.isAnswering) {
+	if !c.isStalled(shard) || !membership.HasMajority(c.isAnswering) || membership.HasTakeoverQuorum(mayBeRecovered, c.isAnswering) {
 		return nil
 	}
 	return slices.DeleteFunc(membership.Members(), c.isAnswering)

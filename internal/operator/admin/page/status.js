@@ -61,7 +61,7 @@ function createShardRow(shard, { time, redundancy }) {
   return createRow(
     createCell(shard.name),
     createCell(createBadge(getShardState(shard, time))),
-    createCell(shard.sequencer || "–"),
+    createCell((!shard.error && shard.sequencer) || "–"),
     createNumberCell(shard.error ? "–" : formatNumber(shard.tree_size)),
     createNumberCell(shard.timestamp ? formatTime(shard.timestamp) : "–"),
     createCell(shard.write_set?.join(", ") ?? "–"),

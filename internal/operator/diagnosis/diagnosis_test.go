@@ -1,0 +1,85 @@
+package diagnosis
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+)
+
+func newHealthyCluster() Cluster {
+	c, writeSet := Cluster{Time: time.Now(), WriteSetSize: 3}, protocol.WriteSet{"n1", "n2", "n3"}
+	for _, name := range []ct.ShardName{"a", "b"} {
+		c.Shards = append(c.Shards, Shard{Name: name, LogID: []byte(name), CheckpointTime: c.Time, WriteSet: writeSet, HasSegmentCounts: true})
+	}
+	for _, name := range writeSet {
+		node := Node{Node: topology.Node{Name: name, State: topology.StateReady, Roles: config.AllRoles()}}
+		node.WriteSetSize = 3
+		for _, shard := range c.Shards {
+			node.LogIDs = append(node.LogIDs, shard.LogID)
+			node.Shards = append(node.Shards, operatorpb.ShardDescription{Name: shard.Name, IsRecovered: true})
+		}
+		c.Nodes = append(c.Nodes, node)
+	}
+	return c
+}
+
+func TestEachCauseIsOneFinding(t *testing.T) {
+	stallShards := func(c *Cluster) { c.Time = c.Time.Add(time.Minute) }
+	cutPower := func(c *Cluster) {
+		stallShards(c)
+		c.Nodes[2].State, c.Nodes[1].Shards[0].IsRecovered, c.Nodes[1].Shards[1].IsRecovered = topology.StateDown, false, false
+	}
+	addErrors := func(status int, cause refusal.Cause, percent float64) func(*Cluster) {
+		return func(c *Cluster) {
+			c.Nodes[0].Submissions = traffic.Report{
+				PerSecond: traffic.Counts{Requests: 100}, Errors: []traffic.ErrorRate{{Status: status, Cause: cause, PerSecond: percent, Samples: []traffic.Sample{{}}}},
+			}
+		}
+	}
+	for pattern, test := range map[string]struct {
+		health Health
+		change func(*Cluster)
+	}{
+		"^Node n3 does not answer, and no majority.*`tilelog recover`": {Outage, cutPower},
+		"^Node n3 does not answer, so the write set has no majority": {Outage, func(c *Cluster) {
+			cutPower(c)
+			c.Shards[0].WriteSet, c.Shards[1].WriteSet = protocol.WriteSet{"n2", "n3"}, protocol.WriteSet{"n2", "n3"}
+		}},
+		"^The lock does not answer": {Outage, func(c *Cluster) { stallShards(c); c.LockError = errors.New("timeout") }},
+		"^No sequencer can take over. halted .* shard b get": {Outage, func(c *Cluster) {
+			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError = time.Time{}, "halted"
+		}},
+		"^86% of recent submissions were refused.*overloaded":   {Degraded, addErrors(503, "queue_delay", 86)},
+		"^100% of recent submissions were rejected.*Add a root": {Degraded, addErrors(400, "unknown_root", 100)},
+		"node n1 lacks shard b .*tilelog apply": {Degraded, func(c *Cluster) {
+			c.Shards, c.Nodes[0].Shards, c.Nodes[0].LogIDs = c.Shards[:1], c.Nodes[0].Shards[:1], c.Nodes[0].LogIDs[:1]
+		}},
+		"^Shard b is not created.*import cutover":                {Degraded, func(c *Cluster) { c.Shards[1] = Shard{Name: "b", LogID: []byte("b"), IsNotCreated: true} }},
+		"^The public TLS certificate of node n1 has expired":     {Outage, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(-time.Hour) }},
+		"^The public TLS certificate of node n1 expires within ": {Degraded, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(time.Hour) }},
+		"^Too few clocks agree in the write set of shard a":      {Degraded, func(c *Cluster) { c.Nodes[0].Shards[0].LacksClockAgreement = true }},
+		"node n2 has settings for shard a that differ":           {Degraded, func(c *Cluster) { c.Nodes[1].Shards[0].HasDifferentSettings = true }},
+		"shard a: 4 segments have fewer than 3 copies":           {Degraded, func(c *Cluster) { c.Shards[0].Segments = topology.Redundancy{0, 0, 4, 9} }},
+		"^Node n1 is verifying":                                  {Healthy, func(c *Cluster) { c.Nodes[0].Unverified = []string{"segments"} }},
+	} {
+		cluster := newHealthyCluster()
+		addErrors(400, "expired", 30)(&cluster)
+		require.Empty(t, cluster.BuildReport().Findings)
+		test.change(&cluster)
+		report := cluster.BuildReport()
+		require.Len(t, report.Findings, 1, pattern)
+		require.Equal(t, test.health, report.Health, pattern)
+		finding := report.Findings[0]
+		require.Regexp(t, pattern, finding.String()+" "+finding.Effect+" "+finding.NextStep)
+	}
+}
