@@ -55,6 +55,7 @@ Three nodes on a 32-core machine that other jobs were using. One run each.
 | 400 issuers of 180 KB | 1 | 70 MB written per append | 1.4 s | 312 MiB |
 | 4,000 of them | 10 | | 13 to 17 s | 362 MiB |
 | 53,000 issuers of 1.3 KB | 10 | 75 MB written per append | 3.9 to 4.2 s | 428 MiB |
+| 530,000 of them | 100 | | Not within the test's 30 s, at a load average of 117. The log showed no error. | Not measured |
 | A tail of 146 MiB, with continuous takeovers | 1 | Not ready after 30 s | 2.3 s; 14 takeovers; 149 MiB written | 260 MiB |
 | A tail of 1,464 MiB | 10 | | 16 s; 111 takeovers; 1,494 MiB written | 315 MiB |
 
@@ -64,3 +65,6 @@ Three nodes on a 32-core machine that other jobs were using. One run each.
 |---|---|---|---|
 | Before | 18.7 s | 12,400 ms | 1,427 MiB |
 | After | 0 | 266 ms | 540 MiB |
+| With the [shared journal](shared-journal.md), which stores issuers in the background, and later changes elsewhere | 0 | 98 ms | 336 MiB |
+
+`tilelog import` still holds the issuers of its source in its own memory and in the lock.

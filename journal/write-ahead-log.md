@@ -1,5 +1,7 @@
 # The write-ahead log
 
+This is format 1. [The shared journal](shared-journal.md) and [the issuer store](issuer-store.md) replace parts of it.
+
 ## Problem
 
 A member holds up to a segment of unsealed entries per shard (65,536 × 2.5 KB, so 1.3 GB for 8 shards), every issuer,

@@ -161,7 +161,7 @@ func (n *node) openReplicas(c *components) error {
 	if err != nil {
 		return fmt.Errorf("open write-ahead logs: %w", err)
 	}
-	c.addComponent("WAL verification", c.replicas)
+	c.tasks["write-ahead log"], c.verificationLists = c.replicas.Run, append(c.verificationLists, c.replicas.Unverified)
 	c.tasks["copy marker"] = func(ctx context.Context) error {
 		if err := marker.Run(ctx, n.config.DataDirectory); err != nil {
 			return fmt.Errorf("%w: %w", errDiskFault, err)

@@ -263,12 +263,12 @@ func TestDamageThatOpenSkipsIsFoundBeforeReadiness(t *testing.T) {
 	position := m.Get("shard0").getState().tail.findEntry(3).position
 	testutil.Must(m.disk.UnsafeGetFileDataBuffer(path.Join("/wal", JournalDirectory, fmt.Sprint(position.File, ".wal"))))[position.Offset] ^= 1
 	m.verifyReplicas(t.Context())
-	require.NotEmpty(t, m.Waiting())
+	require.NotEmpty(t, m.Unverified())
 	require.ErrorIs(t, m.faults[0], wal.ErrCorrupt)
 
 	m.openShards(m.logs...)
 	m.verifyReplicas(t.Context())
-	require.Empty(t, m.Waiting())
+	require.Empty(t, m.Unverified())
 	require.True(t, m.Get("shard0").getState().suspect)
 	m.logs, m.faults = m.logs[1:], nil
 	m.requireIntactShards()

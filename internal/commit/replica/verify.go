@@ -42,8 +42,8 @@ func (s *Set) verifyReplicas(ctx context.Context) {
 	s.isVerified.Store(true)
 }
 
-// Waiting lists what keeps the node from being ready. Until then its disk counts as stale.
-func (s *Set) Waiting() []string {
+// Unverified lists what keeps the node from being ready. Until then its disk counts as stale.
+func (s *Set) Unverified() []string {
 	if s.isVerified.Load() {
 		return nil
 	}
