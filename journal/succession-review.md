@@ -1,0 +1,54 @@
+# Review of succession, settings, clocks, generations and pipelining
+
+The aim was to break the new safety rules with schedules that no earlier test had, inside the fault model. No schedule forked the
+log. Five found other faults. Each of those tests failed before its fix. Unless stated, the tests are in
+`internal/testkit/simulation/interruption_test.go`. None ran on real processes.
+
+## Faults
+
+| Schedule | Result | Fix |
+|---|---|---|
+| A cold start stores its generation on one disk and is interrupted. A second one claims that generation and is interrupted too. The disk is then emptied. | The mirror held a generation that no disk had, so the shard halted for good. 3 of 250 random seeds halted too. | A cold start claims its predecessor's generation only if a majority holds it, and otherwise replaces it. 1,500 seeds pass. |
+| A member has queued an append that replaces uncommitted entries. Before its fsync ends, a reader writes back a later epoch's checkpoint of the replaced entries. This needs five members (`replica/change_test.go`). | The member served the replacing entries as published, against I4. | Applying a change withdraws the publication of entries that it replaces. |
+| Two members propose the same `freeze_at` with different revisions, as after a change of the roots and one restart. The third is down. | They formed no majority, so receipts continued after `freeze_at`. | Equal values count together, at the highest revision that a majority has reached. |
+| The node that creates a shard is the only one with `write_set_size: 1`. | The creation succeeded. Its own file chose the write set, and is a majority of that set. | A creation is refused if at least half of the storage nodes' files have a larger size. |
+| A sequencer accepts no peer connections but has 100 submissions/s. Each standby's calls take 70 ms. | The record changed between every read and swap of a claim. A variant at 500/s had no takeover in 15 s. | After more conflicts than swaps can be in flight, the claimant fences the members. |
+
+Options that were rejected on paper:
+
+- Replicating an interrupted generation before its claim never halts. But a takeover that follows would sign with that
+  generation, and two copies of a cluster could share it. A halt is better than a fork.
+- Delaying a publication while a change is queued leaves a race between the check of the head and its queueing.
+- Fencing before every claim lets two standbys with the same epoch counter block each other in an ordinary failover.
+
+One halt remains. A claim is sent, the cluster loses power, and a disk with the generation is restored. If the mirror executes
+that request only after the next cold start has read the record, the shard halts. It does not fork.
+
+## Schedules that passed
+
+| Rule | Schedule |
+|---|---|
+| Succession, readiness | All three members are replaced. Two are restored in turn from a random step of the change on, with or without the lock. Then the power fails, and the third and the lock are restored (100 seeds). |
+| Succession | A former member stays isolated and trusted with its own copy of the lock. Another is emptied and becomes ready, the third is restored, and `recover` runs while the successors are down. |
+| Clocks, settings | Two of five nodes have the same wrong clock and the same wrong file. After a power cut, `recover` runs without two of the correct nodes. |
+| Pinned checkpoint | A rebuilt shard publishes no signed checkpoint under the random faults (100 seeds). |
+| Pipelined swaps | On a real etcd, a swap with two expected values replaces either, but no foreign or absent record (`lock/expected_test.go`). |
+| Shared journal | `TestRandomFaults` passed 4,000 seeds with members that use `HandleRound` and fsyncs of up to 3 s. That was a temporary change to the simulation. It is too coarse to be relied on for the second fault above, which was found by reading. |
+
+The simulation's readiness corresponds to `serving`. The disk verification that separates `ready` from it got no new schedule.
+
+## Existing fault tests that changed
+
+| Test | Verdict |
+|---|---|
+| `TestRecoverFromOneOfTwoMembers` | Its mechanism was removed, because it forked. `TestRecoverGivesPairNoSuccessorWithoutBothMembers` and `TestStoredWriteSetOfOneMemberGrows` keep its other assertions. |
+| Balancing, batch interval and gRPC compression tests | Their mechanisms were removed. The tests of wrong clocks, resignation and pinning moved to `placement_test.go`, with limits at least as strict. |
+| `TestStarvedNodeHandsShardsOverWithBackoff` | Its mechanism was removed. The successor calls `MarkSlow` itself, so the simulation no longer checks that a starved sequencer is detected within 3 s. |
+| `TestRenewalSuspendsAppendsOnlyForFences` | Its setup was eased: it uses the production limit of unpublished bytes. The asserted bound is unchanged, and the small limit was not its subject. Accepted. |
+| The simulation's issuer check | It now tolerates a read that reports corruption, as the check of entries always did, because issuers moved to disk. A missing issuer still fails. Accepted. |
+| `TestLostClusterIsRebuiltReadOnlyFromTheMirror` | Stricter. The history check moved before the loss, since the test now loses an entry on purpose; `fsck` follows the rebuild. |
+| `TestOpenRefusesAnotherLogsWAL` | It is narrower on purpose: a WAL without a head belongs to no log. |
+| `TestCCADBUpdates` | An unusable row is now skipped on purpose, and a new test requires the warning. |
+| `TestConnectionLimitClosesLongestIdle` | The limiter was replaced. Four tests cover its eviction order and leaks. |
+| `TestOnlySignedProofHalts`, disk faults and bit flips in the simulation | Stricter: they have more cases and cover more files. |
+| All others | Only signatures, paths or format versions changed, or assertions were added. |
