@@ -68,3 +68,12 @@ Three nodes on a 32-core machine that other jobs were using. One run each.
 | With the [shared journal](shared-journal.md), which stores issuers in the background, and later changes elsewhere | 0 | 98 ms | 336 MiB |
 
 `tilelog import` still holds the issuers of its source in its own memory and in the lock.
+
+## Fault runs
+
+Before the shared journal, 16 disk faults at 200/s with 30% new issuers of 20 KB passed.
+
+With it, `tilelog-harness faults --count 30 --shards 4 --rate 600 --new-issuer-share 0.1 --issuer-padding 20000 --large-leaf-share 0.02` **failed** in round 11: a
+replaced node was not ready within 30 s. It had about 0.8 GB to copy, by calculation, and only the first of the four shards had finished, after 14 s. The sequencer relays one chunk
+at a time, and the load average was about 30. On a quieter machine without traffic, the same code copies 292 MiB in 3.6 s. Overlapping the read and the write of
+consecutive chunks is the next thing to try.

@@ -33,3 +33,18 @@ format, and copies of one segment may differ in it.
 
 The sample is small and from one log. These entries compress 4 to 1; the guess before measuring was under 2 to 1, and
 15 µs per entry for a fast level. A log with more RSA keys has more incompressible bytes, so expect less from it.
+
+## The rest of sealing's cost
+
+`go test -run - -bench Sealing -cpuprofile FILE ./internal/storage` gives 32 µs per entry for three nodes. Its profile has no dominant part:
+
+| Part | µs per entry |
+|---|---|
+| Two receivers decompress and hash the copy | 5.6 |
+| Compression | 4.0 |
+| Sending the file twice | 3.8 |
+| The benchmark's own generation of tiles, including its setup | 3.7 |
+| Garbage collection | 6.3 |
+
+gRPC's buffer pool spent 2.9 µs of the total in `Get`, which clears buffers. The guess was that messages under 32 KiB would avoid that. They
+gained nothing in three alternating runs: 38.5, 36.2 and 33.9 µs against 34.1, 35.0 and 34.9. Sealing is unchanged; at 3,000 entries/s it takes 0.1 cores.
