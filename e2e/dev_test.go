@@ -61,7 +61,7 @@ func TestDevWritesClusterFileOnceShardsAcceptWrites(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	cluster.waitForStatus(cluster.Nodes, "8 shards of size 3, sequenced on all 3 nodes", func(status harness.Status) bool {
+	cluster.waitForStatus(cluster.Nodes, "8 shards of size 3, sequenced on one node", func(status harness.Status) bool {
 		sequencers := map[string]bool{}
 		for _, shard := range status.Shards {
 			if shard.TreeSize != 3 || shard.Sequencer == "" {
@@ -69,7 +69,7 @@ func TestDevWritesClusterFileOnceShardsAcceptWrites(t *testing.T) {
 			}
 			sequencers[shard.Sequencer] = true
 		}
-		return len(status.Shards) == 8 && len(sequencers) == 3
+		return len(status.Shards) == 8 && len(sequencers) == 1
 	})
 }
 

@@ -246,9 +246,9 @@ func (t *term) isFarBehind(f *follower) bool {
 }
 
 // pauseCopies halves the rate of the copies to member while commits are slow. It does so only
-// at the start of a term, so that the member also catches up under lasting overload.
+// soon after its return, so that the member also catches up under lasting overload.
 func (t *term) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
-	if now := t.env.Now(); t.machine.hasSlowCommits() && now.Sub(t.startTime) < policy.OutageTimeout {
+	if now := t.env.Now(); t.machine.hasSlowCommits() && now.Sub(t.machine.peers[member].returnTime) < policy.OutageTimeout {
 		t.machine.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
 	}
 }

@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/harness"
+)
+
+// firstRelease has wire protocol 1 and format version 1.
+const firstRelease = "7b3c1ef"
+
+func TestUpgradeFromFirstReleaseUnderLoad(t *testing.T) {
+	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", firstRelease).Run(); err != nil {
+		t.Skipf("the git history lacks commit %s: %v", firstRelease, err)
+	}
+	previousBinary := installRevision(t, firstRelease, "v0.0.1")
+	t.Parallel()
+	dev := startDev(t, previousBinary)
+	traffic, err := dev.StartLoad(t.Context(), harness.NewLoadOptions(3*submissionRate))
+	require.NoError(t, err)
+
+	status := exec.CommandContext(t.Context(), binaries[harness.Tilelog], "status", "--operator", "config/operator")
+	status.Dir = dev.Supervisor.DataDirectory
+	output, err := status.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "runs a release without wire protocol")
+	time.Sleep(2 * time.Second)
+
+	for _, node := range dev.Nodes {
+		require.NoError(t, node.Stop(t.Context()))
+		node.Command[0] = binaries[harness.Tilelog]
+	}
+	for _, node := range dev.Nodes {
+		require.NoError(t, node.Start())
+	}
+	require.NoError(t, harness.WaitUntilReady(t.Context(), dev.Nodes...))
+
+	report, err := traffic.Stop()
+	require.NoError(t, err)
+	result, err := dev.VerifyHistory(t.Context(), 30*time.Second)
+	require.NoError(t, err)
+	t.Log(result)
+	require.Equal(t, report.Submissions, report.Receipts)
+}
