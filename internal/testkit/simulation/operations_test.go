@@ -28,7 +28,7 @@ type operator struct {
 // backup is the whole cluster at one instant.
 type backup struct {
 	record []byte
-	nodes []topology.Node
+	nodes  []topology.Node
 	disks  map[*host]*vfs.MemFS
 }
 

@@ -93,7 +93,6 @@ func (w *world) moveShard(index int, successor *host) error {
 	return w.runCommand(func(done func(error)) { sequencer.process.machine.Move(w.signers[index].Name, successor.name, done) })
 }
 
-
 func TestShardsFailOverTogetherAndStay(t *testing.T) {
 	w := startShardedWorld(t, 8)
 	w.hosts[0].crash()
@@ -159,16 +158,6 @@ func TestDelayThatAllNodesShareCausesNoTakeover(t *testing.T) {
 	w.expect(len(w.takeoverTimes) == 0, fmt.Sprintf("no takeover, but there were %v", w.takeoverTimes))
 }
 
-
-
-
-
-
-
-
-
-
-
 func TestStoppingNodeHandsOverArrivingShard(t *testing.T) {
 	w := startShardedWorld(t, 1)
 	b := w.hosts[1]
@@ -176,12 +165,6 @@ func TestStoppingNodeHandsOverArrivingShard(t *testing.T) {
 	w.runUntil(time.Second, func() bool { return !b.process.machine.Resign() })
 	w.expect(w.countHandovers() == 2 && w.findSequencer() != nil && w.findSequencer() != b, "another sequencer by the time that B may stop")
 }
-
-
-
-
-
-
 
 func TestPlacementConvergesAfterRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/1000; seed++ {

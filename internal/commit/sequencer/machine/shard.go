@@ -39,9 +39,6 @@ type shard struct {
 	issuers           *issuerCache
 	queuedIssuerBytes int
 
-	// rateSamples are recent heads, oldest first.
-	rateSamples []ct.TreeHead
-
 	clock agreedClock
 
 	plan plan
