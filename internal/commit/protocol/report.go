@@ -143,6 +143,8 @@ func (r Reports) DescribeMember(member topology.NodeName) string {
 	switch {
 	case !r.Contains(member):
 		return fmt.Sprintf("%s does not answer", member)
+	case !report.Head.Exists() && report.Suspect:
+		return fmt.Sprintf("%s is empty (copied or damaged)", member)
 	case !report.Head.Exists():
 		return fmt.Sprintf("%s is empty", member)
 	case report.Suspect:
