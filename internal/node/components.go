@@ -289,6 +289,7 @@ func (n *node) startPublicServer(c *components) error {
 	c.refusals = refusal.NewWriter(n.metrics)
 	c.publicServer = public.NewServer(c.refusals)
 	c.publicServer.SetPrefixes(public.NewPrefixes(n.config))
+	c.publicServer.Clients = admission.Identifier{TrustedProxies: n.config.TrustedProxies}
 	if err := n.openPublicTLS(c); err != nil {
 		return err
 	}
@@ -309,6 +310,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Refusals:           c.refusals,
 			Registerer:         n.metrics,
 			Congestion:         &c.congestion,
+			ClientLimit:        traffic.Limit{RequestsPerSecond: n.config.ClientLimits.ReadsPerSecond, Exempt: n.config.ClientLimits.Exempt},
 			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
 		})
 	}

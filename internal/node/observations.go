@@ -13,6 +13,9 @@ func (n *node) readObservations(c *components) operatorpb.Observations {
 	if c.submissions != nil {
 		observations.Submissions = c.submissions.ReportTraffic()
 	}
+	if reads := c.publicHandlers.Read; reads != nil {
+		observations.Reads = reads.ReportTraffic()
+	}
 	return observations
 }
 

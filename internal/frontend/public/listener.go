@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
 const acceptRetryDelay = 100 * time.Millisecond
@@ -18,6 +20,7 @@ const acceptRetryDelay = 100 * time.Millisecond
 type listener struct {
 	net.Listener
 	tlsConfig *tls.Config
+	clients   admission.Identifier
 }
 
 // Accept retries errors such as EMFILE, on which fasthttp would stop serving.
@@ -25,7 +28,9 @@ func (l listener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
 		if err == nil {
-			connection = newSocket(connection.(*net.TCPConn))
+			accepted := newSocket(connection.(*net.TCPConn))
+			accepted.mayHaveProxyHeader = l.clients.IsTrustedProxy(accepted.remoteAddress)
+			connection = accepted
 			if l.tlsConfig != nil {
 				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}
 			}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/submit"
@@ -59,6 +60,8 @@ type Handlers struct {
 type Server struct {
 	// TLSConfig, if set before Serve, enables TLS and HTTP/2.
 	TLSConfig *tls.Config
+	// Clients, if set before Serve, names the peers that may send a PROXY protocol header.
+	Clients admission.Identifier
 
 	router  router
 	limiter *limiter
@@ -89,7 +92,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.Cur/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
-	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig)})
+	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients})
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.

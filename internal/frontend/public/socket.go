@@ -30,6 +30,7 @@ var processStart = time.Now()
 type socket struct {
 	*net.TCPConn
 	remoteAddress string
+	proxyState
 	// slot is nil if the connection was refused.
 	slot *slot
 	// handshakeQueue is set while the connection holds one of its slots.

@@ -19,15 +19,17 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
+	"navarretrust.example/tilelog/internal/frontend/traffic"
 )
 
 // Options configures a Handler.
 type Options struct {
-	Logs       []*ct.Log
-	Tiles      *tiles.Reader
-	Clients    admission.Identifier
-	Refusals   *refusal.Writer
-	Registerer prometheus.Registerer
+	Logs        []*ct.Log
+	Tiles       *tiles.Reader
+	Clients     admission.Identifier
+	ClientLimit traffic.Limit
+	Refusals    *refusal.Writer
+	Registerer  prometheus.Registerer
 	// Congestion slows bulk reads while new entries are delayed.
 	Congestion *admission.Congestion
 	// BulkBytesPerSecond caps responses other than checkpoints, issuers and recent
@@ -41,6 +43,7 @@ type Options struct {
 type Handler struct {
 	tiles      *tiles.Reader
 	clients    admission.Identifier
+	traffic    traffic.Meter
 	refusals   *refusal.Writer
 	shards     map[ct.ShardName]*ct.Log
 	prober     *tiles.Prober
@@ -65,6 +68,7 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{
 		tiles:      options.Tiles,
 		clients:    options.Clients,
+		traffic:    traffic.Meter{Limit: options.ClientLimit},
 		refusals:   options.Refusals,
 		shards:     map[ct.ShardName]*ct.Log{},
 		namesTiles: cache.NewBytes[namesKey](namesCacheBytes),
@@ -88,6 +92,21 @@ func NewHandler(options Options) *Handler {
 
 // CheckHealth returns nil if a majority answers for the checkpoint of any shard.
 func (h *Handler) CheckHealth(ctx context.Context) error { return h.prober.ProbeShards(ctx) }
+
+// ReportTraffic describes the recent requests.
+func (h *Handler) ReportTraffic() traffic.Report { return h.traffic.BuildReport(time.Now()) }
+
+// clientByteCounter also attributes the bytes that it counts to a client.
+type clientByteCounter struct {
+	prometheus.Counter
+	meter  *traffic.Meter
+	client admission.Client
+}
+
+func (c clientByteCounter) Add(byteCount float64) {
+	c.Counter.Add(byteCount)
+	c.meter.RecordBytes(c.client, time.Now(), byteCount)
+}
 
 // query is a request whose shard exists.
 type query struct {
@@ -202,12 +221,18 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithDeadline(request.Context(), timing.Deadline)
 	defer cancel()
 	q := query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request), request.Context(), timing.Deadline, request.Method == http.MethodHead}
-	source, err := matched.serve(h, ctx, q)
+	var source resource
+	err := h.traffic.AdmitRequest(q.client, timing.HeaderTime)
 	if err == nil {
-		err = h.sendResource(response, q, source, h.responseBytes.WithLabelValues(string(matched.endpoint)))
+		source, err = matched.serve(h, ctx, q)
 	}
+	if err == nil {
+		err = h.sendResource(response, q, source, clientByteCounter{h.responseBytes.WithLabelValues(string(matched.endpoint)), &h.traffic, q.client})
+	}
+	err = classifyError(err)
+	h.traffic.RecordRequest(q.client, timing.HeaderTime, shard, 0, err)
 	if err != nil {
-		h.refusals.Write(response, matched.endpoint, classifyError(err))
+		h.refusals.Write(response, matched.endpoint, err)
 		return
 	}
 	h.responses.WithLabelValues(string(matched.endpoint)).Inc()

@@ -55,7 +55,7 @@ func (m *Meter) AdmitRequest(client admission.Client, now time.Time) error {
 	return refusal.RateLimit.Errorf("client %s exceeds the limit of %d requests per second", client, m.Limit.RequestsPerSecond)
 }
 
-// RecordRequest counts a request with a body, or a response body, of byteCount. err is nil for a success.
+// RecordRequest counts a request with a body of byteCount. err is nil for a success.
 func (m *Meter) RecordRequest(client admission.Client, now time.Time, shard ct.ShardName, byteCount int, err error) {
 	counts := Counts{Requests: 1, Bytes: float64(byteCount)}
 	if err != nil {
@@ -63,6 +63,11 @@ func (m *Meter) RecordRequest(client admission.Client, now time.Time, shard ct.S
 		m.recordError(client, now, shard, err)
 	}
 	m.clients.addCounts(client, now, counts)
+}
+
+// RecordBytes counts a part of a response body.
+func (m *Meter) RecordBytes(client admission.Client, now time.Time, byteCount float64) {
+	m.clients.addCounts(client, now, Counts{Bytes: byteCount})
 }
 
 func (m *Meter) recordError(client admission.Client, now time.Time, shard ct.ShardName, err error) {
