@@ -22,7 +22,7 @@ func TestHostsAreRestoredAndReplaced(t *testing.T) {
 		s.controlNodes("kill", "n1 n2 n3")
 		s.runScript("rm -r ../hosts/n3")
 		s.controlNodes("start", "n1 n2")
-		s.waitForProblem("has kept running, so every member must answer")
+		s.waitForProblem("Node n3 does not answer, and no majority of the write set has kept running, as after a power cut")
 		require.Contains(t, s.runSection("A machine is lost during a cold start"), "n3 does not answer")
 		require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
 
