@@ -54,6 +54,8 @@ linters:
             - navarretrust.example/tilelog/internal/testkit/testutil
             - navarretrust.example/tilelog/internal/base/wait
         client-imports-no-server:
+          list-mode: lax
+          allow: [navarretrust.example/tilelog/internal/storage/segment]
           files: ["**/internal/{client,client/staticlog,config,format/ct,format/metadata,format/tree,storage/segment}/*.go", "!$test"]
           deny:
             - pkg: google.golang.org/grpc

@@ -24,7 +24,7 @@ func startHTTPServer(t *testing.T, handler http.Handler) (url string) {
 	listener, err := net.Listen("tcp", ports.FormatAddress(port))
 	require.NoError(t, err)
 	server := &http.Server{Handler: handler}
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }() // Serve fails only when the test closes it.
 	t.Cleanup(func() { server.Close(); allocator.Close() })
 	return "http://" + listener.Addr().String()
 }

@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -49,7 +49,8 @@ func appendMessage(output []byte, id callID, message proto.Message, mayCompress 
 		return output, fmt.Errorf("message has %d bytes, expected at most %d", len(payload), MaxMessageBytes)
 	}
 	if mayCompress && len(payload) >= minCompressedBytes {
-		if compressed := s2.Encode(nil, payload); len(compressed) < len(payload) {
+		// A payload above minlz.MaxBlockSize stays uncompressed.
+		if compressed, err := minlz.Encode(nil, payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
 			return appendFrame(extended[:start], id, compressedFrame, compressed), nil
 		}
 	}
@@ -96,10 +97,10 @@ func (r *frameReader) readFrame() (frame, error) {
 	if _, err := io.ReadFull(r, r.buffer); err != nil || kind != compressedFrame {
 		return result, err
 	}
-	length, err := s2.DecodedLen(r.buffer)
+	length, err := minlz.DecodedLen(r.buffer)
 	if err != nil || length > MaxMessageBytes {
 		return frame{}, fmt.Errorf("compressed frame is malformed or exceeds %d bytes", MaxMessageBytes)
 	}
-	result.payload, err = s2.Decode(nil, r.buffer)
+	result.payload, err = minlz.Decode(nil, r.buffer)
 	return result, err
 }
