@@ -33,11 +33,17 @@ func newFailoverCommand(space *workspace) *cobra.Command {
 	usePartitions := command.Flags().Bool("partition", false, "also cut the sequencer off silently; traffic between nodes then passes through proxies")
 	useHAProxy := command.Flags().Bool("haproxy", false, "send the load through haproxy from PATH, with deploy/haproxy.cfg")
 	useTLS := command.Flags().Bool("tls", false, "send the load over TLS, which HAProxy terminates; implies --haproxy")
+	useNodeTLS := command.Flags().Bool("node-tls", false, "use TLS between HAProxy and the nodes; implies --haproxy")
 	failLockLeader := command.Flags().Bool("lock-leader", true, "move the shard to the lock leader before each round, so that the failed node has both roles")
 	seriesFile := command.Flags().String("series", "", "CSV `file` for the latency and the faults of every 100 ms")
 	kinds := []scenario.Kind{scenario.Kill, scenario.Pause}
 	runFailovers := func(cluster *harness.Cluster) error {
-		if *useHAProxy || *useTLS {
+		if *useNodeTLS {
+			if err := cluster.EnablePublicTLS(command.Context()); err != nil {
+				return err
+			}
+		}
+		if *useHAProxy || *useTLS || *useNodeTLS {
 			if _, err := cluster.StartHAProxy(command.Context(), *useTLS); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,7 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/testkit/harness"
@@ -56,6 +59,72 @@ func TestHAProxyHidesNodeFailures(t *testing.T) {
 	requireRefusal("unavailable: no node answered in time\n")
 	require.NoError(t, harness.KillNodes(cluster.Nodes...))
 	requireRefusal("unavailable: no node is reachable\n")
+}
+
+// startBalancers runs the setup of docs/deployment.md: two balancers, with TLS on both sides.
+func startBalancers(t *testing.T) *harness.Cluster {
+	requireProgram(t, "haproxy")
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	require.NoError(t, cluster.EnablePublicTLS(t.Context()))
+	for range 2 {
+		_, err := cluster.StartHAProxy(t.Context(), true)
+		require.NoError(t, err)
+	}
+	return cluster
+}
+
+func TestLossOfMachineWithBalancerAndSequencerIsNoOutage(t *testing.T) {
+	cluster := startBalancers(t)
+	traffic, err := cluster.StartLoad(t.Context(), harness.NewLoadOptions(submissionRate))
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	sequencer := findSequencer(t, cluster.Nodes)
+	require.NoError(t, errors.Join(sequencer.Process().Pause(), harness.KillNodes(cluster.Balancers[1])))
+	time.Sleep(3 * time.Second)
+	report, err := traffic.Stop()
+	require.NoError(t, err)
+	require.Equal(t, report.Submissions, report.Receipts)
+	require.NoError(t, sequencer.Process().Resume())
+	result, err := cluster.VerifyHistory(t.Context(), scenario.MaxFailoverGap)
+	require.NoError(t, err)
+	t.Log(result)
+
+	survivor := cluster.Balancers[0]
+	requestLog, err := os.ReadFile(survivor.LogFile)
+	require.NoError(t, err)
+	require.Regexp(t, `127\.0\.0\.1:\d+ .* writes/n\d \S+ 200 .*"POST \S+/ct/v1/add-pre-chain`, string(requestLog))
+	process, err := procfs.NewProc(survivor.Process().PID())
+	require.NoError(t, err)
+	status, err := process.NewStatus()
+	require.NoError(t, err)
+	require.NotContains(t, status.UIDs, uint64(0))
+}
+
+// The balancer has no connection for these requests, so their handshakes wait for the stall's end.
+func TestHAProxyKeepsHandshakesThroughStall(t *testing.T) {
+	cluster := startBalancers(t)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Process().Pause())
+	}
+	var requests errgroup.Group
+	for range 12 {
+		chain, err := cluster.IssueChain(0)
+		require.NoError(t, err)
+		requests.Go(func() error {
+			url := cluster.Target.Logs[0].Endpoints[0].SubmissionPrefix + harness.AddChainPath
+			response, err := cluster.SendRequest(t.Context(), http.MethodPost, url, harness.EncodeChain(chain))
+			if err == nil && response.StatusCode != http.StatusOK {
+				err = fmt.Errorf("expected a receipt, got %v", response)
+			}
+			return err
+		})
+	}
+	time.Sleep(750 * time.Millisecond)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Process().Resume())
+	}
+	require.NoError(t, requests.Wait())
 }
 
 func planSequencerFaults(kinds ...scenario.Kind) []scenario.Round {

@@ -47,6 +47,7 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 	text := FormatHAProxyConfig(bind, cluster.Nodes)
 	if strings.HasPrefix(cluster.Nodes[0].URL, "https:") {
 		text = strings.ReplaceAll(text, "    default-server ", fmt.Sprintf("    default-server ssl ca-file %q ", certificateFile))
+		text = strings.ReplaceAll(text, "#tls ", "")
 	}
 	balancer := cluster.addHost(&Node{Name: name, URL: url}, name)
 	balancer.Command = []string{"haproxy", "-db", "-dW", "-f", balancer.getPath(".cfg")}
