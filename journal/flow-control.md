@@ -6,7 +6,7 @@ was verified and forwarded, and then timed out. Twice the capacity yielded almos
 **Decision.** Each node limits a shard's new entries in flight by a window. A request takes a credit before its verification, and waits
 for it in a queue by priority. Once that queue has a backlog, further requests are refused before their body is parsed.
 
-The target latency is twice the minimum plus 150 ms, at most 700 ms, so distant sites are not throttled. A slower request moves the window toward
+The target latency is 750 ms, half of a request's deadline. The first table was measured with twice the minimum plus 150 ms, at most 700 ms. A slower request moves the window toward
 the size that would have met the target by Little's law; a faster one enlarges it. An uncongested window has 2,048 credits, which absorbs a failover.
 Each shard has its own window, so that a stalled one cannot hold the others' credits. Credits granted by the sequencer were not built: they would not see a slow link.
 
@@ -34,3 +34,17 @@ there were still almost no receipts. Limited links and real distant sites were n
   a jump from 46/s to 3,000/s in the unit test's distant path. D passes that test and loses the gain.
 - In the one profile, a node spent 63% of its CPU in HTTP connections, and only 6% in obtaining receipts. Cheaper refusals are the next step.
 - Without the submit node's batching, the reference workload used 2.46 and 2.43 cores, against 2.48 and 2.40 with it. The batching remains.
+
+## The first target throttled a path that was slow, but not full
+
+On a host with 20 to 40% CPU steal, the reference workload had up to 270,000 refusals, where the first release had at most 329. Steal raises most
+latencies but not the minimum, so the window probably shrank although that could not help. To imitate steal, each node was stopped at random for 100 to 190 ms,
+about 40% of the time. The three versions ran at once on separate cores, twice.
+
+| Version | p99 ms | Refusals | Cores |
+|---|---|---|---|
+| The first release | 641, 1,343 | 0, 184 | 4.0, 4.1 |
+| A target from the minimum | 1,290, 2,399 | 712, 3,367 | 3.1, 3.0 |
+| **A fixed target of 750 ms** | 514, 525 | 0, 0 | 2.9, 2.9 |
+
+Variants B to D were not kept.

@@ -11,9 +11,9 @@ const (
 	minWindowSize = 16
 	// idleWindowSize lets a path that has shown no congestion absorb a failover or a burst.
 	idleWindowSize = 2048
-	// The target latency is normalFactor times the minimum, plus targetMargin.
-	targetMargin     = 150 * time.Millisecond
-	maxTargetLatency = 700 * time.Millisecond
+	// targetLatency follows from the request's deadline, not from the path's best latency.
+	// A smaller window cannot shorten a delay that other programs cause.
+	targetLatency = HoldTimeout / 2
 	// sampleWeight is the share of the window that one slow request determines.
 	sampleWeight = 1.0 / 16
 )
@@ -27,7 +27,6 @@ type Window struct {
 	mutex         sync.Mutex
 	size          float64
 	inFlightCount int
-	minimum       windowedMinimum
 }
 
 // Credit is one admitted request.
@@ -64,12 +63,8 @@ func (w *Window) ReleaseCredit(credit Credit, isCommitted bool) {
 		return
 	}
 	w.mutex.Lock()
-	now, previousSize := time.Now(), int(w.size)
-	latency := now.Sub(credit.admittedAt)
-	if w.inFlightCount--; isCommitted {
-		w.minimum.recordLatency(latency, now)
-	}
-	ratio := float64(latency) / float64(min(normalFactor*w.minimum.getLatency()+targetMargin, maxTargetLatency))
+	w.inFlightCount--
+	previousSize, ratio := int(w.size), float64(time.Since(credit.admittedAt))/float64(targetLatency)
 	if ratio > 1 {
 		// By Little's law, inFlightCount / ratio requests would have met the target.
 		w.size = max(minWindowSize, w.size+sampleWeight*(float64(credit.inFlightCount)/ratio-w.size))
