@@ -32,10 +32,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 )
 
-// testCluster is real members and a sequencer's client. record is the last
+// testCluster is three real members and a sequencer's client. record is the last
 // one whose swap was acknowledged.
 type testCluster struct {
-	testing.TB
+	*testing.T
 	ports  ports.Allocator
 	peers  *peertest.Cluster
 	nodes  []*testNode
@@ -60,11 +60,7 @@ func (c *testCluster) checkError(err error) {
 
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	return startMembers(t, 3)
-}
-
-func startMembers(t testing.TB, memberCount int) *testCluster {
-	c := &testCluster{TB: t, peers: peertest.New(t, memberCount)}
+	c := &testCluster{T: t, peers: peertest.New(t, 3)}
 	t.Cleanup(c.ports.Close)
 	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32))
 	c.checkError(err)
@@ -72,7 +68,7 @@ func startMembers(t testing.TB, memberCount int) *testCluster {
 	c.checkError(err)
 	c.client = lock.NewEmbeddedClient(c.peers.Add("sequencer", topology.RoleSequencer).Pool, c.peers.Nodes, nil, lock.FastRetries)
 	c.peers.Add("storage", topology.RoleStorage)
-	for i, p := range c.peers.Peers[:memberCount] {
+	for i, p := range c.peers.Peers[:3] {
 		c.nodes = append(c.nodes, &testNode{Peer: p, directory: t.TempDir()})
 		c.startNode(c.nodes[i])
 	}
