@@ -41,3 +41,34 @@ they add 0.15 to 0.3 cores. A submission from another node waits for four round 
 - The largest remaining costs were the scheduler's wakeups, verification, signing, and compressing tiles for monitors.
 - Members do not yet acknowledge a publication straight to the submit node, which the goal of 3.5 round trips needs.
 - Submit nodes flush every 4 ms, without regard to the rounds.
+
+## The first alternating runs, on a contended host
+
+They led to the [correction of flow control](flow-control.md). Afterwards, on a quiet host, the CPU ratio was 0.42, and the p99 32.5 ms against 29.4 ms.
+The first release lengthens its batch interval under contention, which probably explains the smaller gain here.
+
+Five nodes (`tilelog dev --nodes 5`) share 20 cores and one disk, and `tilelog load --tailing-monitors 40` has 12 other cores.
+A run is idle for 6 s, submits 46/s for 8 s, and then submits 3,000/s for 22 s after a 6 s warm-up. CPU is the nodes' total from
+`/proc/PID/stat`, averaged until the client exits. The first release and commit `8c3cd20` ("now") ran alternately, three times each, with
+their own clients. Cells give the median and the range, failed runs included.
+
+**The host was heavily contended in five of the six runs.** The virtual CPUs waited for the host for 0%, 34% and 28% of the time in the
+first release's runs, and for 40%, 37% and 20% in the current version's. The current version therefore has no undisturbed run, and
+the ratios are approximate.
+
+| Phase | Figure | The first release | Now | Ratio of medians | Goal met |
+|---|---|---|---|---|---|
+| Idle | Cores | 1.50 (0.59 to 1.67) | 1.19 (0.48 to 1.27) | 0.79 | **No** |
+| 46/s | Cores | 3.25 (1.48 to 3.76) | 2.53 (1.18 to 2.79) | 0.78 | **No** |
+| | p50 ms | 21.8 (6.6 to 33.2) | 18.6 (9.2 to 26.6) | 0.85 | |
+| | p99 ms | 80.0 (17.5 to 110.2) | 38.2 (25.1 to 76.9) | 0.48 | Inconclusive |
+| 3,000/s | Cores | 9.97 (9.25 to 10.18) | 7.42 (7.06 to 7.63) | 0.74 | **No** |
+| | CPU ms per receipt | 3.48 (3.13 to 3.49) | 3.54 (2.53 to 6.34) | 1.02 | |
+| | p50 ms | 338 (14 to 456) | 475 (70 to 9,535) | 1.4 | |
+| | p99 ms | 1,240 (28 to 1,608) | 17,030 (3,049 to 39,450) | 14 | **No** |
+| | Refusals | 14 (0 to 329) | 86,727 (5,533 to 270,458) | | |
+
+Two of the current version's runs took 33 s and 48 s to finish the 22 s phase, which lowers their average cores. The longer one left 8,937 of
+66,200 submissions without a receipt, its load generator fell behind, and it reached the run's 80 s timeout without a result from `verify-history`. The
+other two runs passed `verify-history`. The first release passed in its undisturbed run, and exceeded the 1.5 s write gap in the other two (5.7 s and 2.7 s).
+
