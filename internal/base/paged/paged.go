@@ -40,6 +40,23 @@ func Prepend(first []byte, isOnlyPage bool, rest Reader) Reader {
 	}
 }
 
+// LimitPages splits the pages that exceed maxBytes.
+func (readPage Reader) LimitPages(maxBytes int) Reader {
+	var rest []byte
+	isExhausted := false
+	return func(ctx context.Context) (page []byte, isLast bool, err error) {
+		if page, rest = rest, nil; page == nil {
+			if page, isExhausted, err = readPage(ctx); err != nil {
+				return nil, false, err
+			}
+		}
+		if len(page) > maxBytes {
+			page, rest = page[:maxBytes], page[maxBytes:]
+		}
+		return page, isExhausted && rest == nil, nil
+	}
+}
+
 // OpenCached returns a reader like those of open. Content of one page is loaded once and
 // cached. For longer content, contents records nil, and each reader has its own source.
 func OpenCached[K comparable](contents *cache.Cache[K, []byte], key K, open func() Reader) Reader {

@@ -59,11 +59,12 @@ func (r *Reader) ReadEntry(ctx context.Context, shard ct.ShardName, index ct.Lea
 
 // CompressPages reads what segment.CompressTile returns for the content of readPage. It joins
 // pages that compress well, so that a response is cached whenever it is short as sent.
+// No page exceeds segment.PageBytes.
 func (r *Reader) CompressPages(readPage paged.Reader) paged.Reader {
 	// maxJoinedPages is the compression ratio of real tiles. It bounds the time of one call.
 	const maxJoinedPages = 4
 	var compressor segment.PageCompressor
-	return func(ctx context.Context) (joined []byte, isLast bool, err error) {
+	return paged.Reader(func(ctx context.Context) (joined []byte, isLast bool, err error) {
 		for count := 0; !isLast && count < maxJoinedPages && len(joined) < segment.PageBytes*3/4; count++ {
 			var page []byte
 			if page, isLast, err = readPage(ctx); err != nil {
@@ -76,7 +77,7 @@ func (r *Reader) CompressPages(readPage paged.Reader) paged.Reader {
 			r.compressors.Release(1)
 		}
 		return joined, isLast, nil
-	}
+	}).LimitPages(segment.PageBytes)
 }
 
 // cursor is a position in one tile. The tile may be sealed between two of its pages.

@@ -2,6 +2,8 @@ package tiles_test
 
 import (
 	"bytes"
+	"encoding/hex"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,16 +21,7 @@ func TestLargeTileHasTheSameBytesBeforeDuringAndAfterSealing(t *testing.T) {
 	log.AppendRandomEntries(ct.TileWidth, entryBytes)
 	log.GrowTo(ct.SegmentSize)
 	checkPages := func(tile ct.Tile, readPage paged.Reader) {
-		var actual []byte
-		for isLast := false; !isLast; {
-			var page []byte
-			var err error
-			page, isLast, err = readPage(t.Context())
-			require.NoError(t, err)
-			require.LessOrEqual(t, len(page), segment.PageBytes)
-			actual = append(actual, page...)
-		}
-		require.True(t, bytes.Equal(segment.CompressTile(log.BuildTile(tile)), actual), tile.Path())
+		require.True(t, bytes.Equal(segment.CompressTile(log.BuildTile(tile)), joinBoundedPages(t, readPage)), tile.Path())
 	}
 	begun := map[ct.Tile]paged.Reader{}
 	for _, width := range []int{1, 70, 71, ct.TileWidth - 1, ct.TileWidth} {
@@ -45,5 +38,26 @@ func TestLargeTileHasTheSameBytesBeforeDuringAndAfterSealing(t *testing.T) {
 		checkPages(tile, log.NewReader().OpenTile(shard, tile))
 		entry := testutil.Must(log.NewReader().ReadEntry(t.Context(), shard, ct.LeafIndex(tile.Width-1)))
 		require.True(t, bytes.Equal(log.GetLeaf(tile.Width-1).Bytes(), entry), "entry %d", tile.Width-1)
+	}
+}
+
+func TestCompressedPagesAreBoundedAtAnyRatio(t *testing.T) {
+	random := make([]byte, 2*segment.PageBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	// The first expands, and two pages of the second compress to slightly more than one.
+	for _, content := range [][]byte{random, hex.AppendEncode(nil, random)} {
+		readPage := tilestest.NewLog(t).NewReader().CompressPages(paged.Prepend(content, true, nil).LimitPages(segment.PageBytes))
+		require.True(t, bytes.Equal(segment.CompressTile(content), joinBoundedPages(t, readPage)))
+	}
+}
+
+func joinBoundedPages(t *testing.T, readPage paged.Reader) (content []byte) {
+	for {
+		page, isLast, err := readPage(t.Context())
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(page), segment.PageBytes)
+		if content = append(content, page...); isLast {
+			return content
+		}
 	}
 }
