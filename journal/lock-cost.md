@@ -42,8 +42,3 @@ no vote split, and it was 1.77 and 1.83 s at a load average of 70. These runs pr
 
 After a kill of five nodes at 3,000/s, writes resumed 1.2 s after the launch, before this change: 0.2 s to start, 0.33 s to find each other and read the records, 0.16 s for the founder's election timeout, 0.15 s to join, and the rest for takeovers.
 The founder now campaigns at once. The page cache was warm, and the load had run for 25 s. Between sites 70 ms apart a cold start took 3.2 to 4.6 s, of which the joins took 1.5 to 2 s.
-
-## Status
-
-These changes are not in the product, because they alter election timing and have not had a full fault run. They are in the parent of the commit
-"lock: withdraw the cost changes until they have had a full fault run".

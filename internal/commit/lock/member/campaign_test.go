@@ -31,6 +31,8 @@ type raftGroup struct {
 	voters  []*raftVoter
 	members []*membership.Member
 	latency time.Duration
+	// knownRoundTrip is what the voters have measured.
+	knownRoundTrip time.Duration
 }
 
 // raftVoter implements raftLog and raftNode.
@@ -153,7 +155,7 @@ func (g *raftGroup) runElection(voters ...*raftVoter) time.Duration {
 	startTime := time.Now()
 	var campaigns sync.WaitGroup
 	for _, v := range voters {
-		campaigns.Go(func() { election{v, v, 1, 1}.runCampaigns(ctx, g.members) })
+		campaigns.Go(func() { election{v, v, 1, 1}.runCampaigns(ctx, g.members, g.knownRoundTrip) })
 	}
 	campaigns.Wait()
 	return time.Since(startTime)
@@ -186,6 +188,17 @@ func TestSlowElectionIsAbortedOnlyOnce(t *testing.T) {
 			g.blockInbound(0, 1)
 			require.LessOrEqual(g, g.runElection(g.voters[2:]...), 700*time.Millisecond, "latency %s", latency)
 			require.Contains(g, []uint64{3, 4}, g.voters[2].Term(), "latency %s", latency)
+		})
+	}
+}
+
+func TestDistantVotersDoNotSplitTheVote(t *testing.T) {
+	for latency := 5 * time.Millisecond; latency <= 75*time.Millisecond; latency += 5 * time.Millisecond {
+		runRaftGroup(t, latency, func(g *raftGroup) {
+			g.knownRoundTrip = 2 * latency
+			g.blockInbound(0, 4)
+			require.Less(g, g.runElection(g.voters[1:4]...), campaignStagger+7*latency, "latency %s", latency)
+			require.EqualValues(g, 3, g.voters[1].Term(), "latency %s", latency)
 		})
 	}
 }

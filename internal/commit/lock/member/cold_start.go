@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
 )
@@ -81,6 +83,12 @@ func (m *Member) foundCluster(ctx context.Context, views []peerView, majority in
 	m.readRecords(records, "")
 	err := m.startInstance(ctx, func(*config.ServerConfig) error { return nil }, func(founder *instance) error {
 		founder.foundingTime = time.Now()
+		// Raft ignores a campaign until it has applied the first configuration.
+		for !founder.hasLeader() && wait.Sleep(ctx, statusInterval) {
+			if founder.raftNode.Status().RaftState == raft.StateFollower {
+				_ = founder.raftNode.Campaign(ctx)
+			}
+		}
 		return founder.installRecords(ctx, records)
 	})
 	if err != nil {

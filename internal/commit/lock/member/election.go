@@ -3,12 +3,10 @@ package member
 import (
 	"cmp"
 	"context"
-	"reflect"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,18 +16,19 @@ import (
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
 )
 
-// Raft's own election starts after a random 400 to 800 ms, and takes as long again
-// after a split vote. These timeouts let a stalled transaction start one earlier.
-// An election is safe at any time, so they affect liveness only.
-// See journal/overlapping-failures.md.
+// Raft's own election starts after a random 1 to 2 s, so that an overloaded leader stays. A failed
+// one is replaced sooner, once a transaction waits for it. An election is safe at any time, so these
+// timeouts affect liveness only. See journal/overlapping-failures.md and journal/lock-cost.md.
 const (
+	heartbeatInterval = 100 * time.Millisecond
 	// stallTimeout is how often a pending transaction makes the voters probe the leader.
 	stallTimeout = 100 * time.Millisecond
 	// probeTimeout applies to a silent leader. A crashed one refuses the probe at once.
-	// With stallTimeout it equals the shortest silence after which Raft replaces a leader.
 	probeTimeout = 300 * time.Millisecond
+	// silenceTimeout ends a probe early: it is the shortest silence after which a leader is replaced.
+	silenceTimeout = stallTimeout + probeTimeout
 	// campaignStagger separates the pre-votes of consecutive voters, and voteTimeout is how long
-	// they leave to a candidate that has won one. Both double with each further vote.
+	// they leave to a candidate that has won one. Both grow by the round trip, and double with each further vote.
 	campaignStagger = 30 * time.Millisecond
 	voteTimeout     = 100 * time.Millisecond
 	statusInterval  = 5 * time.Millisecond
@@ -48,13 +47,6 @@ type raftNode interface {
 	Status() raft.Status
 	Step(context.Context, *raftpb.Message) error
 	Campaign(context.Context) error
-}
-
-// getRaftNode reads an unexported field, because etcd exports neither its vote nor a way to start
-// a pre-vote. It runs at each start, so every test fails if another version of etcd lacks the field.
-func getRaftNode(server *etcdserver.EtcdServer) raftNode {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("Node")
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(raftNode)
 }
 
 // election is one voter's part in replacing failedLeader, which led in failedTerm.
@@ -136,7 +128,7 @@ func (e election) listCandidates(voters []*membership.Member) []*membership.Memb
 
 // runCampaigns campaigns once per round, in the order of voters, until a new leader commits
 // or ctx ends. All voters start it at about the same time.
-func (e election) runCampaigns(ctx context.Context, voters []*membership.Member) {
+func (e election) runCampaigns(ctx context.Context, voters []*membership.Member, roundTrip time.Duration) {
 	status, candidates := e.node.Status(), e.listCandidates(voters)
 	rank := slices.IndexFunc(candidates, func(voter *membership.Member) bool { return uint64(voter.ID) == status.ID })
 	if rank < 0 || e.log.Term() > e.failedTerm || status.Lead != raft.None && status.Lead != uint64(e.failedLeader) {
@@ -146,14 +138,15 @@ func (e election) runCampaigns(ctx context.Context, voters []*membership.Member)
 	// that leader again, which may receive nothing but still send heartbeats.
 	term, vote := e.failedTerm+1, raft.None
 	_ = e.node.Step(ctx, &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(term)})
-	// The first half of a turn lets the other voters forget the leader too.
-	offset, roundDuration := campaignStagger/2+time.Duration(rank)*campaignStagger, time.Duration(len(candidates))*campaignStagger
+	// The start of a turn lets the other voters forget the leader too.
+	turnDuration := campaignStagger + roundTrip
+	offset, roundDuration := campaignStagger/2+time.Duration(rank)*turnDuration, time.Duration(len(candidates))*turnDuration
 	campaignTime, voteCount := time.Now().Add(offset), 0
 	for wait.Sleep(ctx, statusInterval) && e.log.Term() <= e.failedTerm {
 		switch status = e.node.Status(); {
 		case status.GetTerm() != term || status.GetVote() != vote:
 			term, vote, voteCount = status.GetTerm(), status.GetVote(), voteCount+1
-			campaignTime = time.Now().Add((voteTimeout/2 + offset) << voteCount)
+			campaignTime = time.Now().Add(((voteTimeout+roundTrip)/2 + offset) << voteCount)
 		case status.Lead == raft.None && !time.Now().Before(campaignTime):
 			// A campaign starts with a pre-vote, so a voter whose log is behind interrupts no other.
 			_ = e.node.Campaign(ctx)

@@ -46,7 +46,7 @@ func (m *Member) newConfig() config.ServerConfig {
 			CertFile: m.options.TLS.CertificateFile, KeyFile: m.options.TLS.KeyFile, TrustedCAFile: m.options.TLS.CAFile, MinVersion: tls.VersionTLS13,
 			ClientCertAuth: true, SkipClientSANVerify: true, ServerName: lockName, AllowedHostnames: []string{lockName}, Logger: m.etcdLogger,
 		},
-		TickMs: 40, ElectionTicks: 10, PreVote: true,
+		TickMs: uint(heartbeatInterval.Milliseconds()), ElectionTicks: 10, PreVote: true,
 		// The strict check refuses a rejoin unless all members were connected for 5 s.
 		StrictReconfigCheck: false,
 		// A dead learner must not block the other nodes.

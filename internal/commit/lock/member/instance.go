@@ -23,12 +23,15 @@ import (
 type instance struct {
 	Server   *etcdserver.EtcdServer
 	raftPort *http.Server
-	raftNode raftNode
+	raftNode *raftObserver
 	// foundingTime is when its cluster began, and voterTime when it became a voter.
 	foundingTime, voterTime time.Time
 	rewriteTime             time.Time
 	lastLeaderTime          atomic.Pointer[time.Time]
 	lastLeaderID            atomic.Uint64
+	// shareStartRevision and shareStartTime are when Member.swapCount was last reset.
+	shareStartRevision int64
+	shareStartTime     time.Time
 	// isOpen is set once a majority of the lock nodes votes in the cluster. Until
 	// then a write would be on too few disks, and another founder might be at work.
 	isOpen atomic.Bool
@@ -53,8 +56,9 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 	if err != nil {
 		return errors.Join(err, listener.Close(), os.RemoveAll(directory))
 	}
+	observer := installRaftHooks(server)
 	server.Start()
-	started := &instance{Server: server, raftNode: getRaftNode(server), raftPort: serveRaftPort(listener, server, m.options.Logger)}
+	started := &instance{Server: server, raftNode: observer, raftPort: serveRaftPort(listener, server, m.options.Logger)}
 	if err = initialize(started); err == nil {
 		err = started.rewriteRecords(ctx)
 	}

@@ -20,13 +20,20 @@ var errNotServing = status.Error(codes.Unavailable, "the lock member has no quor
 
 // RunTransaction executes request in this process, without authorization.
 func (m *Member) RunTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	if slices.ContainsFunc(listOperations(request), writesRecords) {
+		m.swapCount.Add(1)
+	}
+	return m.serveTransaction(ctx, request)
+}
+
+func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	current := m.getServingInstance()
 	if current == nil {
 		return nil, errNotServing
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(stallTimeout, func() { m.watchLeader(ctx, current) }).Stop()
+	defer time.AfterFunc(min(stallTimeout, probeTimeout-current.raftNode.getLeaderSilence()), func() { m.watchLeader(ctx, current) }).Stop()
 	return current.runTransaction(ctx, request)
 }
 
@@ -69,7 +76,7 @@ func (s *kvServer) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*
 			return nil, err
 		}
 	}
-	return s.member.RunTransaction(ctx, request)
+	return s.member.serveTransaction(ctx, request)
 }
 
 func listOperations(request *etcdserverpb.TxnRequest) (operations []*etcdserverpb.RequestOp) {

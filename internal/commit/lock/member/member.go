@@ -30,10 +30,10 @@ import (
 )
 
 const (
-	stepInterval = 25 * time.Millisecond
+	stepInterval, servingStepInterval = 25 * time.Millisecond, 100 * time.Millisecond
 	// stepTimeout bounds one join or founding.
 	stepTimeout = 10 * time.Second
-	// leaderlessTimeout exceeds two elections. A member then offers a cold start.
+	// leaderlessTimeout exceeds several rounds of an election. A member then offers a cold start.
 	leaderlessTimeout = 1500 * time.Millisecond
 	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
 	absenceTimeout = 3 * time.Second
@@ -85,11 +85,15 @@ type Member struct {
 	// current is nil unless the node is a voter.
 	current atomic.Pointer[instance]
 	problem atomic.Pointer[error]
+	// swapCount counts this node's own transactions that write lock records.
+	swapCount       atomic.Int64
+	resignationTime atomic.Pointer[time.Time]
 }
 
 // New registers the member's services. Run starts etcd.
 func New(options Options) *Member {
 	m := &Member{options: options, bootID: rand.Uint64(), recordsByFile: map[string]recordSet{}, peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
+	m.resignationTime.Store(new(time.Time))
 	m.etcdLogger = newEtcdLogger(options.Logger, options.Fail)
 	m.problem.Store(new(errors.New("contacting the other lock nodes")))
 	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})
@@ -103,9 +107,10 @@ func (m *Member) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		problem := m.runStep(ctx)
 		m.problem.Store(&problem)
-		time.Sleep(stepInterval)
 		if problem == nil {
-			time.Sleep(3 * stepInterval)
+			time.Sleep(servingStepInterval)
+		} else {
+			time.Sleep(stepInterval)
 		}
 	}
 	m.lifecycleMutex.Lock()
@@ -117,7 +122,7 @@ func (m *Member) Run(ctx context.Context) error {
 // runStep takes the next action, and returns what keeps the node from serving.
 func (m *Member) runStep(ctx context.Context) error {
 	names := lock.ListNodes(m.options.Nodes())
-	views := m.peers.refresh(ctx, slices.DeleteFunc(slices.Clone(names), func(name topology.NodeName) bool { return name == m.options.Name }), m.IsServing())
+	views := m.peers.refresh(ctx, slices.DeleteFunc(slices.Clone(names), func(name topology.NodeName) bool { return name == m.options.Name }), m.isPollDue)
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	m.lifecycleMutex.Lock()
@@ -152,9 +157,20 @@ func (m *Member) runStep(ctx context.Context) error {
 	case current.isLeader():
 		m.maintainCluster(ctx, views, majority)
 	}
+	m.attractLeadership(ctx, current)
 	m.yieldCount.Store(0)
 	m.joinDelay = 0
 	return nil
+}
+
+// isPollDue spares a follower the polls of the nodes that it has seen in its own cluster.
+func (m *Member) isPollDue(view *peerView) bool {
+	current := m.getServingInstance()
+	if current == nil {
+		return true
+	}
+	isFollower := current.hasLeader() && !current.isLeader()
+	return time.Since(view.statusTime) > servingPollInterval && (!isFollower || view.status.GetClusterId() != uint64(current.Server.Cluster().ID()))
 }
 
 // logFailure logs err unless it is transient or repeats the previous step's.
@@ -223,20 +239,6 @@ func (m *Member) IsLeader() bool {
 func (m *Member) Waiting() []string {
 	if problem := *m.problem.Load(); problem != nil {
 		return []string{"the lock: " + problem.Error()}
-	}
-	return nil
-}
-
-// Resign transfers etcd's leadership, if this member has it.
-func (m *Member) Resign(ctx context.Context) error {
-	current := m.current.Load()
-	if current == nil || !current.isLeader() {
-		return nil
-	}
-	for _, voter := range current.listVoters() {
-		if m.peers.isWorking(topology.NodeName(voter.Name), current.Server.AppliedIndex()) {
-			return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
-		}
 	}
 	return nil
 }

@@ -32,10 +32,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 )
 
-// testCluster is three real members and a sequencer's client. record is the last
+// testCluster is real members and a sequencer's client. record is the last
 // one whose swap was acknowledged.
 type testCluster struct {
-	*testing.T
+	testing.TB
 	ports  ports.Allocator
 	peers  *peertest.Cluster
 	nodes  []*testNode
@@ -60,7 +60,11 @@ func (c *testCluster) checkError(err error) {
 
 func startCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &testCluster{T: t, peers: peertest.New(t, 3)}
+	return startMembers(t, 3)
+}
+
+func startMembers(t testing.TB, memberCount int) *testCluster {
+	c := &testCluster{TB: t, peers: peertest.New(t, memberCount)}
 	t.Cleanup(c.ports.Close)
 	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{1}, 32))
 	c.checkError(err)
@@ -68,7 +72,7 @@ func startCluster(t *testing.T) *testCluster {
 	c.checkError(err)
 	c.client = lock.NewEmbeddedClient(c.peers.Add("sequencer", topology.RoleSequencer).Pool, c.peers.Nodes, nil, lock.FastRetries)
 	c.peers.Add("storage", topology.RoleStorage)
-	for i, p := range c.peers.Peers[:3] {
+	for i, p := range c.peers.Peers[:memberCount] {
 		c.nodes = append(c.nodes, &testNode{Peer: p, directory: t.TempDir()})
 		c.startNode(c.nodes[i])
 	}

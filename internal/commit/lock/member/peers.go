@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -26,7 +27,9 @@ type peerView struct {
 	failureTime time.Time
 	// progressTime is when its applied index last changed.
 	progressTime time.Time
-	isPolling    bool
+	// roundTrip is the duration of the fastest successful poll, or zero.
+	roundTrip time.Duration
+	isPolling bool
 }
 
 func (v *peerView) hasFailedFor(duration time.Duration) bool {
@@ -44,12 +47,12 @@ func (t *peerTable) newClient(name topology.NodeName) lockpb.MemberClient {
 }
 
 // refresh starts the polls that are due, and returns the views without waiting.
-func (t *peerTable) refresh(ctx context.Context, names []topology.NodeName, isServing bool) (views []peerView) {
+func (t *peerTable) refresh(ctx context.Context, names []topology.NodeName, isPollDue func(*peerView) bool) (views []peerView) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, name := range names {
 		view := t.getView(name)
-		if !view.isPolling && (!isServing || time.Since(view.statusTime) > servingPollInterval) {
+		if !view.isPolling && isPollDue(view) {
 			view.isPolling = true
 			go t.pollPeer(ctx, name)
 		}
@@ -79,11 +82,21 @@ func (t *peerTable) pollPeer(ctx context.Context, name topology.NodeName) *lockp
 	}
 	view.status, view.statusTime, view.isPolling = status, startTime, false
 	if err == nil {
-		view.failureTime = time.Time{}
+		view.failureTime, view.roundTrip = time.Time{}, min(cmp.Or(view.roundTrip, pollTimeout), time.Since(startTime))
 	} else if view.failureTime.IsZero() {
 		view.failureTime = time.Now()
 	}
 	return status
+}
+
+// getLongestRoundTrip returns the round trip to the most distant lock node.
+func (t *peerTable) getLongestRoundTrip() (longest time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, view := range t.views {
+		longest = max(longest, view.roundTrip)
+	}
+	return longest
 }
 
 // isWorking reports whether the node answers, and is not stuck below appliedIndex

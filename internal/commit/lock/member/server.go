@@ -76,7 +76,7 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if !current.hasLeader() {
 		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout-current.raftNode.getLeaderSilence()))
 	defer cancel()
 	// A node that has restarted or resigned answers, but is no longer the leader.
 	status, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
@@ -95,7 +95,7 @@ func (s *memberServer) StartElection(ctx context.Context, request *lockpb.Electi
 		defer s.member.electionMutex.Unlock()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
 		defer cancel()
-		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters())
+		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters(), s.member.peers.getLongestRoundTrip())
 	}
 	return &lockpb.ElectionResponse{}, nil
 }
