@@ -257,7 +257,7 @@ func (cluster fixture) requireRefusals(nodes ...*harness.Node) {
 	cluster.logStep("only refusals from %v", nodes)
 }
 
-// requireRecovery heals the network, and checks that all nodes recover unaided
+// requireRecovery heals the network, and checks that all nodes recover automatically
 // and that the whole history keeps every promise.
 func (cluster fixture) requireRecovery() {
 	cluster.HealNetwork()

@@ -88,7 +88,7 @@ func TestSchedule08RepeatedEpochIsRefused(t *testing.T) {
 	cluster.waitForWrites(nodeB, nodeC)
 	successor := cluster.findSequencer(nodeB, nodeC)
 
-	// The lock forgets the successor's epoch, which only one reachable member has promised.
+	// The lock loses the successor's epoch, which only one reachable member has promised.
 	cluster.killNodes(cluster.EtcdMembers...)
 	cluster.killNodes(successor)
 	cluster.restoreSnapshots(disk.Copy, snapshots...)

@@ -161,15 +161,15 @@ func TestOnlyOneCopyOfAStoppedClusterSigns(t *testing.T) {
 	cluster.pauseAndCopyDisks(clones)
 	cluster.killNodes(cluster.Nodes...)
 	cluster.startNodes(append(clones[:3:3], cluster.Nodes...)...)
-	winners, losers := cluster.Nodes, clones
+	activeNodes, haltedNodes := cluster.Nodes, clones
 	cluster.waitUntil(func() error {
-		winners, losers = losers, winners
-		_, err := winners[0].ReadCheckpoint(t.Context())
+		activeNodes, haltedNodes = haltedNodes, activeNodes
+		_, err := activeNodes[0].ReadCheckpoint(t.Context())
 		return err
 	})
-	cluster.requireNoReceipt(losers[0])
-	cluster.requireNoCheckpoint(losers...)
-	require.EqualValues(t, 10, cluster.logChain(winners[0], cluster.issueChain()))
+	cluster.requireNoReceipt(haltedNodes[0])
+	cluster.requireNoCheckpoint(haltedNodes...)
+	require.EqualValues(t, 10, cluster.logChain(activeNodes[0], cluster.issueChain()))
 }
 
 func TestRollbackWhileTheMirrorIsFilled(t *testing.T) {

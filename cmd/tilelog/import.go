@@ -89,7 +89,7 @@ func newImportCopyCommand() *cobra.Command {
 func newImportCutoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cutover SHARD SOURCE",
-		Short: "Fence the old log for good, and continue its tree in the cluster",
+		Short: "Fence the old log permanently, and continue its tree in the cluster",
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -99,7 +99,7 @@ func newImportCutoverCommand() *cobra.Command {
 	flags.StringVar(&key.File, "source-key", "", "fence any other stopped log by renaming this key `file`")
 	flags.StringVar(&key.Address, "source-address", "", "with --source-key: `host:port` on which the stopped log listened")
 	flags.StringVar(&key.FinalCheckpointFile, "final-checkpoint", "", "`file` with the last checkpoint of a stopped log; with --source-key, it must cover all that the log committed")
-	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source is stopped for good")
+	readOnly := flags.Bool("read-only", false, "freeze the shard at the source's tree; needs no fence if the source is permanently stopped")
 	minCheckpointAge := flags.Duration("min-checkpoint-age", fence.DefaultMinCheckpointAge,
 		"with --read-only and no fence: must exceed the source's idle checkpoint interval plus any cache lifetime")
 	isDryRun := flags.Bool("dry-run", false, "copy and check, but do not fence the source; needs --load-balancer")

@@ -20,7 +20,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Resume shards that wait for a lost machine or a wiped lock",
 		Long: `Show what the lock and each storage node hold of each shard (default: all), and
 resume it if every majority of its write set includes an intact data directory.
-Otherwise the shard signs nothing. A shard that is serving is left alone.
+Otherwise the shard signs nothing. A shard that is serving is not changed.
 
 A volume that was rolled back to a snapshot is detected only if another member or
 outside evidence has a later state. Otherwise, while a node does not answer, this

@@ -79,7 +79,7 @@ func requireConfirmation(command *cobra.Command, consequence string) *cobra.Comm
 func newShardFreezeCommand() *cobra.Command {
 	command := requireConfirmation(&cobra.Command{
 		Use:   "freeze SHARD --confirm SHARD",
-		Short: "Make a shard read-only for good, and print its final checkpoint",
+		Short: "Make a shard permanently read-only, and print its final checkpoint",
 	}, "the shard will never accept another entry")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		log, err := connection.FindLog(ct.ShardName(arguments[0]))

@@ -33,7 +33,7 @@ func TestKeysAreRestoredAndRotated(t *testing.T) {
 		// The old certificate is refused even by a client that trusts the new CA.
 		s.requireRefusal("cp operator/cluster-ca.pem ../workstation/operator; tilelog status --operator ../workstation/operator", "no seed node answers")
 	})
-	s.requireRefusal("cp -r operator impostor; cp nodes/n1/{certificate,key}.pem impostor; tilelog node drain n2 --operator impostor", "has none of the roles [operator]")
+	s.requireRefusal("cp -r operator unauthorized; cp nodes/n1/{certificate,key}.pem unauthorized; tilelog node drain n2 --operator unauthorized", "has none of the roles [operator]")
 	s.runScript("tilelog status --wait 1m --operator operators/on-call; tilelog shard freeze 2027h1 --confirm 2027h1 --operator operators/on-call")
 	calls := s.runScript("grep -h 'operator call operator=on-call' ../hosts/*/log")
 	require.Regexp(t, `^(.* serial=[0-9A-F]+ address=127.* request=.*2027h1.*freeze.*\n)+$`, calls)

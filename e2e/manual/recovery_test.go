@@ -89,7 +89,7 @@ func TestMonitorCheckpointRevealsRollbackOfEveryMachine(t *testing.T) {
 	s.requireRefusal(s.readBlocks("Every machine was rolled back", "sh")[0], "does not extend the supplied checkpoint")
 
 	procedure := s.readBlocks("The log has forked", "sh")
-	s.requireRefusal(procedure[0], "Shard 2027h2 is halted for good")
+	s.requireRefusal(procedure[0], "Shard 2027h2 is permanently halted")
 	s.controlNodes("kill", "n1 n2 n3")
 	s.controlNodes("start", "n1 n2 n3")
 	s.waitForProblem("the log has forked")

@@ -32,14 +32,14 @@ func (r *Registry) Admit(ctx context.Context) error {
 	if err := r.checkNoOtherBoot(ctx, self.Name, self.Address, r.bootID); err != nil {
 		return err
 	}
-	// The first verdict suffices, so one frozen peer delays no restart.
+	// The first result suffices, so one frozen peer delays no restart.
 	recipients := r.ListRecipients()
-	verdicts := make(chan error, len(recipients))
+	results := make(chan error, len(recipients))
 	for _, name := range recipients {
-		go func() { verdicts <- r.announceTo(ctx, name) }()
+		go func() { results <- r.announceTo(ctx, name) }()
 	}
 	for range recipients {
-		if err := <-verdicts; err == nil || status.Code(err) == codes.AlreadyExists {
+		if err := <-results; err == nil || status.Code(err) == codes.AlreadyExists {
 			return toCloneError(err)
 		}
 	}

@@ -189,7 +189,7 @@ func (r *Registry) readSequence(ctx context.Context) (sequence, error) {
 
 func (r *Registry) applyEvent(event *clientv3.Event, seen *sequence) error {
 	if event.Type == clientv3.EventTypeDelete {
-		return errWatchIncomplete // No node deletes keys, so the table was edited by hand.
+		return errWatchIncomplete // No node deletes keys, so the table was edited manually.
 	}
 	if string(event.Kv.Key) == sequenceKey {
 		if event.Kv.Version != seen.changeCount+1 {

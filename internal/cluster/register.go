@@ -51,7 +51,7 @@ func (r *Registry) getWriteDelay(stored, actual record) time.Duration {
 	switch isOwnBoot := isSameBoot(stored, actual); {
 	case !isOwnBoot && r.Synced() && stored.Address != actual.Address:
 		// Another boot has replaced this one's registration. The table may come from a second
-		// lock cluster, founded with a clone during a partition, which is about to dissolve.
+		// lock cluster, founded with a clone during a partition, which is about to shut down.
 		return r.options.DownAfter / 2
 	case stored.State == topology.StateServing && actual.State == topology.StateReady:
 		return 0

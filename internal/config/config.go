@@ -135,7 +135,7 @@ type Shard struct {
 	RequireServerAuth bool      `json:"require_server_auth,omitempty"`
 	// MonitoringURL is the shard's whole monitoring prefix. It overrides Metadata.MonitoringURL.
 	MonitoringURL string `json:"monitoring_url,omitempty"`
-	// FreezeAt is the log time from which the shard is frozen for good. Zero means never.
+	// FreezeAt is the log time from which the shard is permanently frozen. Zero means never.
 	FreezeAt time.Time `json:"freeze_at,omitzero"`
 }
 

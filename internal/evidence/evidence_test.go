@@ -74,19 +74,19 @@ func TestLaggingSourceHidesNoOther(t *testing.T) {
 	})
 }
 
-func TestStuckSourceLagsAlone(t *testing.T) {
+func TestStalledSourceLagsAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, sources := newTestService(t)
 		var hasResigned atomic.Bool
 		service.options.GetServedHead = func(ct.ShardName) (protocol.Head, bool) { return protocol.Head{}, !hasResigned.Load() }
-		sources["healthy"], sources["stuck"] = slowSource{delay: 250 * time.Millisecond}.publish, slowSource{delay: time.Hour}.publish
+		sources["healthy"], sources["stalled"] = slowSource{delay: 250 * time.Millisecond}.publish, slowSource{delay: time.Hour}.publish
 		go func() { _ = service.Run(t.Context()) }()
 
 		time.Sleep(21500 * time.Millisecond)
-		for name, expected := range map[string]float64{"healthy": 1.25, "stuck": 20} {
+		for name, expected := range map[string]float64{"healthy": 1.25, "stalled": 20} {
 			require.Equal(t, expected, testutil.ToFloat64(service.metrics.lag.WithLabelValues(string(tilestest.Shard), name)))
 		}
-		require.Equal(t, []string{"the stuck of shard " + string(tilestest.Shard) + " lags by 21s: the attempt is still running"}, service.ListLaggingSources())
+		require.Equal(t, []string{"the stalled of shard " + string(tilestest.Shard) + " lags by 21s: the attempt is still running"}, service.ListLaggingSources())
 		hasResigned.Store(true)
 		time.Sleep(publishInterval)
 		require.Zero(t, testutil.CollectAndCount(service.metrics.lag))

@@ -21,7 +21,7 @@ import (
 
 const (
 	publishInterval = time.Second
-	// publishTimeout ends a stuck attempt. A long upload resumes in the next one.
+	// publishTimeout ends a stalled attempt. A long upload resumes in the next one.
 	publishTimeout  = 5 * time.Minute
 	warningLag      = 10 * time.Second
 	warningInterval = time.Minute

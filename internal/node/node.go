@@ -123,7 +123,7 @@ func (n *node) run(ctx context.Context) error {
 	return nil
 }
 
-// handOver moves the node's duties to its peers while it still serves.
+// handOver moves the node's roles to its peers while it still serves.
 func (c *components) handOver(ctx context.Context) {
 	runStep := func(name string, timeout time.Duration, step func(context.Context) error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -44,7 +44,7 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 	})
 }
 
-// DrainNode moves a running node's duties and data to the others, and returns once
+// DrainNode moves a running node's roles and data to the others, and returns once
 // stopping it costs no redundancy. The drain continues if ctx ends.
 func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
 	if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {

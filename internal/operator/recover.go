@@ -78,7 +78,7 @@ func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protoco
 
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
-// shard is halted for good.
+// shard is permanently halted.
 func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
 	var newest ct.Checkpoint
 	for _, checkpoint := range known {
@@ -121,7 +121,7 @@ func (c *Connection) haltShard(ctx context.Context, output io.Writer, log *ct.Lo
 	if err != nil {
 		return fmt.Errorf("shard %s is not halted, so stop every node now: %w", log.Name, err)
 	}
-	fmt.Fprintf(output, "Shard %s is halted for good.\n", log.Name)
+	fmt.Fprintf(output, "Shard %s is permanently halted.\n", log.Name)
 	return nil
 }
 

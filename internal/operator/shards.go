@@ -87,7 +87,7 @@ func (c *Connection) MoveShard(ctx context.Context, progress io.Writer, log *ct.
 	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Move(ctx, log.Name, successor) }, writeset.ErrNotCreated)
 }
 
-// FreezeShard ends the shard's growth for good, and returns a checkpoint of the
+// FreezeShard ends the shard's growth permanently, and returns a checkpoint of the
 // final tree, which contains every receipt.
 func (c *Connection) FreezeShard(ctx context.Context, progress io.Writer, log *ct.Log) (ct.Checkpoint, error) {
 	err := retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Freeze(ctx, log.Name) }, writeset.ErrNotCreated)

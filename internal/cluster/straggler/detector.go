@@ -52,7 +52,7 @@ type Options struct {
 type Detector struct {
 	stragglerpb.UnimplementedStragglerServer
 	options Options
-	// syncs keeps writes to a stalled disk from piling up.
+	// syncs keeps writes to a stalled disk from accumulating.
 	syncs singleflight.Group
 }
 

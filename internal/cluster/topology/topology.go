@@ -45,7 +45,7 @@ type Node struct {
 	// Address is the advertised host:port of the peer listener.
 	Address string `json:"address"`
 	State   State  `json:"state"`
-	// Draining nodes hand over their data and duties and receive no new ones.
+	// Draining nodes hand over their data and roles and receive no new ones.
 	Draining bool `json:"draining,omitempty"`
 	// FreeBytes is the approximate free space of the data directory.
 	FreeBytes uint64 `json:"free_bytes,omitempty"`

@@ -39,7 +39,7 @@ func requireContent(t *testing.T, store *Store, expected []ct.Issuer) {
 	}
 }
 
-func TestReopeningAtAnEarlierStateForgetsLaterIssuers(t *testing.T) {
+func TestReopeningAtAnEarlierStateDiscardsLaterIssuers(t *testing.T) {
 	random, fs, state := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem(), State{Salt: 7}
 	var expected []ct.Issuer
 	for range 20 {

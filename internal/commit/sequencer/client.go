@@ -113,7 +113,7 @@ func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []S
 }
 
 // IsInOutage reports whether shard has lacked a sequencer for longer than a failover
-// takes, so that waiting for one is pointless. A later Submit may succeed.
+// takes, so the caller should not wait for one. A later Submit may succeed.
 func (c *Client) IsInOutage(shard ct.ShardName) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

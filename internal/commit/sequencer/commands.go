@@ -48,7 +48,7 @@ func (c *Client) Recover(ctx context.Context, shard ct.ShardName, checkpoint []b
 	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action})
 }
 
-// Freeze makes the shard refuse new entries for good. On return, the published
+// Freeze makes the shard refuse new entries permanently. On return, the published
 // tree contains every receipt.
 func (c *Client) Freeze(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Freeze_{Freeze: &sequencerpb.Command_Freeze{}}})

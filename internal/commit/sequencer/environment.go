@@ -33,7 +33,7 @@ func (e environment) After(delay time.Duration, callback func()) {
 }
 
 // startOperation runs operation in a goroutine and posts its result. A stalled
-// local disk delays the result past timeout, which keeps calls from piling up.
+// local disk delays the result past timeout, which keeps calls from accumulating.
 func startOperation[Value any](e environment, timeout time.Duration, callback func(Value, error), operation func(context.Context) (Value, error)) {
 	go func() {
 		ctx, cancel := context.WithTimeout(e.lifetime, timeout)

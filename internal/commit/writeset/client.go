@@ -1,6 +1,6 @@
 // Package writeset reaches a shard's write set from any node: checkpoint reads
 // from a majority, and reads of the published, unsealed tail from one member.
-// Reads need the lock only when the write set has moved out of sight.
+// Reads need the lock only when no known member names the current write set.
 package writeset
 
 import (

@@ -8,7 +8,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// journal/overload.md explains these values.
+// The baseline is measured, not fixed, because normal latency depends on the disks and on the
+// distance between nodes. The margins keep ordinary variation from slowing background work.
 const (
 	// A latency is normal up to normalFactor times the shard's minimum, plus normalMargin.
 	normalFactor = 2

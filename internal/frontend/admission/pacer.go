@@ -8,7 +8,8 @@ import (
 )
 
 // The slowdown is the square of the excess latency in units of toleratedExcessLatency, up
-// to maxSlowdown. See journal/repair-pacing.md.
+// to maxSlowdown. A small excess therefore does not slow repair, and the slowdown reaches
+// its maximum well before the load balancer begins to retry submissions.
 const (
 	toleratedExcessLatency = 60 * time.Millisecond
 	maxSlowdown            = 8

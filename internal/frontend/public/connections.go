@@ -10,8 +10,8 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
-// journal/connection-limits.md derives these values from the bytes that each slot retains.
 const (
+	// The connection limits allow about 256 MiB, at 32 KiB per connection, or 64 KiB with TLS.
 	maxPlainConnections = 8192
 	maxTLSConnections   = 4096
 	// maxStreams is the number of submissions that can be in flight.

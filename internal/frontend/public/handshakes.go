@@ -12,7 +12,7 @@ import (
 )
 
 // handshakeQueue admits the key exchange and the signature of TLS handshakes. It serves the
-// newest first: under overload, the oldest would complete just as their clients give up.
+// newest first: under overload, the oldest would complete just as their clients time out.
 // The connection limit bounds its length. See journal/handshake-admission.md.
 type handshakeQueue struct {
 	mutex sync.Mutex

@@ -24,11 +24,11 @@ const (
 )
 
 const (
-	// From scarceStreamCount reads on a node, a connection with several reads in progress
+	// From throttlingStreamCount reads on a node, a connection with several reads in progress
 	// waits framePause for each of them before it reads again.
-	scarceStreamCount = maxStreams / 4
-	framePause        = 50 * time.Millisecond
-	maxFramePause     = time.Second
+	throttlingStreamCount = maxStreams / 4
+	framePause            = 50 * time.Millisecond
+	maxFramePause         = time.Second
 )
 
 // http2Connection delays frames. net/http starts a goroutine for each new stream before the
@@ -45,13 +45,13 @@ type connectionKey struct{}
 
 func (c *http2Connection) Read(buffer []byte) (int, error) {
 	slots, ctx := c.client.slot.limiter, c.client.clientContext
-	if slots.readHandlerCount.Load() >= scarceStreamCount {
+	if slots.readHandlerCount.Load() >= throttlingStreamCount {
 		runtime.Gosched() // The handler of the previous frame starts, and is counted.
 		if openCount := c.readStreamCount.Load(); openCount > 1 {
 			wait.Sleep(ctx, min(time.Duration(openCount)*framePause, maxFramePause))
 		}
 	}
-	for slots.handlerCount.Load() > maxStreams+scarceStreamCount && ctx.Err() == nil {
+	for slots.handlerCount.Load() > maxStreams+throttlingStreamCount && ctx.Err() == nil {
 		wait.Sleep(ctx, framePause)
 	}
 	if ctx.Err() != nil {

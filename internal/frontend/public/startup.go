@@ -8,7 +8,6 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
-// journal/startup-requests.md explains these values.
 const (
 	// startupHoldTimeout leaves room within 2 s for a retransmitted SYN or for a retry,
 	// each of which costs a client 1 s.

@@ -14,8 +14,8 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// journal/overload.md explains these values.
 const (
+	// Each class has its own slots, so that downloads of old tiles cannot delay reads of new ones.
 	recentSlots = 64
 	bulkSlots   = 16
 	// maxBulkPause guarantees bulkSlots/maxBulkPause = 1,333 tiles/s under any
@@ -35,7 +35,8 @@ const (
 	bandwidthBurstBytes = 4 << 20
 )
 
-// journal/read-memory.md explains these values.
+// A response reserves memory before it is produced, so that a full budget delays new
+// requests instead of aborting responses in progress.
 const (
 	// budgetBytes is the memory of each class.
 	budgetBytes = 64 << 20

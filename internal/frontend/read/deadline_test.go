@@ -22,7 +22,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// silentPeers is the write set and the segments of a node that hears no other node.
+// silentPeers is the write set and the segments of a node that no other node answers.
 type silentPeers struct{}
 
 func waitForTimeout(ctx context.Context) error {

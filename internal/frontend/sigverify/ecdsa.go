@@ -20,7 +20,8 @@ type precomputeFunc func(publicKey []byte) (verifyFunc, error)
 // table. On P-256 it has a mixed addition in assembly that nistec does not export.
 const useScalarBaseMult = 0
 
-// tableOptions are compared in journal/signature-verification.md.
+// tableOptions trade memory for speed: a wider window needs fewer point additions, but each
+// bit nearly doubles the table. journal/signature-verification.md has the measurements.
 type tableOptions struct {
 	generatorWindowBits, keyWindowBits int
 	// isPaced spreads the build over time, so that it delays no request.

@@ -10,7 +10,8 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
-// journal/health.md explains these values.
+// An unanswered probe may mean a takeover, which must not fail a health check. A probe
+// therefore fails only if the write set receives the sequencer's heartbeats meanwhile.
 const (
 	sequencerProbeInterval = time.Second
 	// probeValidity is how long a passed probe counts, so one slow answer fails no check.

@@ -2,7 +2,7 @@
 // its disk with the catalog and by scrubbing, and brings each back to f+1
 // verified copies. Until then the node is not ready, so that restoring nodes one
 // after another cannot destroy the last copy. No shard waits for another, since one may
-// be halted for good.
+// be permanently halted.
 package recovery
 
 import (

@@ -54,7 +54,7 @@ func (s *shard) runRestorer(ctx context.Context) {
 }
 
 // restoreSegment has the holders of a lost segment verify it, replaces the
-// missing copies, and dismisses the loss if at least f+1 hosts then have one.
+// missing copies, and clears the loss record if at least f+1 hosts then have one.
 func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 	client := s.options.Client
 	holders := remote.ListHolders(client.FindCopies(ctx, id, s.options.Name))

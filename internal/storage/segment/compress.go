@@ -11,7 +11,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// compressionLevel is not part of the format. See journal/segment-compression.md.
+// compressionLevel is not part of the format. Level 6 saves under 4% of the bytes
+// and takes twice the CPU time. See journal/segment-compression.md.
 const compressionLevel = 2
 
 // codec holds reusable gzip state. Its results are valid until its next call.

@@ -134,7 +134,7 @@ func checkRoundTrip(t *testing.T, log *segmenttest.Log) {
 	})
 	for _, tile := range []ct.Tile{{Kind: ct.DataTile, Index: 0}, {Level: 1, Index: 4}, {Level: 2}, {Level: -1}} {
 		if _, err := reader.ReadTile(tile); err == nil || errors.Is(err, segment.ErrCorrupt) {
-			t.Errorf("ReadTile(%+v) returned %v, expected an error that does not blame the file", tile, err)
+			t.Errorf("ReadTile(%+v) returned %v, expected an error that does not report the file as damaged", tile, err)
 		}
 	}
 }

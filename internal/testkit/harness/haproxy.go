@@ -95,7 +95,7 @@ func (cluster *Cluster) EnablePublicTLS(ctx context.Context) error {
 }
 
 // FormatHAProxyConfig makes the edits that haproxy.cfg asks of an operator. If the
-// caller is not root, it also omits the settings that give up root's privileges.
+// caller is not root, it also omits the settings that drop root's privileges.
 func FormatHAProxyConfig(bind string, nodes []*Node) string {
 	var text strings.Builder
 	for line := range strings.Lines(deploy.HAProxyConfig) {

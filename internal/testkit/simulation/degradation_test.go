@@ -51,7 +51,7 @@ func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
 	creator.restart()
 	w.runFor(time.Second)
 	err := w.runCommand(func(done func(error)) { creator.process.machine.Create(shardName, done) })
-	w.expect(err != nil && strings.Contains(err.Error(), "`tilelog node remove`"), "create to refuse, and to name the remedy")
+	w.expect(err != nil && strings.Contains(err.Error(), "`tilelog node remove`"), "create to refuse, and to name the next command")
 	w.expectNoSignature()
 }
 

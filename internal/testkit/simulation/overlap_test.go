@@ -36,7 +36,7 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
 		w := newWorld(seed, 5, 5)
 		w.createShard()
-		sequencer, victim := w.hosts[0], drawElement(w, w.hosts[1:])
+		sequencer, faultTarget := w.hosts[0], drawElement(w, w.hosts[1:])
 		w.holdMessages(func(m message) bool { return m.from == sequencer && m.request.GetAppend() != nil && w.drawChance(0.4) })
 		for range 3 {
 			sequencer.submitNew()
@@ -47,7 +47,7 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 		w.network.onResponse = func(m message, _ *protocolpb.Response) {
 			if m.from != sequencer && m.request.GetPoll() == nil {
 				if remainingCount--; remainingCount == 0 {
-					w.schedule(0, func() { w.failHost(victim) })
+					w.schedule(0, func() { w.failHost(faultTarget) })
 				}
 			}
 		}

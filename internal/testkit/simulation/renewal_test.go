@@ -135,7 +135,7 @@ func TestFailureDuringRenewal(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/30; seed++ {
 		w := newWorld(seed, 5, 5)
 		w.createShard()
-		member, victim := w.hosts[4], drawElement(w, w.hosts)
+		member, faultTarget := w.hosts[4], drawElement(w, w.hosts)
 		member.restart()
 		remainingCount, isDetected := 1+w.random.IntN(50), false
 		w.network.onResponse = func(m message, _ *protocolpb.Response) {
@@ -143,10 +143,10 @@ func TestFailureDuringRenewal(t *testing.T) {
 			if !isDetected || m.from != w.hosts[0] {
 				return
 			}
-			if remainingCount--; remainingCount == 0 && victim == member {
+			if remainingCount--; remainingCount == 0 && faultTarget == member {
 				w.schedule(0, member.restart)
 			} else if remainingCount == 0 {
-				w.schedule(0, func() { w.failHost(victim) })
+				w.schedule(0, func() { w.failHost(faultTarget) })
 			}
 		}
 		for remainingCount > 0 && w.violation == nil {
@@ -154,7 +154,7 @@ func TestFailureDuringRenewal(t *testing.T) {
 			w.runFor(3 * time.Millisecond)
 		}
 		w.runFor(50 * time.Millisecond)
-		w.expect(w.obtainReceipts(1, 800*time.Millisecond), "a receipt within 850ms of the failure of "+string(victim.name))
+		w.expect(w.obtainReceipts(1, 800*time.Millisecond), "a receipt within 850ms of the failure of "+string(faultTarget.name))
 		w.expect(w.runUntil(3*time.Second, func() bool { return member.getReplica().IsFollowing() }), "the member to follow the log")
 		if w.close(); w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)

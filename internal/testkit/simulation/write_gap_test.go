@@ -135,16 +135,16 @@ func TestTakeoverAnswersProbeAndAsksOneMemberAtATimeForKeys(t *testing.T) {
 func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 	for _, isSilent := range []bool{true, false} {
 		w := startWorld(t, 5, 5)
-		victim, late := w.hosts[2], w.hosts[4]
+		faultTarget, late := w.hosts[2], w.hosts[4]
 		w.hosts[0].crash()
 		held := w.holdMessages(func(m message) bool {
-			return m.to == late && m.request.GetFence() != nil || m.to == victim && len(m.request.GetFence().GetBindings()) > 0
+			return m.to == late && m.request.GetFence() != nil || m.to == faultTarget && len(m.request.GetFence().GetBindings()) > 0
 		})
 		w.expect(w.runUntil(time.Second, func() bool { return len(*held) == 2 }), "the second fence")
 		if isSilent {
-			w.pause(time.Minute, victim)
+			w.pause(time.Minute, faultTarget)
 		} else {
-			victim.crash()
+			faultTarget.crash()
 		}
 		w.releaseMessages(held)
 		w.expectTakeoverWithin(250 * time.Millisecond)

@@ -137,5 +137,5 @@ func (i *instance) isSupersededBy(view peerView) bool {
 	if view.status.ClusterId == uint64(i.Server.Cluster().ID()) {
 		return view.status.IsLeader && !i.hasLeader() && !slices.Contains(view.status.MemberIds, uint64(i.Server.MemberID()))
 	}
-	return !i.hasLeader() || outranks(view.status, i.describeCluster())
+	return !i.hasLeader() || hasPrecedence(view.status, i.describeCluster())
 }

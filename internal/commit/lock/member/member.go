@@ -181,19 +181,19 @@ func (m *Member) logFailure(err error) error {
 	return err
 }
 
-// findLeader returns the leader of the cluster that outranks the others, or nil.
+// findLeader returns the leader of the cluster that has precedence over the others, or nil.
 func findLeader(views []peerView) (leader *peerView) {
 	for i, view := range views {
-		if view.status.GetIsLeader() && (leader == nil || outranks(view.status, leader.status)) {
+		if view.status.GetIsLeader() && (leader == nil || hasPrecedence(view.status, leader.status)) {
 			leader = &views[i]
 		}
 	}
 	return leader
 }
 
-// outranks decides which of two clusters survives. Age comes before the arbitrary
+// hasPrecedence reports whether cluster x replaces cluster y. Age comes before the arbitrary
 // ID, so that a cluster founded with a clone yields to the original's.
-func outranks(x, y *lockpb.Status) bool {
+func hasPrecedence(x, y *lockpb.Status) bool {
 	if x.ClusterId == y.ClusterId {
 		return x.RaftTerm > y.RaftTerm // A leader with a stalled disk never learns that it was replaced.
 	}

@@ -1474,7 +1474,7 @@ type Response struct {
 	Content []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
 	// The index of the first key record, which skips trimmed entries.
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
-	// For read_keys: the member hears from the sequencer and keeps up with it.
+	// For read_keys: the member receives heartbeats and does not lag.
 	IsFollowing   bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

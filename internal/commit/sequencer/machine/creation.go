@@ -37,7 +37,7 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 	return t.checkCreation(t.record.Head.TreeHead)
 }
 
-// checkOwnWriteSetSize keeps this node's file from choosing a first write set in which it outvotes the others.
+// checkOwnWriteSetSize keeps this node's file from choosing a first write set in which it overrides the others.
 func (t *term) checkOwnWriteSetSize() error {
 	ownSize, fileCount, largerCount := t.getSettings().WriteSetSize, 0, 0
 	for _, node := range t.env.Nodes() {

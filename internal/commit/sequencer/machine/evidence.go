@@ -171,7 +171,7 @@ func (t *term) requestGeneration(generation protocol.Generation, callback func(e
 	})
 }
 
-// Halt ends the shard's signing for good: on this node at once, and on all others as
+// Halt ends the shard's signing permanently: on this node at once, and on all others as
 // soon as the lock accepts the reason. The caller must have signed proof of a fork.
 func (m *Machine) Halt(name ct.ShardName, reason string, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {

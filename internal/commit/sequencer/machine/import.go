@@ -92,7 +92,7 @@ func (t *term) finishDryRun() error {
 }
 
 // checkPinnedTree refuses a source that has fewer entries than the mirror could supply.
-// Evidence without entries is no obstacle, because the shard will sign no checkpoint.
+// Evidence without entries does not block it, because the shard will sign no checkpoint.
 func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
 	evidence, _ := t.fetchEvidence()
 	if evidence.Mirror != nil && evidence.Mirror.Complete.Size > signed.Size {

@@ -20,7 +20,7 @@ import (
 // Limits bounds a Machine's memory and batch rate.
 type Limits struct {
 	// BatchInterval is the least time between two rounds. It must be
-	// at least a millisecond, or timestamps would outrun the clock.
+	// at least a millisecond, or timestamps would advance faster than the clock.
 	BatchInterval time.Duration
 	// QueueBytes bounds the submissions of a shard that await a batch.
 	QueueBytes int

@@ -15,7 +15,9 @@ const (
 	// heartbeatTimeout is the heartbeat age at which a member reports the
 	// sequencer missing. It is one poll less than silenceTimeout if the sequencer's node has not
 	// answered the standby's own poll for silenceTimeout, and crashTimeout once those polls
-	// fail, as they do at once after a crash. See journal/write-gap.md and journal/failure-detection.md.
+	// fail, as they do at once after a crash. Stronger evidence of a failure permits a shorter
+	// timeout; lower values would replace working sequencers on busy nodes.
+	// See journal/failure-detection.md.
 	heartbeatTimeout = 700 * time.Millisecond
 	silenceTimeout   = 400 * time.Millisecond
 	crashTimeout     = 250 * time.Millisecond
@@ -175,7 +177,7 @@ func newQuorumError(membership protocol.Membership, hasAnswered func(topology.No
 		advice = "start a node with its name and an empty data directory"
 	}
 	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
-		"if one is lost for good, %s", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members(), advice)
+		"if one is permanently lost, %s", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members(), advice)
 }
 
 // recordFailure delays the next takeover after t has failed. A fence counts as a

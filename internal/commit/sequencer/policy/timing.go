@@ -13,7 +13,7 @@ const (
 )
 
 // Allowance is what a node adds to its timeouts. A delay that it sees toward every peer comes from
-// its own processor or link, or from a shortage that all share, and a takeover cures neither.
+// its own processor or link, or from a shortage that all share, and a takeover removes neither.
 type Allowance time.Duration
 
 // Update returns the allowance after a tick at which the least queueing delay toward any peer was delay.

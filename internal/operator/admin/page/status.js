@@ -12,7 +12,7 @@ const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", serving: "ok", active: "o
 const DATA_KINDS = ["write_set", "segments", "index"];
 
 const traffic = new TrafficHistory();
-// Newest first. A node forgets its takeovers when it restarts, so the page retains them.
+// Newest first. A node loses its takeover records when it restarts, so the page retains them.
 const takeoversByTable = { failovers: [], moves: [] };
 
 const getStateClass = (state) => `badge ${CLASSES_BY_STATE[state] ?? "error"}`;

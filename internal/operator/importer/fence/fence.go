@@ -34,7 +34,7 @@ type FinalTree struct {
 // Fence fences the log that publishes to source. It can be repeated, with the same result.
 type Fence func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error)
 
-// NewObservationFence fences nothing. It is for a log that is stopped for good, and takes its
+// NewObservationFence fences nothing. It is for a log that is permanently stopped, and takes its
 // checkpoint as final if it does not change for observationDuration, nor before its
 // timestamp is minCheckpointAge old.
 func NewObservationFence(minCheckpointAge time.Duration) Fence {

@@ -16,7 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
-// Reasons not to choose a node. Each outweighs all of those before it.
+// Reasons not to choose a node. Each takes precedence over all of those before it.
 const (
 	penaltyOverloaded = 1 << iota
 	penaltySameZone

@@ -112,14 +112,14 @@ func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output
 	if err != nil {
 		return err
 	}
-	remark := ""
+	warning := ""
 	if report.Generator.FellBehind {
-		remark = " (client fell behind)"
+		warning = " (client fell behind)"
 	}
 	fmt.Fprintf(output, "%-10s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f%s\n",
 		phase.name, phase.load.KeyMix, report.Receipts, report.ReceiptsPerSecond, report.Latency.P50, report.Latency.P99, report.Latency.Max,
 		report.Refusals, 1e6*usage.CPUSeconds/float64(report.Receipts), usage.CPUSeconds/report.Seconds, usage.PeakResidentBytes>>20,
-		report.Generator.CPUSeconds/report.Seconds, remark)
+		report.Generator.CPUSeconds/report.Seconds, warning)
 	return os.Remove(phase.load.CorpusFile)
 }
 
