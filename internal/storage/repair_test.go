@@ -107,7 +107,7 @@ func TestRemovalNeverLeavesFewerThanThreeCopies(t *testing.T) {
 	writeCopies(0, cluster.nodes...)
 	cluster.startAll()
 	remove := func(pool *peer.Pool, name topology.NodeName) error {
-		request := &storagepb.RemoveRequest{Segment: storagepb.EncodeID(getID(0)), Keepers: []string{"n1", "n2", "n3", "n4"}}
+		request := &storagepb.RemoveRequest{Segment: storagepb.EncodeID(getID(0)), RetainedHolders: []string{"n1", "n2", "n3", "n4"}}
 		_, err := storagepb.NewSegmentsClient(pool.Conn(name, peer.Repair)).Remove(t.Context(), request)
 		return err
 	}

@@ -29,8 +29,8 @@ type Report struct {
 	// CommittedSize bounds the prefix of the tail that every later tail shares.
 	CommittedSize ct.TreeSize
 	HeartbeatAge  time.Duration
-	// ComplaintCount standbys have just failed to reach the owner of Promised.
-	ComplaintCount int
+	// SuspicionCount standbys have just failed to reach the owner of Promised.
+	SuspicionCount int
 	Bindings       Bindings
 	// Checkpoint is the newest published to the member. It is not yet verified.
 	Checkpoint ct.Checkpoint
@@ -53,7 +53,7 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		Member: member, BootID: BootID(response.BootId), Promised: ParseEpoch(message.Promised), Head: head, CommittedHead: committedHead,
 		Recovered: message.Recovered, Suspect: message.Suspect, Readable: message.Readable,
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
-		ComplaintCount: int(message.ComplaintCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
+		SuspicionCount: int(message.SuspicionCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
 		ProposedSettings: parseSettings(message.ProposedSettings),
 	}, nil
 }

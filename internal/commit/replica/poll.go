@@ -10,30 +10,30 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const complaintLifetime = 300 * time.Millisecond
+const suspicionLifetime = 300 * time.Millisecond
 
-// complaint says that standby cannot reach the owner of epoch.
-type complaint struct {
+// suspicion says that standby cannot reach the owner of epoch.
+type suspicion struct {
 	standby topology.NodeName
 	epoch   protocol.Epoch
 }
 
-// answerPoll records heartbeats and complaints, and reports on each requested
+// answerPoll records heartbeats and suspicions, and reports on each requested
 // shard. A shard that is not configured here gets an empty report.
 func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	for _, shard := range poll.Shards {
-		current, complaintCount := state{}, 0
+		current, suspicionCount := state{}, 0
 		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
 			if shard.Heartbeat != nil {
 				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
 			}
-			complaintCount = replica.recordComplaint(complaint{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
+			suspicionCount = replica.recordSuspicion(suspicion{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
 			current = replica.getState()
 		} else {
 			current.tail = &tail{}
 		}
 		report := current.encodeProgress(s.options.MonotonicClock())
-		report.ComplaintCount = uint32(complaintCount)
+		report.SuspicionCount = uint32(suspicionCount)
 		report.ProposedSettings = s.options.Settings[ct.ShardName(shard.Name)].Encode()
 		reports = append(reports, report)
 	}
@@ -48,17 +48,17 @@ func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {
 	})
 }
 
-// recordComplaint adds added, unless its epoch is zero, and returns the number of
-// current complaints about the promised epoch.
-func (r *Replica) recordComplaint(added complaint) int {
+// recordSuspicion adds added, unless its epoch is zero, and returns the number of
+// current suspicions about the promised epoch.
+func (r *Replica) recordSuspicion(added suspicion) int {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	now := r.options.MonotonicClock()
 	if added.epoch.Counter != 0 {
-		r.complaints[added] = now
+		r.suspicions[added] = now
 	}
-	maps.DeleteFunc(r.complaints, func(c complaint, recordTime time.Time) bool {
-		return c.epoch != r.state.promised || now.Sub(recordTime) > complaintLifetime
+	maps.DeleteFunc(r.suspicions, func(c suspicion, recordTime time.Time) bool {
+		return c.epoch != r.state.promised || now.Sub(recordTime) > suspicionLifetime
 	})
-	return len(r.complaints)
+	return len(r.suspicions)
 }

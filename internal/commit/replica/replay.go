@@ -30,7 +30,7 @@ func (r *Replica) joinPath(name string) string {
 func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 	options := &s.options
 	r = &Replica{
-		set: s, options: options, log: log, complaints: map[complaint]time.Time{}, unsynced: relocationPlan{},
+		set: s, options: options, log: log, suspicions: map[suspicion]time.Time{}, unsynced: relocationPlan{},
 		publication: make(chan struct{}), acceptance: make(chan struct{}),
 	}
 	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.

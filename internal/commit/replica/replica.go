@@ -63,8 +63,8 @@ type Replica struct {
 	pending []*change
 	// unchangedSize is the size below which state.tail equals that of the last snapshot.
 	unchangedSize ct.TreeSize
-	// complaints holds when each standby last failed to reach the sequencer.
-	complaints map[complaint]time.Time
+	// suspicions holds when each standby last failed to reach the sequencer.
+	suspicions map[suspicion]time.Time
 	// publication is closed and replaced when state.published grows.
 	publication chan struct{}
 	// acceptance is closed and replaced when a head is accepted.

@@ -17,7 +17,7 @@ import (
 
 // Remove implements the Segments service.
 //
-// The node stops confirming its copy before it asks the keepers to verify
+// The node stops confirming its copy before it asks the retained holders to verify
 // theirs. Among concurrent removals, the one that started last therefore counts
 // only copies that none of the others deletes.
 func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (*storagepb.Empty, error) {
@@ -39,7 +39,7 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 		return nil, convertError(err)
 	}
 	client := s.options.Client
-	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetKeepers())).Names(), false)
+	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetRetainedHolders())).Names(), false)
 	if hostCount := client.CountDurableHosts(copies, root); hostCount < placement.CopyCount {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is verified on %d other hosts, removal needs %d (errors: %v)",
 			id, hostCount, placement.CopyCount, remote.JoinErrors(copies))

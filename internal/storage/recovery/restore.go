@@ -76,11 +76,11 @@ func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 		}
 		holders = append(holders, s.options.Name)
 	}
-	keepers, failures := client.Replicate(ctx, remote.Replication{
+	retainedHolders, failures := client.Replicate(ctx, remote.Replication{
 		ID: id, Holders: holders, Candidates: client.GetTable().Filter(placement.IsWritable),
 		Priority: storagepb.Priority_PRIORITY_URGENT, Timeout: restoreTransferTimeout,
 	})
-	hostCount := client.GetTable().Select(append(keepers, holders...)).CountHosts()
+	hostCount := client.GetTable().Select(append(retainedHolders, holders...)).CountHosts()
 	if requiredCopies := s.options.GetRequiredCopies(); hostCount < requiredCopies {
 		return remote.NewShortageError(id, hostCount, requiredCopies, failures)
 	}

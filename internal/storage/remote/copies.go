@@ -70,9 +70,9 @@ func (c *Client) VerifyCopies(ctx context.Context, id segment.ID, names []topolo
 }
 
 // RemoveCopies asks the nodes in names to delete their copies of segment id.
-// Each of them first has keepers verify theirs.
-func (c *Client) RemoveCopies(ctx context.Context, id segment.ID, names, keepers []topology.NodeName) error {
+// Each of them first has retainedHolders verify theirs.
+func (c *Client) RemoveCopies(ctx context.Context, id segment.ID, names, retainedHolders []topology.NodeName) error {
 	return JoinErrors(callAll(ctx, c, names, TransferTimeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.Empty, error) {
-		return node.Remove(ctx, &storagepb.RemoveRequest{Segment: storagepb.EncodeID(id), Keepers: storagepb.EncodeNames(keepers)})
+		return node.Remove(ctx, &storagepb.RemoveRequest{Segment: storagepb.EncodeID(id), RetainedHolders: storagepb.EncodeNames(retainedHolders)})
 	}))
 }

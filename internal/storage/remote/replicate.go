@@ -36,17 +36,17 @@ type Replication struct {
 // Replicate creates the missing copies. It returns the chosen nodes, which are
 // on distinct hosts and are holders or have confirmed a durable copy, and the
 // replies of the targets that failed.
-func (c *Client) Replicate(ctx context.Context, replication Replication) (keepers []topology.NodeName, failures []Copy) {
+func (c *Client) Replicate(ctx context.Context, replication Replication) (retainedHolders []topology.NodeName, failures []Copy) {
 	holders := slices.Clone(replication.Holders)
 	for {
 		sources := c.GetTable().Select(holders).Filter(placement.IsLive).Names()
-		keepers = replication.Candidates.Filter(func(node topology.Node) bool {
+		retainedHolders = replication.Candidates.Filter(func(node topology.Node) bool {
 			canReceive := placement.IsLive(node) && !HasReply(failures, node.Name) && len(sources) > 0 && len(failures) < maxFailedTargets
 			return canReceive || slices.Contains(holders, node.Name)
 		}).Choose(replication.ID, holders)
-		targets := slices.DeleteFunc(slices.Clone(keepers), func(name topology.NodeName) bool { return slices.Contains(holders, name) })
+		targets := slices.DeleteFunc(slices.Clone(retainedHolders), func(name topology.NodeName) bool { return slices.Contains(holders, name) })
 		if len(targets) == 0 {
-			return keepers, failures
+			return retainedHolders, failures
 		}
 		request := &storagepb.TransferRequest{
 			Segment: storagepb.EncodeID(replication.ID), Priority: replication.Priority, Sources: storagepb.EncodeNames(sources),

@@ -198,16 +198,16 @@ func (c *coordinator) executeTask(ctx context.Context, planned task) outcome {
 	if planned.copyCount < c.options.GetRequiredCopies() {
 		priority = storagepb.Priority_PRIORITY_URGENT
 	}
-	keepers, failures := c.options.Client.Replicate(ctx, remote.Replication{
+	retainedHolders, failures := c.options.Client.Replicate(ctx, remote.Replication{
 		ID: id, Holders: planned.holders, Candidates: planned.candidates, Priority: priority, Timeout: remote.TransferTimeout,
 	})
 	result := outcome{index: planned.index, failures: failures, err: remote.JoinErrors(failures)}
 	table := c.options.Client.GetTable()
-	if len(table.Select(keepers).Filter(placement.IsLive)) == placement.CopyCount {
+	if len(table.Select(retainedHolders).Filter(placement.IsLive)) == placement.CopyCount {
 		surplus := table.Select(planned.holders).Filter(func(node topology.Node) bool {
-			return placement.IsLive(node) && !slices.Contains(keepers, node.Name)
+			return placement.IsLive(node) && !slices.Contains(retainedHolders, node.Name)
 		})
-		result.err = errors.Join(result.err, c.options.Client.RemoveCopies(ctx, id, surplus.Names(), keepers))
+		result.err = errors.Join(result.err, c.options.Client.RemoveCopies(ctx, id, surplus.Names(), retainedHolders))
 	}
 	if result.err != nil {
 		wait.Sleep(ctx, failureDelay)

@@ -218,13 +218,13 @@ func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeNam
 		ID: j.id, Holders: holders, Candidates: writable.Select(writable.Choose(j.id, nil)),
 		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: firstTransferTimeout << min(j.failureCount, maxBackoffExponent),
 	}
-	keepers, failures := j.options.Client.Replicate(ctx, replication)
+	retainedHolders, failures := j.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {
-		replication.Holders = slices.Concat(holders, keepers)
+		replication.Holders = slices.Concat(holders, retainedHolders)
 		replication.Candidates = writable.Filter(func(node topology.Node) bool { return !remote.HasReply(failures, node.Name) })
-		keepers, _ = j.options.Client.Replicate(ctx, replication)
+		retainedHolders, _ = j.options.Client.Replicate(ctx, replication)
 	}
-	hostCount := j.options.Client.GetTable().Select(append(keepers, holders...)).CountHosts()
+	hostCount := j.options.Client.GetTable().Select(append(retainedHolders, holders...)).CountHosts()
 	if requiredCopies := j.options.GetRequiredCopies(); hostCount < requiredCopies {
 		return remote.NewShortageError(j.id, hostCount, requiredCopies, failures)
 	}

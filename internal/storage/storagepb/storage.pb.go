@@ -614,11 +614,11 @@ func (x *UploadRequest) GetContent() []byte {
 }
 
 type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	Keepers       []string               `protobuf:"bytes,2,rep,name=keepers,proto3" json:"keepers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Segment         *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	RetainedHolders []string               `protobuf:"bytes,2,rep,name=retained_holders,json=retainedHolders,proto3" json:"retained_holders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RemoveRequest) Reset() {
@@ -658,9 +658,9 @@ func (x *RemoveRequest) GetSegment() *SegmentID {
 	return nil
 }
 
-func (x *RemoveRequest) GetKeepers() []string {
+func (x *RemoveRequest) GetRetainedHolders() []string {
 	if x != nil {
-		return x.Keepers
+		return x.RetainedHolders
 	}
 	return nil
 }
@@ -982,10 +982,10 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x0everify_entries\x18\x02 \x01(\bR\rverifyEntries\"b\n" +
 	"\rUploadRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"b\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"s\n" +
 	"\rRemoveRequest\x127\n" +
-	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x18\n" +
-	"\akeepers\x18\x02 \x03(\tR\akeepers\"v\n" +
+	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"v\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +

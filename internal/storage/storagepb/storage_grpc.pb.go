@@ -50,7 +50,7 @@ type SegmentsClient interface {
 	Fetch(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*CopyStatus, error)
 	// Upload stores a durable copy that an operator sends.
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadRequest, CopyStatus], error)
-	// Remove deletes the node's copy once enough keepers have verified theirs.
+	// Remove deletes the node's copy once enough retained holders have verified theirs.
 	Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReadInventory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*Inventory, error)
 	// DeleteLog deletes all copies of a log that the node's configuration omits.
@@ -196,7 +196,7 @@ type SegmentsServer interface {
 	Fetch(context.Context, *TransferRequest) (*CopyStatus, error)
 	// Upload stores a durable copy that an operator sends.
 	Upload(grpc.ClientStreamingServer[UploadRequest, CopyStatus]) error
-	// Remove deletes the node's copy once enough keepers have verified theirs.
+	// Remove deletes the node's copy once enough retained holders have verified theirs.
 	Remove(context.Context, *RemoveRequest) (*Empty, error)
 	ReadInventory(context.Context, *LogRequest) (*Inventory, error)
 	// DeleteLog deletes all copies of a log that the node's configuration omits.

@@ -1584,7 +1584,7 @@ type Report struct {
 	HeartbeatAgeNanoseconds int64                  `protobuf:"varint,7,opt,name=heartbeat_age_nanoseconds,json=heartbeatAgeNanoseconds,proto3" json:"heartbeat_age_nanoseconds,omitempty"`
 	Bindings                []*Binding             `protobuf:"bytes,8,rep,name=bindings,proto3" json:"bindings,omitempty"`
 	Checkpoint              *Checkpoint            `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	ComplaintCount          uint32                 `protobuf:"varint,10,opt,name=complaint_count,json=complaintCount,proto3" json:"complaint_count,omitempty"`
+	SuspicionCount          uint32                 `protobuf:"varint,10,opt,name=suspicion_count,json=suspicionCount,proto3" json:"suspicion_count,omitempty"`
 	CommittedHead           []byte                 `protobuf:"bytes,11,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	// For poll: the settings in the member's configuration file.
 	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
@@ -1685,9 +1685,9 @@ func (x *Report) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
-func (x *Report) GetComplaintCount() uint32 {
+func (x *Report) GetSuspicionCount() uint32 {
 	if x != nil {
-		return x.ComplaintCount
+		return x.SuspicionCount
 	}
 	return 0
 }
@@ -1904,8 +1904,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\t \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\n" +
 	"checkpoint\x12'\n" +
-	"\x0fcomplaint_count\x18\n" +
-	" \x01(\rR\x0ecomplaintCount\x12%\n" +
+	"\x0fsuspicion_count\x18\n" +
+	" \x01(\rR\x0esuspicionCount\x12%\n" +
 	"\x0ecommitted_head\x18\v \x01(\fR\rcommittedHead\x12J\n" +
 	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +

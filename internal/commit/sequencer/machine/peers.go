@@ -121,7 +121,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	p.isPolling = true
 	poll := &protocolpb.Poll{Caller: string(m.Name)}
 	for _, s := range shards {
-		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeComplaint()})
+		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeSuspicion()})
 	}
 	request := &protocolpb.Request{Operation: &protocolpb.Request_Poll{Poll: poll}}
 	sendTime := m.Environment.Now()

@@ -59,7 +59,7 @@ func (s *shard) advanceRenewal() {
 	if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
 		s.setProblem(err.Error())
 		if t.renewal != nil {
-			t.fail(err) // Members would ignore complaints about an epoch that only the lock knows.
+			t.fail(err) // Members would ignore suspicions about an epoch that only the lock knows.
 		}
 		return
 	}

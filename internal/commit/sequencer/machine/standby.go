@@ -43,9 +43,9 @@ func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
 	return s.term.epoch.Encode()
 }
 
-// encodeComplaint returns the latest epoch if its owner fails this node's polls, or
+// encodeSuspicion returns the latest epoch if its owner fails this node's polls, or
 // nil. A sequencer that accepts no connections can still send heartbeats.
-func (s *shard) encodeComplaint() *protocolpb.Epoch {
+func (s *shard) encodeSuspicion() *protocolpb.Epoch {
 	owner := s.latestEpoch.Owner
 	if duration, _ := s.machine.getFailureDuration(owner); duration < heartbeatTimeout || !slices.Contains(s.latestHead.Membership.Current, owner) {
 		return nil
@@ -100,7 +100,7 @@ func (s *shard) isSequencerMissing() bool {
 	if age := s.env.Now().Sub(s.epochTime); age < pollInterval || age < s.machine.extendTimeout(crashTimeout) && !isOwnerSilent {
 		return false
 	}
-	// When a partition heals, this side's reports and complaints still describe the partition.
+	// When a partition heals, this side's reports and suspicions still describe the partition.
 	// A sequencer that serves the other side gets the usual time to reach this one.
 	if slices.ContainsFunc(s.latestHead.Membership.Members(), func(member topology.NodeName) bool {
 		return s.isFollowingSequencer(member) && s.env.Now().Sub(s.machine.peers[member].returnTime) < heartbeatTimeout
@@ -116,7 +116,7 @@ func (s *shard) isSequencerMissing() bool {
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)
-		return isKnown && (report.HeartbeatAge > s.machine.extendTimeout(timeout) || report.ComplaintCount > len(s.plan.standbys)/2)
+		return isKnown && (report.HeartbeatAge > s.machine.extendTimeout(timeout) || report.SuspicionCount > len(s.plan.standbys)/2)
 	})
 }
 
