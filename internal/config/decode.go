@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -120,9 +121,11 @@ func newScalarDecoder[T int | bool](tokens token.Tokens, parse func(text string)
 // parseInteger accepts decimal forms such as 1_000_000 and 1e6. It refuses a fraction, and
 // a leading zero, which means octal in YAML 1.1 and decimal in YAML 1.2.
 func parseInteger(text string) (value int, isValid bool) {
-	number, err := strconv.ParseFloat(strings.ReplaceAll(text, "_", ""), 64)
+	text = strings.ReplaceAll(text, "_", "")
+	number, err := strconv.ParseFloat(text, 64)
+	exact, isNumber := new(big.Rat).SetString(text) // A float64 rounds a small fraction away.
 	hasLeadingZero := number != 0 && strings.HasPrefix(strings.TrimLeft(text, "+-"), "0")
-	return int(number), err == nil && !hasLeadingZero && number == math.Trunc(number) && math.Abs(number) < 1<<53
+	return int(number), err == nil && !hasLeadingZero && isNumber && exact.IsInt() && math.Abs(number) < 1<<53
 }
 
 func parseBoolean(text string) (value, isValid bool) {
