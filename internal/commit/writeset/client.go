@@ -1,6 +1,6 @@
 // Package writeset reaches a shard's write set from any node: checkpoint reads
 // from a majority, and reads of the published, unsealed tail from one member.
-// Reads need the lock only when no known member names the current write set.
+// Reads need the lock only to find a write set that is unknown or has changed.
 package writeset
 
 import (

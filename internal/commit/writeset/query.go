@@ -18,7 +18,7 @@ const (
 	queryTimeout = time.Second
 	// The interval between a node's queries bounds the load that all nodes put on the write set.
 	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
-	// searchWidth storage nodes are asked for the write set when its known members do not answer.
+	// searchWidth storage nodes are asked for the write set when it is unknown, or has no majority.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
 	// cluster opens searchWidth connections per shard only when the lock does not help.

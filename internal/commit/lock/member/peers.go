@@ -99,7 +99,7 @@ func (t *peerTable) getLongestRoundTrip() (longest time.Duration) {
 	return longest
 }
 
-// isWorking reports whether the node answers, and is not stuck below appliedIndex
+// isWorking reports whether the node answers, and is not stalled below appliedIndex
 // as a member with a stalled disk is.
 func (t *peerTable) isWorking(name topology.NodeName, appliedIndex uint64) bool {
 	t.mutex.Lock()
