@@ -313,6 +313,11 @@ func (r *fakeReplica) ReadTile(tile ct.Tile) ([]byte, error) {
 	return content, err
 }
 
+func (r *fakeReplica) ReadTilePage(tile ct.Tile, _, _ int, _ []ct.TreeHead) ([]byte, int, error) {
+	content, err := r.ReadTile(tile)
+	return content, tile.Width, err
+}
+
 func (r *fakeReplica) Trim(size ct.TreeSize) error {
 	r.base.Store(uint64(size))
 	return nil

@@ -4,6 +4,7 @@ package paged
 import (
 	"bytes"
 	"context"
+	"io"
 
 	"navarretrust.example/tilelog/internal/base/cache"
 )
@@ -77,4 +78,28 @@ func OpenCached[K comparable](contents *cache.Cache[K, []byte], key K, open func
 		}
 		return source(ctx)
 	}
+}
+
+// Stream is an io.Reader of pages.
+type Stream struct {
+	ReadPage Reader
+	// Context is passed to ReadPage, and may be replaced between calls of Read.
+	Context context.Context
+
+	page   []byte
+	isLast bool
+}
+
+func (s *Stream) Read(buffer []byte) (count int, err error) {
+	for len(s.page) == 0 {
+		if s.isLast {
+			return 0, io.EOF
+		}
+		if s.page, s.isLast, err = s.ReadPage(s.Context); err != nil {
+			return 0, err
+		}
+	}
+	count = copy(buffer, s.page)
+	s.page = s.page[count:]
+	return count, nil
 }

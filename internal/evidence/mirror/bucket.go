@@ -8,6 +8,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,7 @@ var (
 type Bucket struct {
 	client, unquotingClient *minio.Client
 	name, prefix            string
+	tileMemory              *semaphore.Weighted
 
 	// probeLock guards conditionalClient, which is nil until a probe has succeeded.
 	probeLock         *semaphore.Weighted
@@ -73,7 +75,7 @@ func OpenBucket(options config.Mirror) (*Bucket, error) {
 			Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport, MaxRetries: maxAttempts,
 		})
 	}
-	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), probeLock: semaphore.NewWeighted(1)}
+	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), tileMemory: semaphore.NewWeighted(tileMemoryBytes), probeLock: semaphore.NewWeighted(1)}
 	if b.client, err = newClient(transport); err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", options.Endpoint, err)
 	}
@@ -129,6 +131,16 @@ func (b *Bucket) putObject(ctx context.Context, client *minio.Client, key string
 	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
 	info, err := client.PutObject(ctx, b.name, key, bytes.NewReader(content), int64(len(content)), options)
 	return entityTag(info.ETag), b.wrapError("PUT", key, err)
+}
+
+// writeDataTile allows requestTimeout for each page. It retries only if body is an io.Seeker.
+func (b *Bucket) writeDataTile(ctx context.Context, key string, body io.Reader, length int64, md5Digest []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout*time.Duration(1+length/segment.PageBytes))
+	defer cancel()
+	options := dataTileHeaders
+	options.DisableContentSha256 = true
+	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, key, body, length, base64.StdEncoding.EncodeToString(md5Digest), "", options)
+	return b.wrapError("PUT", key, err)
 }
 
 func (b *Bucket) deleteObject(ctx context.Context, key string) error {

@@ -120,3 +120,12 @@ func TestOnlySupersededPartialTilesAreDeleted(t *testing.T) {
 	require.NotNil(t, f.getObject("tile/data/001.p/4"))
 	f.requireComplete(later)
 }
+
+func TestTilesOfSeveralPagesAreUploaded(t *testing.T) {
+	f := newFixture(t)
+	f.AppendRandomEntries(ct.TileWidth+200, 30_000)
+	checkpoint := f.growLog(f.GetSize() + 1)
+	require.NoError(t, f.newUploader().Publish(t.Context(), protocol.Generation{}, checkpoint))
+	f.requireComplete(checkpoint)
+	require.True(t, f.bucket.tileMemory.TryAcquire(tileMemoryBytes), "all memory must be released")
+}

@@ -1,9 +1,7 @@
 package mirror
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -15,7 +13,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
@@ -72,17 +69,13 @@ func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []
 		if err := pacer.Wait(ctx); err != nil {
 			return err
 		}
-		leaves, err := s.uploadTile(ctx, hashes, tile)
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, leaf := range leaves {
-			for fingerprint := range leaf.Fingerprints() {
-				if !s.uploadedIssuers.Contains(fingerprint) {
-					newIssuers[fingerprint] = true
-				}
+		return s.uploadTile(ctx, hashes, tile, func(fingerprint ct.Fingerprint) {
+			if !s.uploadedIssuers.Contains(fingerprint) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				newIssuers[fingerprint] = true
 			}
-		}
-		return err
+		})
 	})
 	if err != nil {
 		return err
@@ -90,40 +83,20 @@ func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []
 	return parallel.Visit(ctx, workerCount, slices.Collect(maps.Keys(newIssuers)), s.uploadIssuer)
 }
 
-// uploadTile uploads only content that hashes authenticates. It returns a data tile's leaves.
-func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.Tile) ([]ct.Leaf, error) {
+// uploadTile uploads only content that hashes authenticates. It visits the issuers of a data tile.
+func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.Tile, visitIssuer func(ct.Fingerprint)) error {
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	expected, err := tlog.ReadTileData(tlog.Tile{H: ct.TileHeight, L: tile.Level, N: int64(tile.Index), W: tile.Width}, hashes)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if tile.Kind == ct.HashTile {
-		_, err := s.bucket.writeObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
-		return nil, err
+	if tile.Kind == ct.DataTile {
+		return s.uploadDataTile(ctx, tile, expected, visitIssuer)
 	}
-	compressed, err := s.tiles.ReadTile(ctx, s.signer.Name, tile)
-	if err != nil {
-		return nil, err
-	}
-	content, err := segment.DecompressTile(compressed)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
-	}
-	leaves, err := ct.ParseLeaves(content)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
-	}
-	actual := make([]ct.Hash, len(leaves))
-	for i, leaf := range leaves {
-		actual[i] = leaf.Hash()
-	}
-	if !bytes.Equal(ct.EncodeHashes(actual), expected) {
-		return nil, fmt.Errorf("%s does not match its leaf hashes", tile.Path())
-	}
-	_, err = s.bucket.writeObject(ctx, s.formatKey(tile.Path()), compressed, dataTileHeaders)
-	return leaves, err
+	_, err = s.bucket.writeObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
+	return err
 }
 
 func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {

@@ -88,14 +88,14 @@ type cursor struct {
 	// offset is the position in a data tile of the next uncompressed entry.
 	offset int
 	// decoder is set once a source has returned the full data tile as gzip.
-	decoder *entryDecoder
+	decoder *segment.EntryDecoder
 	// compressed is set by the first call of readCompressed.
 	compressed paged.Reader
 }
 
 func (c *cursor) readUncompressed(ctx context.Context) (content []byte, isLast bool, err error) {
 	if c.decoder != nil {
-		return c.decoder.readEntries(ctx, c.offset, c.tile.Width)
+		return c.decoder.ReadEntries(ctx, c.offset, c.tile.Width)
 	}
 	page, fullTile, err := c.fetchPage(ctx)
 	if err != nil {
@@ -111,7 +111,7 @@ func (c *cursor) decodePage(ctx context.Context, page writeset.TilePage, fullTil
 		content, err = ct.TruncateTile(c.tile, page.Content)
 		return content, true, err
 	case fullTile != nil:
-		c.decoder = newEntryDecoder(fullTile)
+		c.decoder = segment.NewEntryDecoder(fullTile)
 		return c.readUncompressed(ctx)
 	}
 	part := c.tile

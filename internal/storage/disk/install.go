@@ -69,10 +69,10 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	return nil
 }
 
-// Build installs segment id from its uncompressed data tiles, if they give root.
-func (d *Disk) Build(id segment.ID, root ct.Hash, readTile func(ct.Tile) ([]byte, error)) error {
+// Build installs segment id from the entries that segment.Build reads, if they give root.
+func (d *Disk) Build(id segment.ID, root ct.Hash, readEntries func(ct.Tile) ([]byte, error)) error {
 	write := func(file io.WriterAt) error {
-		_, err := segment.Build(file, id, readTile)
+		_, err := segment.Build(file, id, readEntries)
 		return err
 	}
 	return d.Install(id, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })

@@ -15,7 +15,6 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -107,12 +106,12 @@ func (s *Server) installCopy(ctx context.Context, id segment.ID, waitForTile fun
 		return err
 	}
 	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
-	visitTile := func(_ ct.Tile, content []byte) error { return waitForTile(ctx, content) }
+	visitPage := func(content []byte) error { return waitForTile(ctx, content) }
 	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
 		if err := verifyRoot(reader); err != nil {
 			return err
 		}
-		if err := reader.VerifyEntries(visitTile); err != nil {
+		if err := reader.VerifyEntries(visitPage); err != nil {
 			return err
 		}
 		root := reader.Root()

@@ -94,11 +94,13 @@ func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
 	}
-	return r.options.Disk.Build(id, root, func(tile ct.Tile) ([]byte, error) {
-		compressed, err := r.options.Client.ReadTile(ctx, id.Log, tile)
-		if err != nil {
-			return nil, err
+	var decoder *segment.EntryDecoder
+	isTileComplete := true
+	return r.options.Disk.Build(id, root, func(tile ct.Tile) (entries []byte, err error) {
+		if isTileComplete {
+			decoder = segment.NewEntryDecoder(r.options.Client.OpenTile(id.Log, tile))
 		}
-		return segment.DecompressTile(compressed)
+		entries, isTileComplete, err = decoder.ReadEntries(ctx, 0, tile.Width)
+		return entries, err
 	})
 }

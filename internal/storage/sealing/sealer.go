@@ -50,6 +50,8 @@ type Replica interface {
 	Bounds() (base, published ct.TreeSize)
 	// ReadTile returns an uncompressed, published tile.
 	ReadTile(ct.Tile) ([]byte, error)
+	// ReadTilePage returns about pageBytes of a data tile: the entries at positions [startOffset, endOffset).
+	ReadTilePage(tile ct.Tile, startOffset, pageBytes int, committed []ct.TreeHead) (content []byte, endOffset int, err error)
 	// Trim discards the entries below size.
 	Trim(size ct.TreeSize) error
 }
@@ -238,11 +240,13 @@ func (j *job) build(ctx context.Context, root ct.Hash) error {
 	}
 	defer j.buildSlots.Release(1)
 	var pacer segment.Pacer
+	offset := 0
 	return j.options.Disk.Build(j.id, root, func(tile ct.Tile) ([]byte, error) {
-		content, err := j.replica.ReadTile(tile)
+		content, endOffset, err := j.replica.ReadTilePage(tile, offset, segment.PageBytes, nil)
 		if err != nil {
 			return nil, err
 		}
+		offset = endOffset % ct.TileWidth
 		return content, pacer.WaitForTile(ctx, content)
 	})
 }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"hash/crc32"
 	"io"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -10,19 +11,19 @@ import (
 // Build writes segment id to output and returns the Merkle root of its entries,
 // which the caller must compare with a trusted root.
 //
-// It calls readTile once for each data tile, in order, for the uncompressed
-// content, and does not retain the result. Memory use is one tile plus 8 MB.
-// Tiles that are malformed or carry other indexes give ErrCorrupt.
-func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (ct.Hash, error) {
-	result := header{id: id}
-	result.offsets[0] = int64(headerSize)
-	writeBlock := func(block int, content []byte) error {
-		if len(content) > MaxTileBytes {
-			return fmt.Errorf("%s: block %d has %d bytes, limit is %d", id, block, len(content), MaxTileBytes)
+// readEntries returns the next whole entries of a data tile, uncompressed. Build calls it
+// for each tile in order until that tile is full, and does not retain the result. Memory use is
+// one result plus 8 MB. Entries that are malformed or carry other indexes give ErrCorrupt.
+func Build(output io.WriterAt, id ID, readEntries func(ct.Tile) ([]byte, error)) (ct.Hash, error) {
+	result, end := header{id: id}, int64(headerSize)
+	result.offsets[0] = end
+	extendBlock := func(block int, content []byte) error {
+		start := end
+		if end += int64(len(content)); end-result.offsets[block] > MaxTileBytes {
+			return fmt.Errorf("%s: block %d exceeds %d bytes", id, block, MaxTileBytes)
 		}
-		result.checksums[block] = computeChecksum(content)
-		result.offsets[block+1] = result.offsets[block] + int64(len(content))
-		_, err := output.WriteAt(content, result.offsets[block])
+		result.offsets[block+1], result.checksums[block] = end, crc32.Update(result.checksums[block], castagnoli, content)
+		_, err := output.WriteAt(content, start)
 		return err
 	}
 
@@ -30,14 +31,21 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 	defer gzipCodec.release()
 	entries := newSummary(id)
 	for position := range tileCount {
-		content, err := readTile(id.GetDataTile(position))
-		if err != nil {
-			return ct.Hash{}, err
+		gzipCodec.writer.Reset(&gzipCodec.output)
+		for isLast := false; !isLast; {
+			content, err := readEntries(id.GetDataTile(position))
+			if err != nil {
+				return ct.Hash{}, err
+			}
+			if err := entries.addEntries(content); err != nil {
+				return ct.Hash{}, err
+			}
+			isLast = entries.isTileFull() || len(content) == 0
+			if err := extendBlock(position, gzipCodec.compressPage(content, isLast)); err != nil {
+				return ct.Hash{}, err
+			}
 		}
-		if err := entries.addTile(content); err != nil {
-			return ct.Hash{}, err
-		}
-		if err := writeBlock(position, gzipCodec.compress(content)); err != nil {
+		if err := entries.finishTile(); err != nil {
 			return ct.Hash{}, err
 		}
 	}
@@ -45,7 +53,7 @@ func Build(output io.WriterAt, id ID, readTile func(ct.Tile) ([]byte, error)) (c
 	var derivedBlocks [][]byte
 	derivedBlocks, result.root, result.timestamps = entries.finish()
 	for i, content := range derivedBlocks {
-		if err := writeBlock(firstLevel0Block+i, content); err != nil {
+		if err := extendBlock(firstLevel0Block+i, content); err != nil {
 			return ct.Hash{}, err
 		}
 	}

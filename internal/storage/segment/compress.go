@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // compressionLevel is not part of the format. Level 6 saves under 4% of the bytes
@@ -19,13 +22,13 @@ const compressionLevel = 2
 type codec struct {
 	writer *gzip.Writer
 	reader gzip.Reader
-	input  bytes.Reader
+	input  *bufio.Reader
 	output bytes.Buffer
 }
 
 var codecs = sync.Pool{New: func() any {
 	writer, _ := gzip.NewWriterLevel(nil, compressionLevel) // The level is valid.
-	return &codec{writer: writer}
+	return &codec{writer: writer, input: bufio.NewReaderSize(nil, initialBufferBytes)}
 }}
 
 // release returns c to codecs, without the buffer of a large tile, which reuse would keep alive.
@@ -35,11 +38,6 @@ func (c *codec) release() {
 	}
 	c.input.Reset(nil)
 	codecs.Put(c)
-}
-
-func (c *codec) compress(content []byte) []byte {
-	c.writer.Reset(&c.output)
-	return c.compressPage(content, true)
 }
 
 func (c *codec) compressPage(page []byte, isLast bool) []byte {
@@ -55,6 +53,11 @@ func (c *codec) compressPage(page []byte, isLast bool) []byte {
 	return c.output.Bytes()
 }
 
+func (c *codec) resetReader(compressed io.Reader) error {
+	c.input.Reset(compressed)
+	return c.reader.Reset(c.input)
+}
+
 func (c *codec) decompress(compressed []byte) ([]byte, error) {
 	c.output.Reset()
 	// The last four bytes state the length. They are not verified yet, so DEFLATE's highest ratio bounds it.
@@ -62,8 +65,7 @@ func (c *codec) decompress(compressed []byte) ([]byte, error) {
 	if end := len(compressed); end >= 4 {
 		c.output.Grow(min(int(binary.LittleEndian.Uint32(compressed[end-4:])), maxRatio*end, MaxTileBytes) + bytes.MinRead)
 	}
-	c.input.Reset(compressed)
-	if err := c.reader.Reset(&c.input); err != nil {
+	if err := c.resetReader(bytes.NewReader(compressed)); err != nil {
 		return nil, err
 	}
 	if _, err := c.output.ReadFrom(io.LimitReader(&c.reader, MaxTileBytes+1)); err != nil {
@@ -101,4 +103,36 @@ func DecompressTile(compressed []byte) ([]byte, error) {
 	defer gzipCodec.release()
 	content, err := gzipCodec.decompress(compressed)
 	return bytes.Clone(content), err
+}
+
+// ScanTile decompresses a data tile to its end, and passes it to visitPage in parts of about
+// PageBytes, each valid only during the call. Every part but the last ends with a whole entry.
+func ScanTile(compressed io.Reader, visitPage func([]byte) error) error {
+	c := codecs.Get().(*codec)
+	defer c.release()
+	c.output.Reset()
+	if err := c.resetReader(compressed); err != nil {
+		return err
+	}
+	for length := 0; length <= MaxTileBytes && c.output.Len() <= maxLeafBytes; length += PageBytes {
+		if count, err := c.output.ReadFrom(io.LimitReader(&c.reader, PageBytes)); err != nil {
+			return err
+		} else if count < PageBytes {
+			return visitPage(c.output.Bytes())
+		}
+		if err := visitPage(c.output.Next(measureWholeEntries(c.output.Bytes()))); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("decompressed tile exceeds %d bytes, or has %d bytes that are no entry", MaxTileBytes, maxLeafBytes)
+}
+
+func measureWholeEntries(content []byte) (length int) {
+	for {
+		leaf, _, err := ct.CutLeaf(content[length:])
+		if err != nil {
+			return length
+		}
+		length += len(leaf.Bytes())
+	}
 }

@@ -25,15 +25,17 @@ func TestEveryPageOfALargeTileIsVerified(t *testing.T) {
 	const pageCount = 3
 	var file memoryFile
 	largeTile, random := testID.GetDataTile(0), rand.NewChaCha8([32]byte{})
+	nextIndex := largeTile.Start()
 	testutil.Must(segment.Build(&file, testID, func(tile ct.Tile) (content []byte, _ error) {
 		if tile != largeTile {
 			return new(segmenttest.Log).ReadTile(tile)
 		}
 		certificate := make([]byte, (pageCount-1)*segment.PageBytes/ct.TileWidth+100)
-		for offset := range ct.LeafIndex(ct.TileWidth) {
+		for range ct.TileWidth / 4 {
 			_, _ = random.Read(certificate)
 			leaf := testutil.Must((&ct.Entry{Certificate: certificate}).Encode())
-			leaf.Assign(tile.Start()+offset, 1_800_000_000_000)
+			leaf.Assign(nextIndex, 1_800_000_000_000)
+			nextIndex++
 			content = append(content, leaf.Bytes()...)
 		}
 		return content, nil
@@ -41,6 +43,7 @@ func TestEveryPageOfALargeTileIsVerified(t *testing.T) {
 	source, pages := openSegment(t, file.content), segment.NewPageReader()
 	_, err := source.ReadExtent(largeTile, nil)
 	require.Error(t, err)
+	require.NoError(t, source.VerifyEntries(nil))
 
 	var joined []byte
 	for index := range pageCount {
@@ -51,6 +54,8 @@ func TestEveryPageOfALargeTileIsVerified(t *testing.T) {
 
 		damagedByte := &file.content[headerSize+index*segment.PageBytes]
 		*damagedByte ^= 1
+		require.ErrorIs(t, source.VerifyEntries(nil), segment.ErrCorrupt)
+		require.ErrorIs(t, verifyChecksums(file.content), segment.ErrCorrupt)
 		_, err = pages.ReadPage(source, largeTile, index)
 		require.ErrorIs(t, err, segment.ErrCorrupt)
 		_, err = segment.NewPageReader().ReadPage(source, largeTile, 0)

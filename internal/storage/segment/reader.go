@@ -2,14 +2,19 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 	"syscall"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
+
+// copyBufferBytes holds an ordinary tile.
+const copyBufferBytes = 512 << 10
 
 // Reader reads one segment file. It returns only bytes that match their
 // checksum, and is safe for concurrent use.
@@ -70,48 +75,41 @@ func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
 	return Extent{Content: content, Offset: r.offsets[block]}, err
 }
 
-// WriteTo copies the file to output, and verifies the checksum of each block
-// before it writes that block.
+// WriteTo copies the file to output. It verifies the checksum of each block before it
+// writes the last part of that block.
 func (r *Reader) WriteTo(output io.Writer) (int64, error) {
-	content := r.encode()
-	for block := 0; ; block++ {
-		start := r.offsets[block] - int64(len(content))
-		length, err := output.Write(content)
-		if err != nil || block == blockCount {
-			return start + int64(length), err
-		}
-		if content, err = r.readBlock(block, content); err != nil {
-			return r.offsets[block], err
-		}
+	parts := []io.Reader{bytes.NewReader(r.encode())}
+	for block := range blockCount {
+		parts = append(parts, &blockReader{source: r, block: block})
 	}
+	// The wrappers hide WriteTo and ReadFrom, which would use smaller buffers.
+	return io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{io.MultiReader(parts...)}, make([]byte, copyBufferBytes))
 }
 
 // VerifyEntries decompresses and parses every entry, and verifies that the hash
-// tiles, the keys and Root are those of the entries. If visitTile is not nil, it
-// receives each uncompressed data tile, valid only during the call.
-func (r *Reader) VerifyEntries(visitTile func(ct.Tile, []byte) error) error {
-	gzipCodec := codecs.Get().(*codec)
-	defer gzipCodec.release()
+// tiles, the keys and Root are those of the entries. If visitPage is not nil, it
+// receives each data tile as from ScanTile.
+func (r *Reader) VerifyEntries(visitPage func([]byte) error) error {
 	entries := newSummary(r.id)
-	var stored []byte
-	var err error
 	for position := range tileCount {
-		if stored, err = r.readBlock(position, stored); err != nil {
-			return err
-		}
-		content, err := gzipCodec.decompress(stored)
-		if err != nil {
-			return r.id.newCorruptionError("data tile %d: %v", position, err)
-		}
-		if err := entries.addTile(content); err != nil {
-			return err
-		}
-		if visitTile != nil {
-			if err := visitTile(r.id.GetDataTile(position), content); err != nil {
-				return err
+		var pageErr error
+		input := &blockReader{source: r, block: position}
+		err := ScanTile(input, func(page []byte) error {
+			if pageErr = entries.addEntries(page); pageErr == nil && visitPage != nil {
+				pageErr = visitPage(page)
 			}
+			return pageErr
+		})
+		if err != nil {
+			// A failed read or visit is no evidence of damage.
+			return cmp.Or(input.err, pageErr, r.id.newCorruptionError("data tile %d: %v", position, err))
+		}
+		if err := entries.finishTile(); err != nil {
+			return err
 		}
 	}
+	var stored []byte
+	var err error
 	derivedBlocks, root, timestamps := entries.finish()
 	if root != r.root {
 		return r.id.newCorruptionError("entries have root %s, header has %s", root, r.root)
@@ -170,4 +168,32 @@ func (r *Reader) verifyChecksum(block int, actual uint32) error {
 		return r.id.newCorruptionError("checksum mismatch in block %d", block)
 	}
 	return nil
+}
+
+// blockReader reads one block. If it is damaged, an error replaces its last part.
+type blockReader struct {
+	source   *Reader
+	block    int
+	offset   int64
+	checksum uint32
+	// err is the first failure.
+	err error
+}
+
+func (b *blockReader) Read(buffer []byte) (int, error) {
+	remaining := b.source.getBlockLength(b.block) - b.offset
+	content := buffer[:min(int64(len(buffer)), remaining)]
+	if b.err == nil && len(content) > 0 {
+		b.err = b.source.readRange(b.block, b.offset, content)
+		b.offset, b.checksum = b.offset+int64(len(content)), crc32.Update(b.checksum, castagnoli, content)
+	}
+	if b.err == nil && int64(len(content)) == remaining {
+		if b.err = b.source.verifyChecksum(b.block, b.checksum); b.err == nil {
+			return len(content), io.EOF
+		}
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	return len(content), nil
 }

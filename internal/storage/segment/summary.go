@@ -12,16 +12,20 @@ type summary struct {
 	level0Tiles [][]byte
 	tileRoots   []ct.Hash
 	records     []ct.KeyRecord
+	// leafHashes are those of the current data tile.
+	leafHashes []ct.Hash
 }
 
 func newSummary(id ID) *summary {
 	return &summary{id: id, records: make([]ct.KeyRecord, 0, ct.SegmentSize)}
 }
 
-// addTile takes the next uncompressed data tile, which it does not retain.
-func (s *summary) addTile(content []byte) error {
-	var hashes [ct.TileWidth]ct.Hash
-	for i := range hashes {
+// addEntries takes the next entries of the current data tile, which it does not retain.
+func (s *summary) addEntries(content []byte) error {
+	for len(content) > 0 {
+		if s.isTileFull() {
+			return s.id.newCorruptionError("data tile %d has %d trailing bytes", len(s.tileRoots), len(content))
+		}
 		index := s.id.Index.Start() + ct.LeafIndex(len(s.records))
 		leaf, rest, err := ct.CutLeaf(content)
 		if err != nil {
@@ -30,14 +34,22 @@ func (s *summary) addTile(content []byte) error {
 		if leaf.Index() != index {
 			return s.id.newCorruptionError("entry %d has leaf_index %d", index, leaf.Index())
 		}
-		hashes[i], content = leaf.Hash(), rest
+		s.leafHashes, content = append(s.leafHashes, leaf.Hash()), rest
 		s.records = append(s.records, ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()})
 	}
-	if len(content) > 0 {
-		return s.id.newCorruptionError("data tile %d has %d trailing bytes", len(s.tileRoots), len(content))
+	return nil
+}
+
+func (s *summary) isTileFull() bool { return len(s.leafHashes) == ct.TileWidth }
+
+// finishTile starts the next data tile.
+func (s *summary) finishTile() error {
+	if !s.isTileFull() {
+		return s.id.newCorruptionError("data tile %d has %d entries, expected %d", len(s.tileRoots), len(s.leafHashes), ct.TileWidth)
 	}
-	s.level0Tiles = append(s.level0Tiles, ct.EncodeHashes(hashes[:]))
-	s.tileRoots = append(s.tileRoots, tree.ComputeRoot(hashes[:]))
+	s.level0Tiles = append(s.level0Tiles, ct.EncodeHashes(s.leafHashes))
+	s.tileRoots = append(s.tileRoots, tree.ComputeRoot(s.leafHashes))
+	s.leafHashes = s.leafHashes[:0]
 	return nil
 }
 

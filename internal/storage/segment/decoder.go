@@ -1,4 +1,4 @@
-package tiles
+package segment
 
 import (
 	"bytes"
@@ -11,7 +11,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
@@ -20,29 +19,30 @@ const (
 	maxLeafBytes = 33 << 20
 )
 
-// entryDecoder decompresses a data tile only as far as its entries are read.
-type entryDecoder struct {
-	input        pageStream
+// EntryDecoder decompresses a data tile only as far as its entries are read.
+type EntryDecoder struct {
+	input        paged.Stream
 	decompressor *gzip.Reader
 	// pending begins with the entry at position offset of the tile.
 	pending []byte
 	offset  int
 }
 
-func newEntryDecoder(compressed paged.Reader) *entryDecoder {
-	return &entryDecoder{input: pageStream{readPage: compressed}}
+// NewEntryDecoder returns a decoder of the gzip bytes of a data tile.
+func NewEntryDecoder(compressed paged.Reader) *EntryDecoder {
+	return &EntryDecoder{input: paged.Stream{ReadPage: compressed}}
 }
 
-// readEntries returns the next page of the entries at positions [start, end).
-func (d *entryDecoder) readEntries(ctx context.Context, start, end int) (page []byte, isLast bool, err error) {
-	d.input.readContext = ctx
+// ReadEntries returns the next page of the entries at positions [start, end).
+func (d *EntryDecoder) ReadEntries(ctx context.Context, start, end int) (page []byte, isLast bool, err error) {
+	d.input.Context = ctx
 	if d.decompressor == nil {
 		if d.decompressor, err = gzip.NewReader(&d.input); err != nil {
 			return nil, false, fmt.Errorf("decompress data tile: %w", err)
 		}
 	}
 	length := 0
-	for d.offset < end && length < segment.PageBytes {
+	for d.offset < end && length < PageBytes {
 		leaf, rest, err := ct.CutLeaf(d.pending[length:])
 		switch {
 		case err != nil && len(d.pending)-length > maxLeafBytes:
@@ -61,35 +61,12 @@ func (d *entryDecoder) readEntries(ctx context.Context, start, end int) (page []
 	return page, d.offset == end, nil
 }
 
-func (d *entryDecoder) extendPending() error {
+func (d *EntryDecoder) extendPending() error {
 	length := len(d.pending)
 	if length == cap(d.pending) {
-		d.pending = slices.Grow(d.pending, max(initialBufferBytes, min(length, segment.PageBytes-length)))
+		d.pending = slices.Grow(d.pending, max(initialBufferBytes, min(length, PageBytes-length)))
 	}
 	count, err := io.ReadAtLeast(d.decompressor, d.pending[length:cap(d.pending)], 1)
 	d.pending = d.pending[:length+count]
 	return err
-}
-
-// pageStream is an io.Reader of pages.
-type pageStream struct {
-	readPage paged.Reader
-	// readContext is that of the current call of readEntries.
-	readContext context.Context
-	page        []byte
-	isLast      bool
-}
-
-func (s *pageStream) Read(buffer []byte) (count int, err error) {
-	for len(s.page) == 0 {
-		if s.isLast {
-			return 0, io.EOF
-		}
-		if s.page, s.isLast, err = s.readPage(s.readContext); err != nil {
-			return 0, err
-		}
-	}
-	count = copy(buffer, s.page)
-	s.page = s.page[count:]
-	return count, nil
 }

@@ -1,4 +1,4 @@
-package tiles
+package segment
 
 import (
 	"bytes"
@@ -6,7 +6,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -15,7 +14,7 @@ func FuzzDecoderAgreesWithTruncateTile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte, lastOffset uint8) {
 		tile := ct.Tile{Kind: ct.DataTile, Width: int(lastOffset) + 1}
 		expected, expectedErr := ct.TruncateTile(tile, content)
-		actual, _, err := newEntryDecoder(paged.Prepend(segment.CompressTile(content), true, nil)).readEntries(t.Context(), 0, tile.Width)
+		actual, _, err := NewEntryDecoder(paged.Prepend(CompressTile(content), true, nil)).ReadEntries(t.Context(), 0, tile.Width)
 		if (err == nil) != (expectedErr == nil) || !bytes.Equal(actual, expected) {
 			t.Errorf("got %d bytes and error %v, expected %d bytes and error %v", len(actual), err, len(expected), expectedErr)
 		}
