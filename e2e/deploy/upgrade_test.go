@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"context"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -45,4 +47,16 @@ func TestUpgradeFromFirstReleaseUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	t.Log(result)
 	require.Equal(t, report.Submissions, report.Receipts)
+
+	t.Run("the first release refuses format 2", func(t *testing.T) {
+		node := extractFixture(t, "testdata/format-2.tar.xz")
+		expectedHashes := hashFiles(t, filepath.Join(node.directory, "data"))
+		ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
+		defer cancel()
+		output, err := exec.CommandContext(ctx, previousBinary, node.command[1:]...).CombinedOutput()
+		t.Logf("%s", output)
+		require.EqualError(t, err, "exit status 1")
+		require.Contains(t, string(output), "format version 2")
+		require.Equal(t, expectedHashes, hashFiles(t, filepath.Join(node.directory, "data")))
+	})
 }
