@@ -101,6 +101,11 @@ func newStressCommand(space *workspace) *cobra.Command {
 		func(ctx context.Context) error { return benchmark.MeasureSaturatedLink(ctx, link) })
 	saturated.Flags().IntVar(&link.ReaderCount, "readers", 640, "concurrent readers")
 	saturated.Flags().IntVar(&link.MegabitsPerSecond, "megabits", 1000, "bandwidth in Mbit/s that the readers share")
+
+	addScenario("combined", "unread-streams, large-tile, saturated-link and large issuers at once, under a memory cap", runLimited,
+		func(ctx context.Context) error {
+			return benchmark.MeasureCombinedInputs(ctx, connectionCount, large, link)
+		})
 	return parent
 }
 

@@ -101,7 +101,7 @@ func (g *readerGroup) runReader(ctx context.Context, nodeIndex int, selectReques
 	if g.link != nil {
 		dialer.Control = limitSocketBuffers
 	}
-	transport := &http.Transport{DisableCompression: true, DialContext: dialer.DialContext}
+	transport := &http.Transport{DisableCompression: true, DialContext: dialer.DialContext, TLSClientConfig: g.benchmark.clientTLS}
 	defer transport.CloseIdleConnections()
 	endpoints := g.benchmark.Cluster.Target.Logs[0].Endpoints
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
@@ -190,7 +190,7 @@ func (b *Benchmark) MeasureSaturatedLink(ctx context.Context, options LinkOption
 		return err
 	}
 	runPhase := func(name string, readerCount int, formatPath func(tileIndex int) string) error {
-		readers := &readerGroup{benchmark: b, link: rate.NewLimiter(rate.Limit(options.MegabitsPerSecond)*1e6/8, 8*linkPacketBytes)}
+		readers := &readerGroup{benchmark: b, link: options.newLimiter()}
 		return readers.runPhase(ctx, name, readerCount, func(ctx context.Context, _ int) {
 			readers.runReader(ctx, 0, func() (string, string) { return http.MethodGet, formatPath(rand.IntN(tileCount)) })
 		})
@@ -223,14 +223,7 @@ func (b *Benchmark) MeasureLargeTile(ctx context.Context, options LargeTileOptio
 			return err
 		}
 		return downloads.runPhase(ctx, state+", GET of every form", readerCount, func(ctx context.Context, index int) {
-			downloads.runReader(ctx, index, func() (string, string) {
-				width := selectPartialWidth()
-				paths := []string{
-					"tile/data/000", fmt.Sprint("tile/data/000.p/", width), fmt.Sprint("tile/names/000.p/", width),
-					fmt.Sprint("ct/v1/get-entries?end=255&start=", width),
-				}
-				return http.MethodGet, paths[rand.IntN(len(paths))]
-			})
+			downloads.runReader(ctx, index, selectLargeTileRequest)
 		})
 	}
 	if err := runPhases("unsealed"); err != nil {
@@ -243,3 +236,13 @@ func (b *Benchmark) MeasureLargeTile(ctx context.Context, options LargeTileOptio
 }
 
 func selectPartialWidth() int { return 1 + rand.IntN(ct.TileWidth-1) }
+
+// selectLargeTileRequest reads the first data tile in a random form.
+func selectLargeTileRequest() (method, path string) {
+	width := selectPartialWidth()
+	paths := []string{
+		"tile/data/000", fmt.Sprint("tile/data/000.p/", width), fmt.Sprint("tile/names/000.p/", width),
+		fmt.Sprint("ct/v1/get-entries?end=255&start=", width),
+	}
+	return http.MethodGet, paths[rand.IntN(len(paths))]
+}

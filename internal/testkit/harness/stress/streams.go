@@ -26,18 +26,31 @@ func (b *Benchmark) MeasureUnreadStreams(ctx context.Context, connectionCount in
 	if err := b.enableTLS(ctx); err != nil {
 		return err
 	}
-	target, err := url.Parse(b.Cluster.Target.Logs[0].Endpoints[0].MonitoringPrefix + "checkpoint")
+	var openedCount atomic.Int64
+	openStreams, err := b.newStreamOpener(connectionCount, &openedCount)
 	if err != nil {
 		return err
+	}
+	err = b.requireReceipts(ctx, connectionCount, openStreams)
+	fmt.Fprintf(b.Output, "%d connections opened, with %d streams each\n", openedCount.Load(), streamsPerConnection)
+	if err == nil && openedCount.Load() == 0 {
+		err = errors.New("no HTTP/2 connection was opened")
+	}
+	return err
+}
+
+func (b *Benchmark) newStreamOpener(connectionCount int, openedCount *atomic.Int64) (func(ctx context.Context, index int), error) {
+	target, err := url.Parse(b.Cluster.Target.Logs[0].Endpoints[0].MonitoringPrefix + "checkpoint")
+	if err != nil {
+		return nil, err
 	}
 	frames, err := encodeUnreadStreams(target)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	dialer := tls.Dialer{Config: b.clientTLS.Clone()}
 	dialer.Config.NextProtos = []string{http2.NextProtoTLS}
-	var openedCount atomic.Int64
-	err = b.requireReceipts(ctx, connectionCount, func(ctx context.Context, index int) {
+	return func(ctx context.Context, index int) {
 		wait.Sleep(ctx, b.Duration/2*time.Duration(index)/time.Duration(connectionCount))
 		connection, err := dialer.DialContext(ctx, "tcp", target.Host)
 		if err != nil {
@@ -49,12 +62,7 @@ func (b *Benchmark) MeasureUnreadStreams(ctx context.Context, connectionCount in
 			openedCount.Add(1)
 			_, _ = io.Copy(io.Discard, connection) // It ends when either side closes the connection.
 		}
-	})
-	fmt.Fprintf(b.Output, "%d connections opened, with %d streams each\n", openedCount.Load(), streamsPerConnection)
-	if err == nil && openedCount.Load() == 0 {
-		err = errors.New("no HTTP/2 connection was opened")
-	}
-	return err
+	}, nil
 }
 
 func encodeUnreadStreams(target *url.URL) ([]byte, error) {
