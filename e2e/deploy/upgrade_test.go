@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
@@ -50,6 +51,11 @@ func TestUpgradeFromFirstReleaseUnderLoad(t *testing.T) {
 
 	t.Run("the first release refuses format 2", func(t *testing.T) {
 		node := extractFixture(t, "testdata/format-2.tar.xz")
+		// The first release would otherwise stop at the unknown field, before it reads the data.
+		configuration, err := config.Load(node.bundles.ConfigFile(singleNodeName))
+		require.NoError(t, err)
+		configuration.Revision = 0
+		require.NoError(t, configuration.Save(node.bundles.ConfigFile(singleNodeName)))
 		expectedHashes := hashFiles(t, filepath.Join(node.directory, "data"))
 		ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
 		defer cancel()
