@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -230,6 +232,41 @@ func TestImportAtTreeBoundaries(t *testing.T) {
 			cluster.requireOutput(" 0 problems", "fsck")
 		})
 	}
+}
+
+func TestImportKeepsIssuersOutOfTheLock(t *testing.T) {
+	const size, issuerBytes, maxLockBytes = segmentSize + 1000, 180_000, 32 << 20
+	cluster := startImportCluster(t)
+	issuers := make([][]byte, *walScale*400)
+	for index := range issuers {
+		issuers[index] = make([]byte, issuerBytes)
+		rand.Read(issuers[index])
+	}
+	// Most issuers occur only in the sealed segment, which the cutover does not read again.
+	cluster.options.ExtraIssuers, cluster.options.CertificateInterval = issuers, size/uint64(len(issuers))
+	directory := cluster.writeTesseraCT(size, size)
+	cluster.requireOutput("tree size 65536", "import copy", directory)
+	cluster.logStep("copied")
+	for _, node := range cluster.Nodes {
+		require.Less(t, sumFileSizes(t, filepath.Join(node.DataDirectory, "lock")), int64(maxLockBytes))
+	}
+	cluster.requireOutput("took over", "import cutover", directory, "--tesseract-directory", directory)
+	cluster.logStep("cut over")
+	for index, der := range issuers {
+		require.True(t, bytes.Equal(der, cluster.readPath(cluster.Nodes[index%len(cluster.Nodes)], ct.NewIssuer(der).Fingerprint.Path())), "issuer %d differs", index)
+	}
+	cluster.requirePeakMemoryBelowGibibyte()
+}
+
+func sumFileSizes(t *testing.T, directory string) (byteCount int64) {
+	require.DirExists(t, directory)
+	require.NoError(t, filepath.Walk(directory, func(_ string, info os.FileInfo, _ error) error {
+		if info != nil {
+			byteCount += info.Size()
+		}
+		return nil
+	}))
+	return byteCount
 }
 
 // moveByFileCopy replaces each node's directory in turn by an exact file copy.

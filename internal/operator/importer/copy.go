@@ -123,7 +123,7 @@ func (m *Importer) copySegment(ctx context.Context, tree *staticlog.Tree, index 
 	defer func() { _ = file.Close() }()
 	root, err := segment.Build(file, id, func(tile ct.Tile) ([]byte, error) {
 		content, leaves, err := m.Source.ReadLeaves(ctx, tile)
-		return content, errors.Join(err, m.state.copyIssuers(ctx, m.Source, leaves))
+		return content, errors.Join(err, m.state.recordIssuers(ctx, m.Source, leaves))
 	})
 	if err != nil {
 		return err

@@ -108,7 +108,10 @@ func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, 
 	if err != nil {
 		return nil, err
 	}
-	if err := m.extendTail(ctx, unsealed, tree); err != nil {
+	if err = unsealed.copyIssuers(ctx, m.Source, m.WorkerCount, m.state.listIssuers()); err == nil {
+		err = m.extendTail(ctx, unsealed, tree)
+	}
+	if err != nil {
 		unsealed.close()
 		return nil, fmt.Errorf("source: %w", err)
 	}
@@ -179,7 +182,7 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 		}
 		imported.Head.Timestamp = max(final.Timestamp, published.Timestamp, m.state.checkpoint.Timestamp, unsealed.lastTimestamp)
 		imported.WriteChunks = func(send func(*protocolpb.Chunk) error) error {
-			return unsealed.writeChunks(ctx, tree, m.state.listIssuers(), send)
+			return unsealed.writeChunks(ctx, tree, send)
 		}
 		if err := m.createShard(ctx, imported); err != nil {
 			return outcome, fmt.Errorf("create the shard: %w", err)

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,11 +19,14 @@ import (
 )
 
 const (
-	stateVersion  = "v1"
-	segmentPrefix = "segment/"
-	fencedKey     = "fenced"
-	statePageSize = 1000
-	lockTimeout   = 30 * time.Second
+	stateVersion       = "v1"
+	segmentPrefix      = "segment/"
+	fencedKey          = "fenced"
+	statePageSize      = 1000
+	fingerprintsPrefix = "fingerprints/"
+	// maxFingerprintsPerKey keeps a page of the state within one message.
+	maxFingerprintsPerKey = 256
+	lockTimeout           = 30 * time.Second
 )
 
 // state is what an import has done so far. It is kept in etcd, so any machine can
@@ -30,7 +34,8 @@ const (
 //
 //	checkpoint          a checkpoint that every later tree of the source must extend
 //	fenced              the last checkpoint of a source that a cutover has fenced
-//	issuer/FINGERPRINT  a certificate
+//	fingerprints/HASH   concatenated fingerprints of issuers, which the cutover reads from the source
+//	issuer/FINGERPRINT  a certificate; only the first release writes it
 //	segment/INDEX       empty; written after the segment's issuers
 type state struct {
 	etcd   clientv3.KV
@@ -38,7 +43,7 @@ type state struct {
 
 	mutex                        sync.RWMutex
 	checkpoint, fencedCheckpoint ct.Checkpoint
-	issuers                      map[ct.Fingerprint][]byte
+	issuers                      map[ct.Fingerprint]bool
 	segments                     map[ct.SegmentIndex]bool
 
 	// issuerMutex orders the writes of issuers, so that lastIssuerKey is the first
@@ -49,7 +54,7 @@ type state struct {
 
 func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, error) {
 	logPrefix := fmt.Sprintf("/imports/%x/", log.ID)
-	s := &state{etcd: etcd, prefix: logPrefix + stateVersion + "/", issuers: map[ct.Fingerprint][]byte{}, segments: map[ct.SegmentIndex]bool{}}
+	s := &state{etcd: etcd, prefix: logPrefix + stateVersion + "/", issuers: map[ct.Fingerprint]bool{}, segments: map[ct.SegmentIndex]bool{}}
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	var lastIssuerRevision int64
@@ -61,16 +66,17 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 		}
 		for _, pair := range page.Kvs {
 			end = string(pair.Key)
+			hasIssuers := false
 			switch name := strings.TrimPrefix(end, s.prefix); {
 			case name == ct.CheckpointPath:
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
 			case name == fencedKey:
 				s.fencedCheckpoint, err = log.VerifyCheckpoint(pair.Value)
 			case strings.HasPrefix(name, ct.IssuerPathPrefix):
-				s.issuers[ct.NewIssuer(pair.Value).Fingerprint] = pair.Value
-				if pair.CreateRevision > lastIssuerRevision {
-					s.lastIssuerKey, lastIssuerRevision = end, pair.CreateRevision
-				}
+				s.issuers[ct.NewIssuer(pair.Value).Fingerprint], hasIssuers = true, true
+			case strings.HasPrefix(name, fingerprintsPrefix) && len(pair.Value)%sha256.Size == 0:
+				s.addFingerprints(pair.Value)
+				hasIssuers = true
 			case strings.HasPrefix(name, segmentPrefix):
 				var index uint64
 				index, err = strconv.ParseUint(strings.TrimPrefix(name, segmentPrefix), 10, 64)
@@ -80,6 +86,9 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 			}
 			if err != nil {
 				return nil, fmt.Errorf("lock key %q: %w", end, err)
+			}
+			if hasIssuers && pair.CreateRevision > lastIssuerRevision {
+				s.lastIssuerKey, lastIssuerRevision = end, pair.CreateRevision
 			}
 		}
 		hasMore = page.More
@@ -135,39 +144,59 @@ func (s *state) hasSegment(index ct.SegmentIndex) bool {
 func (s *state) hasIssuer(fingerprint ct.Fingerprint) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.issuers[fingerprint] != nil
+	return s.issuers[fingerprint]
 }
 
-func (s *state) listIssuers() [][]byte {
+func (s *state) listIssuers() []ct.Fingerprint {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Values(s.issuers))
+	return slices.Collect(maps.Keys(s.issuers))
 }
 
-// copyIssuers stores the issuers of leaves that the state lacks.
-func (s *state) copyIssuers(ctx context.Context, source staticlog.Source, leaves []ct.Leaf) error {
-	for _, leaf := range leaves {
-		for fingerprint := range leaf.Fingerprints() {
-			if s.hasIssuer(fingerprint) {
-				continue
+func (s *state) addFingerprints(concatenated []byte) {
+	for fingerprint := range slices.Chunk(concatenated, sha256.Size) {
+		s.issuers[ct.Fingerprint(fingerprint)] = true
+	}
+}
+
+// recordIssuers verifies that source has the issuers of leaves, and stores the fingerprints that
+// the state lacks. The certificates are not stored, because every lock node would hold them all.
+func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leaves []ct.Leaf) error {
+	for batch := range slices.Chunk(slices.DeleteFunc(listFingerprints(leaves), s.hasIssuer), maxFingerprintsPerKey) {
+		var value []byte
+		for _, fingerprint := range batch {
+			if _, err := source.ReadIssuer(ctx, fingerprint); err != nil {
+				return fmt.Errorf("issuer in the tile of entry %d: %w", leaves[0].Index(), err)
 			}
-			if err := s.copyIssuer(ctx, source, fingerprint); err != nil {
-				return fmt.Errorf("issuer of entry %d: %w", leaf.Index(), err)
-			}
+			value = append(value, fingerprint[:]...)
+		}
+		if err := s.putFingerprints(ctx, value); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *state) copyIssuer(ctx context.Context, source staticlog.Source, fingerprint ct.Fingerprint) error {
-	der, err := source.ReadIssuer(ctx, fingerprint)
+// putFingerprints derives the key from concatenated, so that concurrent importers overwrite no other value.
+func (s *state) putFingerprints(ctx context.Context, concatenated []byte) error {
 	s.issuerMutex.Lock()
 	defer s.issuerMutex.Unlock()
-	if err != nil || s.hasIssuer(fingerprint) {
-		return err
+	name := fmt.Sprintf("%s%x", fingerprintsPrefix, sha256.Sum256(concatenated))
+	return s.putValue(ctx, name, concatenated, func() {
+		s.addFingerprints(concatenated)
+		s.lastIssuerKey = s.prefix + name
+	})
+}
+
+// listFingerprints returns the distinct issuers of leaves.
+func listFingerprints(leaves []ct.Leaf) []ct.Fingerprint {
+	distinct := map[ct.Fingerprint]bool{}
+	for _, leaf := range leaves {
+		for fingerprint := range leaf.Fingerprints() {
+			distinct[fingerprint] = true
+		}
 	}
-	name := fingerprint.Path()
-	return s.putValue(ctx, name, der, func() { s.issuers[fingerprint], s.lastIssuerKey = der, s.prefix+name })
+	return slices.Collect(maps.Keys(distinct))
 }
 
 func (s *state) deleteKeys(ctx context.Context) error {

@@ -14,7 +14,7 @@ import (
 // chunkBytes is the length at which a chunk is sent.
 const chunkBytes = 2 << 20
 
-// tail holds the verified entries after the copied segments, in a temporary file.
+// tail holds the verified entries after the copied segments, and the issuers of all entries, in a temporary file.
 type tail struct {
 	base, size ct.TreeSize
 
@@ -23,6 +23,7 @@ type tail struct {
 	fileSize int64
 	// extents locates each data tile by its index.
 	extents       map[uint64]extent
+	issuerExtents map[ct.Fingerprint]extent
 	lastTimestamp ct.Timestamp
 }
 
@@ -33,13 +34,47 @@ type extent struct {
 
 func newTail(base ct.TreeSize) (*tail, error) {
 	file, err := createTemporaryFile()
-	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}}, err
+	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}, issuerExtents: map[ct.Fingerprint]extent{}}, err
 }
 
 func (t *tail) close() {
 	if t != nil {
 		_ = t.file.Close() // The content is no longer needed.
 	}
+}
+
+// appendBytes needs t.mutex.
+func (t *tail) appendBytes(content []byte) (extent, error) {
+	location := extent{offset: t.fileSize, length: len(content)}
+	t.fileSize += int64(len(content))
+	_, err := t.file.Write(content)
+	return location, err
+}
+
+func (t *tail) readExtent(location extent) ([]byte, error) {
+	content := make([]byte, location.length)
+	_, err := t.file.ReadAt(content, location.offset)
+	return content, err
+}
+
+// copyIssuers reads those of fingerprints that t lacks, workerCount at a time.
+func (t *tail) copyIssuers(ctx context.Context, source staticlog.Source, workerCount int, fingerprints []ct.Fingerprint) error {
+	return parallel.Visit(ctx, workerCount, fingerprints, func(ctx context.Context, fingerprint ct.Fingerprint) error {
+		t.mutex.Lock()
+		_, isCopied := t.issuerExtents[fingerprint]
+		t.mutex.Unlock()
+		if isCopied {
+			return nil
+		}
+		der, err := source.ReadIssuer(ctx, fingerprint)
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.issuerExtents[fingerprint], err = t.appendBytes(der)
+		return err
+	})
 }
 
 // extendTail reads the entries and issuers of tree that t lacks. tree must extend
@@ -50,7 +85,7 @@ func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree
 	return parallel.VisitRange(ctx, m.WorkerCount, start, ct.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
 		content, leaves, err := tree.ReadEntries(ctx, index)
 		if err == nil {
-			err = m.state.copyIssuers(ctx, m.Source, leaves)
+			err = t.copyIssuers(ctx, m.Source, 1, listFingerprints(leaves))
 		}
 		if err != nil {
 			return err
@@ -60,15 +95,13 @@ func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree
 		for _, leaf := range leaves {
 			t.lastTimestamp = max(t.lastTimestamp, leaf.Timestamp())
 		}
-		t.extents[index] = extent{offset: t.fileSize, length: len(content)}
-		t.fileSize += int64(len(content))
-		_, err = t.file.Write(content)
+		t.extents[index], err = t.appendBytes(content)
 		return err
 	})
 }
 
 // writeChunks sends the base, then issuers, then the entries.
-func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, issuers [][]byte, send func(*protocolpb.Chunk) error) error {
+func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, send func(*protocolpb.Chunk) error) error {
 	chunk := &protocolpb.Chunk{Base: &protocolpb.Base{}, Start: uint64(t.base)}
 	for index := range uint64(t.base / ct.SegmentSize) {
 		root, err := tree.ReadHash(ctx, ct.SegmentLevel, index)
@@ -87,15 +120,19 @@ func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, issuers []
 		length += byteCount
 		return err
 	}
-	for _, der := range issuers {
-		if err := reserveBytes(len(der), ct.LeafIndex(t.base)); err != nil {
+	for _, location := range t.issuerExtents {
+		der, err := t.readExtent(location)
+		if err == nil {
+			err = reserveBytes(len(der), ct.LeafIndex(t.base))
+		}
+		if err != nil {
 			return err
 		}
 		chunk.Issuers = append(chunk.Issuers, der)
 	}
 	for index := uint64(t.base / ct.TileWidth); index < ct.CountTiles(t.size, 0); index++ {
-		content := make([]byte, t.extents[index].length)
-		if _, err := t.file.ReadAt(content, t.extents[index].offset); err != nil {
+		content, err := t.readExtent(t.extents[index])
+		if err != nil {
 			return err
 		}
 		leaves, err := ct.ParseLeaves(content)

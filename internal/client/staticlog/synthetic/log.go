@@ -44,6 +44,8 @@ type Options struct {
 	NotAfter            time.Time
 	// Duplicates maps an index to an earlier one whose content it repeats.
 	Duplicates map[ct.LeafIndex]ct.LeafIndex
+	// ExtraIssuers end the chains of the certificates, one each, in turn. They certify nothing.
+	ExtraIssuers [][]byte
 }
 
 // GetTimestamp returns the timestamp of an entry.
@@ -65,6 +67,10 @@ func (o *Options) IssueEntry(index ct.LeafIndex) (ct.Entry, [][]byte, error) {
 		entry = ct.Entry{IsPrecertificate: true, Certificate: issued.LoggedTBS, IssuerKeyHash: issuer.KeyHash, Precertificate: issued.DER}
 	}
 	for _, der := range issuer.Chain {
+		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
+	}
+	if len(o.ExtraIssuers) > 0 {
+		der := o.ExtraIssuers[uint64(index)/o.CertificateInterval%uint64(len(o.ExtraIssuers))]
 		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
 	}
 	return entry, append([][]byte{issued.DER}, issuer.Chain...), err
@@ -129,10 +135,12 @@ func New(ctx context.Context, options Options) (*Log, error) {
 	}
 	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: max(l.CheckpointTimestamp, GetTimestamp(ct.LeafIndex(l.Size)))})
 	l.objects[ct.CheckpointPath] = l.Checkpoint.Note
+	issuers := slices.Clone(l.ExtraIssuers)
 	for _, issuer := range l.CA.Issuers {
-		for _, der := range issuer.Chain {
-			l.objects[ct.NewIssuer(der).Fingerprint.Path()] = der
-		}
+		issuers = append(issuers, issuer.Chain...)
+	}
+	for _, der := range issuers {
+		l.objects[ct.NewIssuer(der).Fingerprint.Path()] = der
 	}
 	return l, err
 }
