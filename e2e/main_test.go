@@ -3,6 +3,7 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"log"
 	"os"
 	"testing"
@@ -14,6 +15,8 @@ import (
 var binaries = harness.Binaries{}
 
 func TestMain(m *testing.M) {
+	binaries.AddFlags(flag.CommandLine)
+	flag.Parse()
 	directory, err := os.MkdirTemp("", "tilelog-e2e-")
 	if err != nil {
 		log.Panic(err)

@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"context"
+	"flag"
 	"log"
 	"os"
 	"os/exec"
@@ -23,6 +24,8 @@ const (
 var binaries = harness.Binaries{}
 
 func TestMain(m *testing.M) {
+	binaries.AddFlags(flag.CommandLine)
+	flag.Parse()
 	directory, err := os.MkdirTemp("", "tilelog-deploy-")
 	if err != nil {
 		log.Panic(err)

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +25,16 @@ type Program string
 
 // Binaries maps programs to the absolute paths of their executables.
 type Binaries map[Program]string
+
+// AddFlags lets a test run against other executables, such as those of an earlier release.
+func (binaries Binaries) AddFlags(flags *flag.FlagSet) {
+	for name, program := range map[string]Program{"binary": Tilelog, "node-binary": FaultNode} {
+		flags.Func(name, "executable to use instead of building "+string(program), func(path string) (err error) {
+			binaries[program], err = filepath.Abs(path)
+			return err
+		})
+	}
+}
 
 // Build compiles those of programs that have no path yet into outputDirectory.
 // The working directory must then be within the module.
