@@ -4,19 +4,25 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/inject"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // readImmutableResources logs more than a tile of entries, and returns the tree size and
@@ -155,14 +161,69 @@ func TestDescriptorShortageRestartsNoNode(t *testing.T) {
 		previous, err = node.Process().LimitDescriptors(3)
 		require.NoError(t, err)
 	}
-	// Each node creates a file every second.
+	// Each port fails to accept this connection, and each node creates a file every second.
+	for _, node := range cluster.Nodes {
+		cluster.openIdleConnections(node, 1)
+	}
 	time.Sleep(2500 * time.Millisecond)
 	for _, node := range cluster.Nodes {
 		_, err = node.Process().LimitDescriptors(previous)
 		require.NoError(t, err)
 	}
 	require.NotContains(t, cluster.FormatLogs(1000), "disk fault")
+	for _, node := range cluster.Nodes {
+		for _, address := range listInternalAddresses(node) {
+			cluster.requireAcceptingPort(address)
+		}
+	}
 	cluster.requireService()
+}
+
+func TestIdleConnectionsToInternalPortsLeaveDescriptorsFree(t *testing.T) {
+	const descriptorCount, connectionCount = 512, 600
+	cluster := startCluster(t, harness.Options{})
+	node := cluster.Nodes[0]
+	node.Command = append([]string{"prlimit", fmt.Sprint("--nofile=", descriptorCount)}, node.Command...)
+	cluster.restartNodes(node)
+	cluster.waitUntilReady(cluster.Nodes...)
+	cluster.openIdleConnections(node, connectionCount)
+	for _, address := range listInternalAddresses(node) {
+		cluster.requireAcceptingPort(address)
+	}
+	require.Less(t, testutil.Must(testutil.Must(procfs.NewProc(node.Process().PID())).FileDescriptorsLen()), descriptorCount/2)
+	// A restarted peer needs new connections to the node.
+	cluster.restartNodes(cluster.Nodes[1])
+	cluster.waitUntilReady(cluster.Nodes...)
+	require.NotContains(t, cluster.FormatLogs(1000), syscall.EMFILE.Error())
+	cluster.requireService()
+}
+
+func listInternalAddresses(node *harness.Node) []string {
+	listen := testutil.Must(config.Load(node.GetConfigFile())).Listen
+	return []string{listen.Admin, listen.Peer, listen.Lock}
+}
+
+// openIdleConnections opens connectionCount connections to each internal port, until the test ends.
+func (cluster fixture) openIdleConnections(node *harness.Node, connectionCount int) {
+	for _, address := range listInternalAddresses(node) {
+		for range connectionCount {
+			connection, err := net.Dial("tcp", address)
+			require.NoError(cluster.t, err)
+			cluster.t.Cleanup(func() { connection.Close() })
+		}
+	}
+}
+
+// requireAcceptingPort sends an invalid request, after which a server closes the connection.
+func (cluster fixture) requireAcceptingPort(address string) {
+	connection, err := net.Dial("tcp", address)
+	require.NoError(cluster.t, err)
+	defer connection.Close()
+	require.NoError(cluster.t, connection.SetDeadline(time.Now().Add(harness.RecoveryTimeout)))
+	if _, err = connection.Write([]byte("invalid\r\n\r\n")); err == nil {
+		_, err = io.Copy(io.Discard, connection)
+	}
+	require.NotErrorIs(cluster.t, err, os.ErrDeadlineExceeded, "%s accepts no connection", address)
 }
 
 func TestTileLargerThanAMessageIsReadOutsideTheWriteSet(t *testing.T) {

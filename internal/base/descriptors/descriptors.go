@@ -1,5 +1,5 @@
-// Package descriptors treats a shortage of file descriptors as a delay. It is no disk
-// fault: nothing was written, and a restart would only add an outage.
+// Package descriptors prevents a shortage of file descriptors, and treats one as a delay. It is
+// no disk fault: nothing was written, and a restart would only add an outage.
 package descriptors
 
 import (
@@ -27,30 +27,31 @@ type WaitingFS struct{ vfs.FS }
 
 // Create implements vfs.FS.
 func (fs WaitingFS) Create(name string) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Create(name) })
+	return RetryOnShortage(func() (vfs.File, error) { return fs.FS.Create(name) })
 }
 
 // Open implements vfs.FS.
 func (fs WaitingFS) Open(name string) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.Open(name) })
+	return RetryOnShortage(func() (vfs.File, error) { return fs.FS.Open(name) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (fs WaitingFS) OpenReadWrite(name string) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name) })
+	return RetryOnShortage(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name) })
 }
 
 // OpenDir implements vfs.FS.
 func (fs WaitingFS) OpenDir(name string) (vfs.File, error) {
-	return retryOnShortage(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
+	return RetryOnShortage(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 // List implements vfs.FS.
 func (fs WaitingFS) List(directory string) ([]string, error) {
-	return retryOnShortage(func() ([]string, error) { return fs.FS.List(directory) })
+	return RetryOnShortage(func() ([]string, error) { return fs.FS.List(directory) })
 }
 
-func retryOnShortage[Result any](open func() (Result, error)) (Result, error) {
+// RetryOnShortage repeats open until it has a descriptor, or fails for another reason.
+func RetryOnShortage[Result any](open func() (Result, error)) (Result, error) {
 	for {
 		result, err := open()
 		if !IsShortage(err) {

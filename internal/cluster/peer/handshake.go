@@ -55,6 +55,7 @@ type serverTransport struct {
 }
 
 func (t serverTransport) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	defer t.server.handshakes.Remove(raw)
 	buffered := &socket{Conn: raw}
 	connection := tls.Server(buffered, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Equal(hello.SupportedProtos, []string{"h2"}) {

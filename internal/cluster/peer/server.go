@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"crypto/x509"
+	"net"
 	"runtime"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	grpcpeer "google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
@@ -38,6 +40,8 @@ const (
 type Server struct {
 	*grpc.Server
 	routes map[string]linkRoute
+	// handshakes has the connections whose TLS handshake has not ended.
+	handshakes *descriptors.ConnectionLimit
 	// The end of lifetime closes the links.
 	lifetime   context.Context
 	closeLinks context.CancelFunc
@@ -46,7 +50,7 @@ type Server struct {
 // NewServer returns a server that accepts any certificate from the cluster CA.
 // Handlers authorize their callers with RequireRole.
 func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
-	s := &Server{routes: map[string]linkRoute{}}
+	s := &Server{routes: map[string]linkRoute{}, handshakes: descriptors.NewConnectionLimit()}
 	s.lifetime, s.closeLinks = context.WithCancel(context.Background())
 	s.Server = grpc.NewServer(append(options,
 		grpc.Creds(serverTransport{credentials.NewTLS(nil), identity, s}),
@@ -67,6 +71,24 @@ func NewServer(identity *Credentials, options ...grpc.ServerOption) *Server {
 // RegisterLink serves the calls of a link service.
 func (s *Server) RegisterLink(service LinkService, handle LinkHandler) {
 	s.routes[service.getProtocol()] = linkRoute{service, handle}
+}
+
+// Serve accepts connections until Stop.
+func (s *Server) Serve(listener net.Listener) error {
+	return s.Server.Serve(limitedListener{listener, s.handshakes})
+}
+
+type limitedListener struct {
+	net.Listener
+	limit *descriptors.ConnectionLimit
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.limit.Add(connection)
+	}
+	return connection, err
 }
 
 // Stop closes the listeners and all connections.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
@@ -82,15 +82,11 @@ func NewServer(refusals *refusal.Writer) *Server {
 // Serve accepts TCP connections until Shutdown, and then returns nil. They use at most
 // half of the process's file descriptors; commits need the rest.
 func (s *Server) Serve(tcp net.Listener) error {
-	var descriptors unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
-		return err
-	}
 	connectionLimit := uint64(maxPlainConnections)
 	if s.TLSConfig != nil {
 		connectionLimit = maxTLSConnections
 	}
-	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.Cur/2)), maxStreams)
+	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
 	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients})
 }

@@ -3,12 +3,15 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"navarretrust.example/tilelog/internal/base/descriptors"
 )
 
 // Options configures the admin server.
@@ -28,7 +31,15 @@ func NewServer(options Options) *http.Server {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	connections := descriptors.NewConnectionLimit()
 	return &http.Server{
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				connections.Remove(connection)
+			} else {
+				connections.Add(connection)
+			}
+		},
 		Handler:           mux,
 		ReadHeaderTimeout: 5 * time.Second,
 		WriteTimeout:      30 * time.Second, // pprof extends it by the profile's duration.

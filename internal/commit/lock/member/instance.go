@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +13,8 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
 )
 
@@ -45,7 +44,7 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 	}
 	configuration := m.newConfig()
 	directory := configuration.DataDir
-	listener, err := rafthttp.NewListener(url.URL{Scheme: "https", Host: m.options.ListenAddress}, &configuration.PeerTLSInfo)
+	listener, err := listenOnRaftPort(m.options.ListenAddress, configuration.PeerTLSInfo)
 	if err != nil {
 		return err
 	}
@@ -77,7 +76,8 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 }
 
 func (m *Member) listOldDirectories(activeDirectory string) (directories []string) {
-	entries, _ := os.ReadDir(m.options.Directory) // An unreadable directory counts as empty.
+	// An unreadable directory counts as empty.
+	entries, _ := descriptors.RetryOnShortage(func() ([]os.DirEntry, error) { return os.ReadDir(m.options.Directory) })
 	for _, entry := range entries {
 		if directory := filepath.Join(m.options.Directory, entry.Name()); directory != activeDirectory {
 			directories = append(directories, directory)

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -10,11 +11,28 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"navarretrust.example/tilelog/internal/base/descriptors"
 )
+
+// listenOnRaftPort is rafthttp.NewListener, except that it leaves the handshakes to net/http.
+// etcd's TLS listener never accepts again after one failed call, such as for a lack of descriptors.
+func listenOnRaftPort(address string, files transport.TLSInfo) (net.Listener, error) {
+	configuration, err := files.ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := transport.NewTimeoutListener(address, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, configuration), nil
+}
 
 // serveRaftPort serves etcd's peer protocol on listener until the result is closed.
 //
@@ -23,7 +41,15 @@ import (
 func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *slog.Logger) *http.Server {
 	type connectionKey struct{}
 	handler := etcdhttp.NewPeerHandler(etcd.Logger(), etcd)
+	handshakes := descriptors.NewConnectionLimit()
 	server := &http.Server{
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				handshakes.Add(connection)
+			} else {
+				handshakes.Remove(connection)
+			}
+		},
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -52,7 +53,8 @@ func (s recordSet) add(key string, value []byte) {
 func (m *Member) readRecords(records recordSet, activeDirectory string) {
 	for _, directory := range m.listOldDirectories(activeDirectory) {
 		walDirectory := datadir.ToWALDir(directory)
-		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
+		// Damage counts as a stale disk.
+		names, _ := descriptors.RetryOnShortage(func() ([]string, error) { return fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) })
 		for _, name := range names {
 			if err := m.readOldFile(filepath.Join(walDirectory, name), records); !errors.Is(err, io.EOF) {
 				m.options.Logger.Warn("ignoring the rest of a lock WAL file", "directory", walDirectory, "file", name, "error", err)
@@ -77,7 +79,7 @@ func (m *Member) readOldFile(path string, records recordSet) error {
 }
 
 func readWALFile(path string, records recordSet) error {
-	file, err := os.Open(path)
+	file, err := descriptors.RetryOnShortage(func() (*os.File, error) { return os.Open(path) })
 	if err != nil {
 		return err
 	}
