@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,7 +12,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-const walDirectory = "/wal"
+const (
+	walDirectory   = "/wal"
+	minSyncLatency = 100 * time.Microsecond
+)
 
 var errDiskFault = errors.New("injected disk fault")
 
@@ -61,6 +65,49 @@ func (f faultyFile) SyncData() error {
 		return errDiskFault
 	}
 	return f.File.SyncData()
+}
+
+func (w *world) drawSyncDelays() {
+	for _, h := range w.hosts {
+		h.maxSyncDelay = drawElement(w, []time.Duration{time.Millisecond, 10 * time.Millisecond, 50 * time.Millisecond})
+	}
+}
+
+// startJournalWrite runs write after the disk's latency. The journal starts one write at a time.
+func (p *process) startJournalWrite(write func()) {
+	p.journalWrite = write
+	p.After(minSyncLatency+p.world.drawDuration(p.maxSyncDelay), p.finishJournalWrite)
+}
+
+func (p *process) finishJournalWrite() {
+	if write := p.journalWrite; write != nil {
+		p.journalWrite = nil
+		write()
+		p.world.checker.checkReplica(p)
+	}
+}
+
+// flushJournal must precede a call that blocks until an fsync, because no event runs during that call.
+func (p *process) flushJournal() {
+	for p.journalWrite != nil {
+		p.finishJournalWrite()
+	}
+}
+
+func (p *process) handleDiskFault(error) {
+	if callback := p.onDiskFault; callback != nil {
+		p.onDiskFault = nil
+		p.After(0, callback) // This precedes the responses of the failed write.
+	}
+	p.After(p.world.drawDuration(100*time.Millisecond), p.restart)
+}
+
+// crashBeforeSync stops the host. Its unsynced data is lost, persisted, or left in the page cache.
+func (h *host) crashBeforeSync() {
+	h.crash()
+	// Other percentages would make the result depend on the iteration order of a map.
+	persisted := h.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: h.world.random})
+	h.disk = drawElement(h.world, []*vfs.MemFS{h.snapshotDisk(), persisted, h.disk})
 }
 
 // snapshotDisk returns what a power loss would leave.

@@ -74,6 +74,14 @@ var allFaults = []fault{
 		node.Draining = !node.Draining
 	}},
 	{"disk fault", func(i *injector, h *host) { h.writesUntilFault = 1 + i.random.IntN(6) }},
+	{"crash before fsync", func(i *injector, h *host) {
+		h.writesUntilFault = 1 + i.random.IntN(6)
+		h.onDiskFault = func() { h.crashBeforeSync(); i.undoLater(h.start) }
+	}},
+	{"slow disk", func(i *injector, h *host) {
+		h.maxSyncDelay = 3 * time.Second
+		i.undoLater(func() { h.maxSyncDelay = 0 })
+	}},
 	{"wrong clock", func(i *injector, h *host) {
 		if int(h.name[0]-'A') < i.writeSetSize/2 {
 			h.clockOffset = drawElement(i.world, []time.Duration{-year, 0, year})
@@ -107,6 +115,7 @@ func newInjector(w *world) *injector {
 	for _, h := range w.hosts {
 		i.takeSnapshot(h)
 	}
+	w.drawSyncDelays()
 	w.network.faultRate = drawElement(w, []float64{0, 0.005, 0.03, 0.08})
 	rateAtProtocolSteps := drawElement(w, []float64{0, 0.02, 0.15})
 	w.network.onResponse = func(m message, response *protocolpb.Response) {

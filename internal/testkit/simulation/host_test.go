@@ -40,6 +40,10 @@ type host struct {
 	responseDelay time.Duration
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.
 	writesUntilFault int
+	// onDiskFault, if not nil, replaces the delayed restart after the next disk fault.
+	onDiskFault func()
+	// maxSyncDelay bounds the random part of the journal's fsync latency.
+	maxSyncDelay time.Duration
 	// usesClones directs this host's requests to a node's clone, if it has one.
 	usesClones bool
 	// staleLock replaces the lock for this host, as a rolled-back majority would.
@@ -53,6 +57,8 @@ type process struct {
 	*host
 	replicas *replica.Set
 	machine  *machine.Machine
+	// journalWrite is the task that awaits the disk, or nil.
+	journalWrite func()
 	// checkedSize is the published prefix that the checker has read.
 	checkedSize ct.TreeSize
 	// lastRead carries the write set from one checkpoint read to the next.
@@ -86,7 +92,7 @@ func (h *host) start() {
 		Name: h.name, Logs: logs, Settings: h.settings, FS: pebblefs.Adapt(faultyFS{h.disk, h}), Directory: walDirectory, WasCopied: h.wasCopied,
 		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
 		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
-		Fail: func(error) { p.After(w.drawDuration(100*time.Millisecond), h.restart) },
+		StartTask: p.startJournalWrite, Fail: p.handleDiskFault,
 	})
 	if errors.Is(err, errDiskFault) {
 		h.start()

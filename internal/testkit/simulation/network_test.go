@@ -32,7 +32,7 @@ type network struct {
 type message struct {
 	from, to *host
 	request  *protocolpb.Request
-	deliver  func()
+	respond  func(*protocolpb.Response, error)
 }
 
 // transmit runs deliver after a latency, or twice, or never.
@@ -98,27 +98,12 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 		request = proto.CloneOf(request)
 		request.GetAppend().Chunk.Entries[w.random.IntN(len(entries))] ^= 1
 	}
-	m := message{from: p.host, to: p.resolveName(member), request: request}
-	respond := func(response *protocolpb.Response, err error) {
-		w.transmitBetween(m.to, m.from, func() { finish(response, err) })
-	}
-	m.deliver = func() {
-		receiver := m.to.process
-		if receiver == nil {
-			respond(nil, errRefused)
-			return
-		}
-		receiver.After(0, func() {
-			response, err := receiver.replicas.Handle(request)
-			w.checker.checkReplica(receiver)
-			respond(response, err)
-			if err == nil && w.network.onResponse != nil {
-				w.network.onResponse(m, response)
-			}
-		})
-	}
+	to := p.resolveName(member)
+	m := message{from: p.host, to: to, request: request, respond: func(response *protocolpb.Response, err error) {
+		w.transmitBetween(to, p.host, func() { finish(response, err) })
+	}}
 	if w.network.intercept == nil || !w.network.intercept(m) {
-		w.transmitBetween(m.from, m.to, m.deliver)
+		w.sendMessage(m)
 	}
 }
 

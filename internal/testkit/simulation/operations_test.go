@@ -3,6 +3,7 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -27,9 +28,10 @@ type operator struct {
 
 // backup is the whole cluster at one instant.
 type backup struct {
-	record []byte
-	nodes  []topology.Node
-	disks  map[*host]*vfs.MemFS
+	record   []byte
+	writeSet protocol.WriteSet
+	nodes    []topology.Node
+	disks    map[*host]*vfs.MemFS
 }
 
 type operation struct {
@@ -39,25 +41,32 @@ type operation struct {
 
 var allOperations = []operation{
 	{"outage", func(o *operator, h *host) { o.endSomeOutages(); h.crash() }},
+	{"consecutive outages", func(o *operator, h *host) {
+		o.endSomeOutages()
+		o.obtainReceipts(1, 2*time.Second)
+		h.crash()
+		o.runFor(11 * time.Second) // The member is replaced, or the write set shrinks.
+		o.takeBackup()
+		drawElement(o.world, o.hosts).crash()
+		h.start()
+	}},
 	{"isolation", func(o *operator, h *host) { o.endSomeOutages(); o.setPartition(true, h, o.hosts...) }},
 	{"restart", func(_ *operator, h *host) { h.restart() }},
 	{"drain", func(o *operator, _ *host) {
+		order := o.random.Perm(len(o.nodes))
+		if members := o.getLockRecord().Head.Membership.Current; o.drawChance(0.5) { // Replace as many members as possible.
+			isMember := func(index int) bool { return slices.Contains(members, o.nodes[index].Name) }
+			sort.SliceStable(order, func(i, j int) bool { return !isMember(order[i]) && isMember(order[j]) })
+		}
 		o.nodes = slices.Clone(o.nodes)
-		for rank, index := range o.random.Perm(len(o.nodes)) {
+		for rank, index := range order {
 			o.nodes[index].Draining = rank >= o.writeSetSize
 		}
 	}},
 	{"restore", func(o *operator, h *host) { o.restoreHost(h, o.drawBackup()); h.start() }},
 	{"rolling restore", func(o *operator, _ *host) {
 		o.endSomeOutages()
-		restored := o.drawBackup()
-		for _, h := range o.hosts {
-			o.restoreHost(h, restored)
-			h.start()
-			if !o.runUntil(2*time.Second, func() bool { return h.process.isReady }) {
-				return
-			}
-		}
+		o.restoreInTurn(o.hosts, o.drawBackup())
 	}},
 	{"power loss", func(o *operator, _ *host) { o.cutAllPower(); o.endSomeOutages() }},
 	{"power loss and restore", func(o *operator, h *host) {
@@ -68,6 +77,7 @@ var allOperations = []operation{
 		o.restoreHost(drawElement(o.world, o.hosts), restored)
 		o.endSomeOutages()
 	}},
+	{"cold start of a former write set", (*operator).startFormerWriteSet},
 	{"lock restore", func(o *operator, _ *host) { o.restoreLock(o.drawBackup()) }},
 	{"lock wipe", func(o *operator, _ *host) { o.lock.value = nil }},
 	{"repeated creation", func(o *operator, h *host) { o.runWithinFaultModel(h, o.startCreation) }},
@@ -85,19 +95,61 @@ var allOperations = []operation{
 }
 
 func (o *operator) takeBackup() {
-	taken := backup{o.lock.value, slices.Clone(o.nodes), map[*host]*vfs.MemFS{}}
+	taken := backup{o.lock.value, o.getLockRecord().Head.Membership.Current, slices.Clone(o.nodes), map[*host]*vfs.MemFS{}}
 	for _, h := range o.hosts {
 		taken.disks[h] = h.snapshotDisk()
 	}
 	o.backups = append(o.backups, taken)
 }
 
-// drawBackup favors the first backup after the creation, so that separate restores return to one era.
+// drawBackup favors the previous write set, so that separate restores return to the same one.
 func (o *operator) drawBackup() backup {
 	if o.drawChance(0.5) {
-		return o.backups[1]
+		return o.findFormerBackup()
 	}
 	return drawElement(o.world, o.backups)
+}
+
+// findFormerBackup returns the last backup of another write set than the lock's, or else the first after the creation.
+func (o *operator) findFormerBackup() backup {
+	current := o.getLockRecord().Head.Membership.Current
+	for _, candidate := range slices.Backward(o.backups) {
+		if len(candidate.writeSet) > 0 && !slices.Equal(candidate.writeSet, current) {
+			return candidate
+		}
+	}
+	return o.backups[1]
+}
+
+func (o *operator) restoreInTurn(hosts []*host, restored backup) {
+	for _, h := range hosts {
+		o.restoreHost(h, restored)
+		h.start()
+		if !o.runUntil(2*time.Second, func() bool { return h.process.isReady }) {
+			return
+		}
+	}
+}
+
+// startFormerWriteSet restores the lock and as many members of the previous write set as the
+// fault model allows. After a power loss, that set starts before the other hosts.
+func (o *operator) startFormerWriteSet(*host) {
+	restored, current := o.findFormerBackup(), o.getLockRecord().Head.Membership.Current
+	o.restoreInTurn(slices.DeleteFunc(slices.Clone(o.hosts), func(h *host) bool {
+		return !h.isRunning() || !slices.Contains(restored.writeSet, h.name) || slices.Contains(current, h.name)
+	}), restored)
+	o.cutAllPower()
+	o.restoreLock(restored)
+	for _, index := range o.random.Perm(len(o.hosts)) {
+		if h := o.hosts[index]; slices.Contains(restored.writeSet, h.name) {
+			if slices.Contains(current, h.name) {
+				o.restoreHost(h, restored)
+			}
+			h.start()
+		}
+	}
+	o.obtainReceipts(1, 2*time.Second)
+	o.endSomeOutages()
 }
 
 // isWithinFaultModel reports whether at most f hosts are stale or satisfy isFailed.
@@ -242,10 +294,11 @@ func runOperationSeed(seed uint64) *world {
 		w.expectReceipts(2)
 	}
 	w.network.faultRate = drawElement(w, []float64{0, 0, 0.005, 0.03})
+	w.drawSyncDelays()
 	// Every seed replaces write sets and restores disks often. It also enables a few other kinds.
-	frequentNames := []string{"outage", "power loss and restore"}
+	frequentNames := []string{"outage", "consecutive outages", "power loss and restore", "cold start of a former write set"}
 	if len(w.hosts) > w.writeSetSize {
-		frequentNames = []string{"drain", "rolling restore", "power loss and restore"}
+		frequentNames = []string{"drain", "rolling restore", "power loss and restore", "cold start of a former write set"}
 	}
 	var operations []operation
 	for _, candidate := range allOperations {

@@ -67,10 +67,12 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 }
 
 // The calls are the claim, two fences, the append of the tail, two swaps and a publication. The append of
-// the submission overlaps the first swap. A tail that a member lacks adds one read.
+// the submission overlaps the first swap. A tail that a member lacks adds one read, after which
+// both appends share a round and one swap commits them.
 func TestRoundTripsFromDetectionToReceipt(t *testing.T) {
 	const roundTrip = 50 * time.Millisecond
-	for isTailUnequal, expectedCount := range map[bool]time.Duration{false: 7, true: 8} {
+	const expectedCount = 7
+	for _, isTailUnequal := range []bool{false, true} {
 		w := startWorld(t, 3, 3)
 		sequencer, successor := w.hosts[0], w.hosts[1]
 		successor.responseDelay, w.hosts[2].isLockBlocked = roundTrip, true

@@ -142,6 +142,27 @@ func TestSlowNodeHandsShardsToOneThatIsNotSlow(t *testing.T) {
 	w.expectNoHandover(30 * time.Second)
 }
 
+func TestStarvedSequencerIsReplaced(t *testing.T) {
+	for name, starveHost := range map[string]func(*host){
+		"handles each response after 1 s": func(h *host) { h.responseDelay = time.Second },
+		"runs for 10 ms in every 600 ms": func(h *host) {
+			for step := range 27 {
+				h.world.schedule(time.Duration(step)*600*time.Millisecond, func() { h.pausedUntil = h.world.elapsed + 590*time.Millisecond })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startShardedWorld(t, 3)
+			starveHost(w.hosts[0])
+			w.expect(w.runUntil(3*time.Second, func() bool { return w.getPlacement() == "BBB" }), "all shards on B within 3 s")
+			w.runFor(3 * time.Second) // B may return shards to A until A has learned of the takeover.
+			w.expect(w.obtainReceipts(1, 100*time.Millisecond), "a receipt within 100 ms")
+			w.expect(!w.runUntil(10*time.Second, func() bool { return w.getPlacement() != "BBB" }), "all shards to stay on B")
+			w.hosts[0].responseDelay = 0
+		})
+	}
+}
+
 func TestDelayThatAllNodesShareCausesNoTakeover(t *testing.T) {
 	w := startShardedWorld(t, 2)
 	clear(w.takeoverTimes)

@@ -17,6 +17,7 @@ var (
 	seedCount = flag.Uint64("seeds", 3000, "number of seeds of TestRandomFaults; a tenth with -short")
 
 	operationSeedCount = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
+	maxFailureCount    = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
 )
 
 // repeatRandomly runs action on a random host at random intervals until deadline.
@@ -54,7 +55,10 @@ func runSeed(seed uint64) *world {
 	w.repeatRandomly(duration/8, duration, (*host).readCheckpoint)
 	w.repeatRandomly(duration/3, duration, i.takeSnapshot)
 	w.repeatRandomly(duration/3, duration, func(h *host) {
-		if h.isRunning() && h.getReplica().Trim(ct.MaxTreeSize) != nil {
+		if !h.isRunning() {
+			return
+		}
+		if h.process.flushJournal(); h.getReplica().Trim(ct.MaxTreeSize) != nil {
 			h.restart()
 		}
 	})
@@ -77,7 +81,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64) *world) {
 	var group errgroup.Group
 	var receiptCount, readCount, failureCount atomic.Int64
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+count && failureCount.Load() < 5; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count && failureCount.Load() < *maxFailureCount; seed++ {
 		group.Go(func() error {
 			w := runSeed(seed)
 			receiptCount.Add(int64(w.checker.receiptCount))

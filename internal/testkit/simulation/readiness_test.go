@@ -37,6 +37,7 @@ func (p *process) readLockRecord(callback func(protocol.LockRecord)) {
 
 func (p *process) confirmOutside(read protocol.CheckpointRead) {
 	p.readLockRecord(func(record protocol.LockRecord) {
+		p.flushJournal()
 		if record.ProvesOutside(p.name, read.Head, read.Verified.TreeHead) && p.getReplica().StoreCommittedHead(record.Head) == nil {
 			p.isReady = true
 		}

@@ -47,6 +47,8 @@ type world struct {
 	elapsed time.Duration
 	// events are sorted with the next one last.
 	events []event
+	// openRounds were started by the current event.
+	openRounds []*round
 
 	writeSetSize int
 	nodes        []topology.Node
@@ -131,6 +133,7 @@ func (w *world) runUntil(timeout time.Duration, condition func() bool) bool {
 		}
 		next := w.events[last]
 		w.events, w.elapsed = w.events[:last], next.time
+		w.openRounds = w.openRounds[:0]
 		next.run()
 	}
 	return w.violation == nil
