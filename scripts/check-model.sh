@@ -8,7 +8,7 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 cd "$build_directory"
 
-# check_model MODEL EXPECTED_FORK_COUNT DEFINITION...
+# check_model MODEL EXPECTED_VIOLATION_COUNT DEFINITION...
 check_model() {
   local model=$1 expected=$2
   shift 2
@@ -42,3 +42,13 @@ check_model succession 0 "${shrinking[@]}" PAST_F
 check_model succession 0 NODES=3 SET_0=7 SET_1=3 SET_2=7
 check_model succession 1 "${moving[@]}" FORGET_SUCCESSOR
 check_model succession 0 "${moving[@]}"
+
+check_model generations 1 CLUSTERS=2 COLD_STARTS=4 SKIP_CLAIM
+check_model generations 0 CLUSTERS=2 COLD_STARTS=4
+check_model generations 1 CLUSTERS=1 COLD_STARTS=5 CLAIM_MINORITY
+check_model generations 1 CLUSTERS=1 COLD_STARTS=5 DELAYED_CLAIM
+check_model generations 0 CLUSTERS=1 COLD_STARTS=5
+
+check_model settings 1 USE_OWN_FILE
+check_model settings 1 IGNORE_REVISION
+check_model settings 0

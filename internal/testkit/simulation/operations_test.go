@@ -184,6 +184,7 @@ func (o *operator) restoreLock(restored backup) {
 }
 
 func (o *operator) cutAllPower() {
+	o.forgetReadyHosts()
 	for _, h := range o.hosts {
 		h.restoreDisk(h.disk)
 	}
