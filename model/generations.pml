@@ -6,8 +6,8 @@
  *
  * With CLUSTERS=2, the disks are copied at any time, and each generation that signs must descend
  * from all that have signed. SKIP_CLAIM, which only reads the mirror, must violate that.
- * With CLUSTERS=1, no cold start may be refused. CLAIM_MINORITY must violate that, and so does
- * DELAYED_CLAIM, which lets the mirror execute a request after a later cold start has read the record.
+ * With CLUSTERS=1, no cold start may be refused, although the mirror may execute a claim at any later time.
+ * CLAIM_MINORITY and REPLACE_INTERRUPTED each skip the replication of an interrupted generation, and must violate that.
  */
 
 #define BIT(n) (1 << (n))
@@ -16,13 +16,8 @@
 #define MAX(x, y) ((x) > (y) -> (x) : (y))
 #define SUCCEEDS_RECORD(g) ((g) == recorded || number[g] > number[recorded])
 
-#ifdef CLAIM_MINORITY
-#define MIN_HOLDERS 1
-#else
-#define MIN_HOLDERS 2
-#endif
-
 byte stored[3 * CLUSTERS], proposed[CLUSTERS], accepted[CLUSTERS], stale[CLUSTERS];
+bool is_inherited[CLUSTERS];
 /* ancestors, signers and delayed_claims are bit masks of IDs. */
 byte number[COLD_STARTS + 1], ancestors[COLD_STARTS + 1], signers, delayed_claims;
 byte last_id, recorded, last_cluster;
@@ -30,23 +25,30 @@ byte last_id, recorded, last_cluster;
 byte cluster, member, id;
 
 inline cut_power() {
-#ifdef DELAYED_CLAIM
   delayed_claims = delayed_claims | (IS_MAJORITY(accepted[cluster]) -> BIT(proposed[cluster]) : 0);
-#endif
-  proposed[cluster] = 0; accepted[cluster] = 0
+  proposed[cluster] = 0; accepted[cluster] = 0; is_inherited[cluster] = false
+}
+
+inline propose_child_of(parent) {
+  last_id++;
+  number[last_id] = number[recorded] + 1;
+  ancestors[last_id] = ancestors[parent] | BIT(last_id);
+  proposed[cluster] = last_id; accepted[cluster] = 0; is_inherited[cluster] = false
 }
 
 inline run_cold_start() {
   cut_power();
   id = MAX(HEAD(0), MAX(HEAD(1), HEAD(2)));
   if
-  :: SUCCEEDS_RECORD(id) ->
-    /* An interrupted claim is completed first. */
-    recorded = ((HEAD(0) == id) + (HEAD(1) == id) + (HEAD(2) == id) >= MIN_HOLDERS -> id : recorded);
-    last_id++;
-    number[last_id] = number[recorded] + 1;
-    ancestors[last_id] = ancestors[id] | BIT(last_id);
-    proposed[cluster] = last_id
+  :: id == recorded -> propose_child_of(id)
+  :: number[id] > number[recorded] ->
+#if defined(CLAIM_MINORITY)
+    recorded = id; propose_child_of(id)
+#elif defined(REPLACE_INTERRUPTED)
+    recorded = ((HEAD(0) == id) + (HEAD(1) == id) + (HEAD(2) == id) >= 2 -> id : recorded); propose_child_of(id)
+#else
+    proposed[cluster] = id; is_inherited[cluster] = true
+#endif
   :: else -> assert(last_cluster > 0)
   fi
 }
@@ -70,7 +72,12 @@ active proctype clusters() {
         HEAD(member) = proposed[cluster];
         accepted[cluster] = accepted[cluster] | BIT(member);
         stale[cluster] = stale[cluster] & ~BIT(member)
-      :: IS_MAJORITY(accepted[cluster]) && SUCCEEDS_RECORD(proposed[cluster]) -> claim_and_sign()
+      :: IS_MAJORITY(accepted[cluster]) && SUCCEEDS_RECORD(proposed[cluster]) ->
+        if
+        :: !is_inherited[cluster] -> claim_and_sign()
+        :: is_inherited[cluster] && last_id < COLD_STARTS -> recorded = proposed[cluster]; propose_child_of(recorded)
+        :: else
+        fi
       :: (stale[cluster] & ~BIT(member)) == 0 ->
         cut_power(); HEAD(member) = 0; stale[cluster] = BIT(member)
       :: delayed_claims ->

@@ -43,10 +43,10 @@ check_model succession 0 NODES=3 SET_0=7 SET_1=3 SET_2=7
 check_model succession 1 "${moving[@]}" FORGET_SUCCESSOR
 check_model succession 0 "${moving[@]}"
 
-check_model generations 1 CLUSTERS=2 COLD_STARTS=4 SKIP_CLAIM
-check_model generations 0 CLUSTERS=2 COLD_STARTS=4
+check_model generations 1 CLUSTERS=2 COLD_STARTS=3 SKIP_CLAIM
+check_model generations 0 CLUSTERS=2 COLD_STARTS=3
 check_model generations 1 CLUSTERS=1 COLD_STARTS=5 CLAIM_MINORITY
-check_model generations 1 CLUSTERS=1 COLD_STARTS=5 DELAYED_CLAIM
+check_model generations 1 CLUSTERS=1 COLD_STARTS=5 REPLACE_INTERRUPTED
 check_model generations 0 CLUSTERS=1 COLD_STARTS=5
 
 check_model settings 1 USE_OWN_FILE

@@ -36,6 +36,35 @@ func TestGenerationOnOneDiskIsNotClaimed(t *testing.T) {
 	w.expectRecovery()
 }
 
+// The mirror executes a claim from before a power cut only after the next cold start has read its record.
+func TestDelayedClaimOfGenerationOnOneDiskHaltsNothing(t *testing.T) {
+	w, a, _, c := startSchedule(t, 3)
+	var executeDelayedClaim func()
+	w.mirror = &mirror{interceptClaim: func(execute func()) { executeDelayedClaim = execute }}
+	w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	w.restartAllHosts()
+	w.expect(w.runUntil(time.Minute, func() bool { return executeDelayedClaim != nil }), "a claim")
+	a.restoreDisk(vfs.NewCrashableMem())
+	w.restartAllHosts()
+	w.network.intercept = nil
+	w.mirror.interceptClaim = func(execute func()) {
+		executeDelayedClaim()
+		execute()
+	}
+	w.expectRecovery()
+}
+
+// A copy of the disks may hold the interrupted generation too, so no other node may sign with it.
+func TestTakeoverOfInterruptedColdStartSignsWithNewGeneration(t *testing.T) {
+	w, _, _, _ := startSchedule(t, 3)
+	w.mirror = &mirror{}
+	w.restartAllHosts()
+	w.expect(w.runUntil(time.Minute, func() bool { return w.mirror.Generation.Number == 1 }), "a claim")
+	w.hosts[0].resolveName(w.getLockRecord().Epoch.Owner).crash()
+	w.expectReceipts(1)
+	w.expect(w.getLockRecord().Head.Generation.Number == 2, "generation 2 in the lock")
+}
+
 func TestRepeatedlyInterruptedColdStarts(t *testing.T) {
 	runSeeds(t, *operationSeedCount/2, func(seed uint64) *world {
 		size := 3 + 2*int(seed%2)
@@ -44,6 +73,7 @@ func TestRepeatedlyInterruptedColdStarts(t *testing.T) {
 		w.mirror = &mirror{}
 		w.createShard()
 		w.expectReceipts(2)
+		w.delayClaims(drawElement(w, []time.Duration{time.Millisecond, 4 * time.Second}))
 		o := &operator{world: w}
 		for range 2 + w.random.IntN(3) {
 			o.takeBackup()
@@ -51,7 +81,7 @@ func TestRepeatedlyInterruptedColdStarts(t *testing.T) {
 			w.restartAllHosts()
 			readCount := w.mirror.readCount
 			w.runUntil(time.Minute, func() bool { return w.mirror.readCount > readCount })
-			w.runEvents(w.random.IntN(5 * size))
+			w.runEvents(w.random.IntN(20 * size))
 		}
 		restored := drawElement(w, o.backups)
 		for _, index := range w.random.Perm(size)[:size/2] {

@@ -19,6 +19,13 @@ type mirror struct {
 	machine.MirrorEvidence
 	isDown    bool
 	readCount int
+	// interceptClaim, if not nil, decides when the mirror executes a claim.
+	interceptClaim func(execute func())
+}
+
+// delayClaims makes the mirror execute each claim after a random delay of up to limit.
+func (w *world) delayClaims(limit time.Duration) {
+	w.mirror.interceptClaim = func(execute func()) { w.schedule(w.drawDuration(limit), execute) }
 }
 
 func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback func(machine.Evidence, error)) {
@@ -36,21 +43,29 @@ func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback fu
 	})
 }
 
-// ClaimGeneration takes effect also if the process ends meanwhile.
-func (p *process) ClaimGeneration(_ ct.ShardName, generation protocol.Generation, _ time.Duration, callback func(error)) {
-	var err error
-	p.world.schedule(time.Millisecond, func() {
-		switch m := p.world.mirror; {
-		case m == nil:
-		case m.isDown:
-			err = errMirrorDown
-		default:
-			if err = generation.CheckSucceeds(m.Generation, m.Signed.Timestamp); err == nil {
-				m.Generation = generation
-			}
-		}
-	})
-	p.After(2*time.Millisecond, func() { callback(err) })
+// ClaimGeneration takes effect also after its timeout, or if the process ends meanwhile.
+func (p *process) ClaimGeneration(_ ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error)) {
+	m, finish := p.world.mirror, withTimeout(p, timeout, func(_ struct{}, err error) { callback(err) })
+	execute := func() {
+		err := m.claimGeneration(generation)
+		p.world.schedule(time.Millisecond, func() { finish(struct{}{}, err) })
+	}
+	if m.interceptClaim != nil {
+		m.interceptClaim(execute)
+	} else {
+		p.world.schedule(time.Millisecond, execute)
+	}
+}
+
+func (m *mirror) claimGeneration(generation protocol.Generation) error {
+	if m.isDown {
+		return errMirrorDown
+	}
+	err := generation.CheckSucceeds(m.Generation, m.Signed.Timestamp)
+	if err == nil {
+		m.Generation = generation
+	}
+	return err
 }
 
 func (w *world) restartAllHosts() {

@@ -294,6 +294,9 @@ func runOperationSeed(seed uint64) *world {
 	} else {
 		w.expectReceipts(2)
 	}
+	if w.mirror != nil {
+		w.delayClaims(drawElement(w, []time.Duration{time.Millisecond, 4 * time.Second}))
+	}
 	w.network.faultRate = drawElement(w, []float64{0, 0, 0.005, 0.03})
 	w.drawSyncDelays()
 	// Every seed replaces write sets and restores disks often. It also enables a few other kinds.

@@ -77,7 +77,7 @@ func (t *term) cutBatch() {
 		Lifecycle:     t.lifecycle,
 		Settings:      t.head.Settings,
 
-		Generation:         cmp.Or(t.claim.proposed, t.head.Generation),
+		Generation:         cmp.Or(t.claim.current, t.head.Generation),
 		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 		EmptyMembers:       t.listEmptyMembers(),

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -73,33 +72,27 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if err != nil && (!errors.Is(err, ErrPartialEvidence) || !isEvidenceRecent(evidence.Head, adopted.TreeHead)) {
 		return fmt.Errorf("waiting for a witness to answer: %w", err)
 	}
-	if mirror := evidence.Mirror; mirror != nil {
-		t.claim.proposed = protocol.Generation{Number: mirror.Generation.Number + 1, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
-		return t.prepareClaim(*mirror, reports, adopted)
+	if evidence.Mirror == nil {
+		return nil
 	}
-	return nil
+	return t.proposeGeneration(*evidence.Mirror, adopted)
 }
 
-// prepareClaim completes what must precede the claim of t.claim.proposed.
-func (t *term) prepareClaim(mirror MirrorEvidence, reports protocol.Reports, adopted protocol.Head) error {
+// proposeGeneration sets t.claim.
+func (t *term) proposeGeneration(mirror MirrorEvidence, adopted protocol.Head) error {
 	// These disks are from an outage of the mirror. If they are a copy, the original
 	// must get the time to update the mirror, which then refuses the claim.
 	if mirror.Signed.Timestamp != 0 && adopted.Timestamp.Time().Sub(mirror.Signed.Timestamp.Time()) > maxContactInterval {
-		if t.waitUntil(maxContactInterval, func() bool { return false }); t.err != nil {
-			return t.err
-		}
+		t.waitUntil(maxContactInterval, func() bool { return false })
 	}
-	// A generation that only a minority holds could be lost after its claim, so it is replaced instead.
-	holdsGeneration := func(member topology.NodeName) bool { return reports.Get(member).Head.Generation == adopted.Generation }
-	if adopted.Generation.Number <= mirror.Generation.Number || !adopted.Membership.HasMajority(holdsGeneration) {
-		return nil
+	number := max(mirror.Generation.Number, adopted.Generation.Number) + 1
+	t.claim.proposed = protocol.Generation{Number: number, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
+	t.claim.current = t.claim.proposed
+	if adopted.Generation.Number > mirror.Generation.Number {
+		// An earlier cold start was interrupted. Its claim may still arrive, so it is completed first.
+		t.claim.current = adopted.Generation
 	}
-	// An earlier cold start was interrupted, and its claim may still arrive.
-	t.claim.proposed.Number = adopted.Generation.Number + 1
-	_, err := awaitResult(t, func(callback func(struct{}, error)) {
-		t.requestGeneration(adopted.Generation, func(err error) { callback(struct{}{}, err) })
-	})
-	return err
+	return t.err
 }
 
 func (e Evidence) checkCoveredBy(head protocol.Head) error {
@@ -134,41 +127,42 @@ func (t *term) fetchEvidence() (Evidence, error) {
 	return awaitResult(t, func(callback func(Evidence, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
 }
 
-// generationClaim is a term's progress in claiming its generation from the mirror.
+// generationClaim is a term's progress in claiming generations from the mirror. It is zero if the term needs none.
 type generationClaim struct {
-	// proposed is zero unless the term is a cold start.
-	proposed             protocol.Generation
+	// current is the generation of new heads: an interrupted one until its claim succeeds, and then proposed.
+	current, proposed    protocol.Generation
 	isPending, isGranted bool
 }
 
-// claimGeneration reports whether a durable head of generation may be committed, and
-// otherwise starts the claim. The lock holds only granted generations, so only a cold
-// start, or the takeover that completes one, waits for the mirror.
+// claimGeneration reports whether a durable head of generation may be committed, and otherwise
+// starts its claim. An interrupted generation is never committed, because a copy of the cluster may hold it too.
 func (t *term) claimGeneration(generation protocol.Generation) bool {
-	if generation == t.record.Head.Generation || t.claim.isGranted {
+	claim := &t.claim
+	if claim.proposed == (protocol.Generation{}) {
 		return true
 	}
-	if !t.claim.isPending {
-		t.claim.isPending = true
-		t.requestGeneration(generation, func(err error) {
-			if t.claim.isGranted = err == nil; err != nil {
-				t.fail(err)
-			}
-			t.shard.advance()
-		})
+	if generation == claim.current && !claim.isGranted && !claim.isPending {
+		claim.isPending = true
+		t.env.ClaimGeneration(t.signer.Name, generation, callTimeout, t.finishClaim)
 	}
-	return false
+	return generation == claim.proposed && claim.isGranted
 }
 
-func (t *term) requestGeneration(generation protocol.Generation, callback func(error)) {
-	t.env.ClaimGeneration(t.signer.Name, generation, callTimeout, func(err error) {
-		if errors.As(err, new(*protocol.SupersededError)) {
-			err = fmt.Errorf("%w: %w", ErrHalted, err)
-		} else if err != nil {
-			err = fmt.Errorf("waiting for the mirror to grant generation %v: %w", generation, err)
-		}
-		callback(err)
-	})
+func (t *term) finishClaim(err error) {
+	claim := &t.claim
+	switch claim.isPending = false; {
+	case t.err != nil:
+	case errors.As(err, new(*protocol.SupersededError)):
+		t.fail(fmt.Errorf("%w: %w", ErrHalted, err))
+	case err != nil:
+		t.fail(fmt.Errorf("waiting for the mirror to grant generation %v: %w", claim.current, err))
+	case claim.current == claim.proposed:
+		claim.isGranted = true
+	default:
+		claim.current = claim.proposed
+		t.cutBatch()
+	}
+	t.shard.advance()
 }
 
 // Halt ends the shard's signing permanently: on this node at once, and on all others as

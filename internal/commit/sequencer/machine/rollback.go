@@ -36,11 +36,17 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 		}
 		return newRollbackError(reports, adopted, evidence)
 	}
-	if adopted.Membership.HasMajority(reports.IsTrusted) {
-		return nil
+	if !adopted.Membership.HasMajority(reports.IsTrusted) {
+		return t.checkColdStart(reports, adopted, isNew)
 	}
+	if adopted.Generation != t.record.Head.Generation {
+		return t.checkOutsideEvidence(reports, adopted) // This takeover completes a cold start.
+	}
+	return nil // The lock holds only granted generations, so an ordinary failover does not wait for the mirror.
+}
 
-	// No running majority remembers the log, so the disks are all there is.
+// checkColdStart applies when no running majority remembers the log, so that the disks are the only source.
+func (t *term) checkColdStart(reports protocol.Reports, adopted protocol.Head, isNew bool) error {
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
 		wasEmptied := !report.Head.Exists() && !slices.Contains(adopted.EmptyMembers, member)
