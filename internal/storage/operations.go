@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -98,7 +99,7 @@ func (s *Store) DeleteNodeRecords(ctx context.Context, name topology.NodeName) e
 // IsDurable reports whether f+1 hosts confirm a cataloged copy of a segment with
 // the given root. It lets an interrupted import skip what it has stored.
 func (s *Store) IsDurable(ctx context.Context, id segment.ID, root ct.Hash) bool {
-	return s.client.CountDurableHosts(s.client.FindCopies(ctx, id), root) >= s.GetRequiredCopies()
+	return s.client.CountDurableHosts(s.client.FindCopies(ctx, id, remote.StatTimeout), root) >= s.GetRequiredCopies()
 }
 
 // StoreSegment stores file, a result of segment.Build, on the nodes that
@@ -132,6 +133,9 @@ func (s *Store) StoreSegment(ctx context.Context, id segment.ID, file io.ReaderA
 	return errors.Join(fmt.Errorf("fewer than %d hosts confirm a cataloged copy of %s", s.GetRequiredCopies(), id), errors.Join(errs...))
 }
 
+// finalStatTimeout is how long a node may take to answer before VerifyCopies reports it.
+const finalStatTimeout = 10 * time.Second
+
 // CopyReport is the result of verifying one node's copy of a segment.
 type CopyReport struct {
 	Node topology.NodeName
@@ -147,28 +151,29 @@ type CopyReport struct {
 // that it finds damaged. The caller compares the number of reports with the number
 // of copies that it expects. It needs an operator's or a storage node's certificate.
 func (s *Store) VerifyCopies(ctx context.Context, id segment.ID, root ct.Hash) []CopyReport {
-	reports := s.verifyCopiesOn(ctx, id, root, nil)
+	reports := s.verifyFoundCopies(ctx, id, root, s.client.FindCopies(ctx, id, remote.StatTimeout))
 	table := s.client.GetTable()
 	isIncomplete := len(reports) < table.CountHosts() || slices.ContainsFunc(reports, func(report CopyReport) bool { return report.Err != nil })
 	// A holder sets a damaged copy aside, so a second pass would not report it.
 	if !isIncomplete || slices.ContainsFunc(reports, func(report CopyReport) bool { return errors.Is(report.Err, segment.ErrCorrupt) }) {
 		return reports
 	}
-	// The catalog may be unreachable or out of date, or a copy may have just moved.
-	return s.verifyCopiesOn(ctx, id, root, table.Names())
+	// The catalog may be unreachable or out of date, a copy may have just moved, or a node may be slow.
+	return s.verifyFoundCopies(ctx, id, root, s.client.FindCopies(ctx, id, finalStatTimeout, table.Names()...))
 }
 
-// verifyCopiesOn asks the likely holders and extraNodes.
-func (s *Store) verifyCopiesOn(ctx context.Context, id segment.ID, root ct.Hash, extraNodes []topology.NodeName) []CopyReport {
-	found := s.client.FindCopies(ctx, id, extraNodes...)
+func (s *Store) verifyFoundCopies(ctx context.Context, id segment.ID, root ct.Hash, found []remote.Copy) []CopyReport {
 	verified := s.client.VerifyCopies(ctx, id, remote.ListHolders(found), true)
 	failed := slices.DeleteFunc(found, func(reply remote.Copy) bool { return reply.Err == nil })
 	var reports []CopyReport
 	for _, reply := range append(verified, failed...) {
 		report := CopyReport{Node: reply.Node, Size: reply.Value.GetSize(), Err: reply.Err}
-		if status.Code(reply.Err) == codes.DataLoss {
+		switch code := status.Code(reply.Err); {
+		case code == codes.Aborted, code == codes.NotFound:
+			continue // The copy is being removed, or has been since it was found.
+		case code == codes.DataLoss:
 			report.Err = fmt.Errorf("%w: %w", segment.ErrCorrupt, reply.Err)
-		} else if reply.Err == nil && !remote.HasRoot(reply, root) {
+		case reply.Err == nil && !remote.HasRoot(reply, root):
 			report.Err = fmt.Errorf("%w: %s has %x, expected %x", segment.ErrWrongRoot, id, reply.Value.GetRoot(), root[:])
 		}
 		reports = append(reports, report)

@@ -7,11 +7,15 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -19,7 +23,9 @@ import (
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -131,10 +137,68 @@ func TestVerifyCopiesFindsUncatalogedCopiesOnAnyNode(t *testing.T) {
 		}
 		node.start()
 	}
-	var holders []topology.NodeName
-	for _, report := range cluster.openClient(pki.RoleOperator).VerifyCopies(t.Context(), getID(0), getRoot(t, 0)) {
-		require.NoError(t, report.Err)
+	require.ElementsMatch(t, lastRanked, cluster.listVerifiedHolders(cluster.openClient(pki.RoleOperator)))
+}
+
+// A node that returns after a partition has surplus copies, whose removal coincides with a check.
+func TestVerifyCopiesIgnoresSurplusCopyDuringItsRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	surplus := cluster.nodes[3]
+	cluster.configure = func(options *storage.Options) {
+		if disableRepair(options); options.Name == surplus.Name {
+			options.Pool = &stallingPool{Pool: surplus.Pool, stalledNode: "n1"} // The removal waits for n1's verification.
+		}
+	}
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	holder := storagepb.NewSegmentsClient(cluster.nodes[1].Pool.Conn(surplus.Name, peer.Repair))
+	go func() {
+		request := &storagepb.RemoveRequest{Segment: storagepb.EncodeID(getID(0)), RetainedHolders: []string{"n1", "n2", "n3"}}
+		_, _ = holder.Remove(t.Context(), request) // It ends with the test.
+	}()
+	testutil.WaitUntil(t, waitTimeout, "the removal has begun", func() bool {
+		_, err := holder.Stat(t.Context(), storagepb.EncodeID(getID(0)))
+		return status.Code(err) == codes.Aborted
+	})
+	require.ElementsMatch(t, []topology.NodeName{"n1", "n2", "n3"}, cluster.listVerifiedHolders(cluster.openClient(pki.RoleOperator)))
+}
+
+// delayingPool delays each unary call, as the first handshake with a busy node does.
+type delayingPool struct {
+	remote.Pool
+	delay time.Duration
+}
+
+type delayingConn struct {
+	grpc.ClientConnInterface
+	delay time.Duration
+}
+
+func (p delayingPool) Conn(name topology.NodeName, class peer.Class) grpc.ClientConnInterface {
+	return delayingConn{p.Pool.Conn(name, class), p.delay}
+}
+
+func (c delayingConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	wait.Sleep(ctx, c.delay)
+	return c.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func TestVerifyCopiesWaitsForSlowNodesBeforeReportingThem(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	options := cluster.getClientOptions(cluster.nodes[0].Pool)
+	options.Pool = delayingPool{options.Pool, 1500 * time.Millisecond}
+	require.Len(t, cluster.listVerifiedHolders(testutil.Must(storage.Open(options))), 3)
+}
+
+// listVerifiedHolders requires that no report on segment 0 has an error.
+func (c *testCluster) listVerifiedHolders(store *storage.Store) (holders []topology.NodeName) {
+	for _, report := range store.VerifyCopies(c.t.Context(), getID(0), getRoot(c.t, 0)) {
+		require.NoError(c.t, report.Err)
 		holders = append(holders, report.Node)
 	}
-	require.ElementsMatch(t, lastRanked, holders)
+	return holders
 }

@@ -23,6 +23,12 @@ import (
 // poll, which then never comes.
 func disableRepair(options *storage.Options) { options.RepairDelay = 24 * time.Hour }
 
+// waitForSilentPeers is disableRepair for a test whose late peer must start before the timeout.
+func waitForSilentPeers(options *storage.Options) {
+	disableRepair(options)
+	options.SilentPeerTimeout = 24 * time.Hour
+}
+
 // Snapshot all nodes, seal a segment and trim the WAL. Restore the nodes in
 // turn, each as soon as the previous one is ready.
 func TestSchedule07RestoringNodesInTurnKeepsSealedSegment(t *testing.T) {
@@ -84,7 +90,7 @@ func TestLossSurvivesRestartsUntilEnoughCopiesAreVerified(t *testing.T) {
 func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 4)
-	cluster.configure = disableRepair
+	cluster.configure = waitForSilentPeers
 	writeCopies(1, cluster.nodes[1:]...)
 	first := cluster.nodes[0]
 	cluster.nodes[1].start()
@@ -128,7 +134,7 @@ func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
 func TestSealedSegmentThatNoNodeReportsIsPresumedLost(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3)
-	cluster.configure = disableRepair
+	cluster.configure = waitForSilentPeers
 	cluster.sealedSize.Store(ct.SegmentSize)
 	cluster.isWriteSetDown.Store(true)
 	stale, holder := cluster.nodes[0], cluster.nodes[2]

@@ -44,6 +44,7 @@ import (
 const (
 	defaultRepairBytesPerSecond = 64 << 20
 	defaultRepairDelay          = 10 * time.Second
+	defaultSilentPeerTimeout    = 10 * time.Second
 )
 
 // ErrUnavailable reports that no intact copy of a segment could be reached. It
@@ -100,6 +101,8 @@ type Options struct {
 	Congestion *admission.Congestion
 	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
 	RepairDelay time.Duration
+	// SilentPeerTimeout is that of recovery.Options; default 10 s.
+	SilentPeerTimeout time.Duration
 	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
 	ReserveBytes uint64
 }
@@ -152,6 +155,7 @@ func Open(options Options) (*Store, error) {
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
 		ReadRoot: s.readRoot, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
+		SilentPeerTimeout: cmp.Or(options.SilentPeerTimeout, defaultSilentPeerTimeout),
 	})
 	s.repair = repair.NewService(repair.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,

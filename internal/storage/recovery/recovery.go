@@ -35,9 +35,6 @@ const (
 	// sends the lock fewer than 50 reads a second.
 	minPublishInterval     = 2 * time.Second
 	publishIntervalPerNode = 20 * time.Millisecond
-	// silentPeerTimeout is how long a starting node waits for a peer without a
-	// catalog record before it presumes that the peer holds nothing.
-	silentPeerTimeout = 10 * time.Second
 )
 
 // Options configures a Recovery.
@@ -48,6 +45,9 @@ type Options struct {
 	IsRegistered func() bool
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
+	// SilentPeerTimeout is how long a starting node waits for a peer without a
+	// catalog record before it presumes that the peer holds nothing.
+	SilentPeerTimeout time.Duration
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
 	Disk      *disk.Disk
@@ -165,7 +165,7 @@ func (r *Recovery) retryUntilSuccess(ctx context.Context, failure *lastFailure, 
 }
 
 func (s *shard) runAssessment(ctx context.Context) {
-	silentPeerDeadline := time.Now().Add(silentPeerTimeout)
+	silentPeerDeadline := time.Now().Add(s.options.SilentPeerTimeout)
 	s.isAssessed.Store(s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error { return s.markUnrecordedLosses(ctx, silentPeerDeadline) }))
 }
 

@@ -57,7 +57,7 @@ func (s *shard) runRestorer(ctx context.Context) {
 // missing copies, and clears the loss record if at least f+1 hosts then have one.
 func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 	client := s.options.Client
-	holders := remote.ListHolders(client.FindCopies(ctx, id, s.options.Name))
+	holders := remote.ListHolders(client.FindCopies(ctx, id, remote.StatTimeout, s.options.Name))
 	if s.presumedLost.Load().Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
 		return s.options.Disk.ClearLoss(id) // Its holders were only late to start.
 	}

@@ -13,7 +13,8 @@ import (
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
-const statTimeout = time.Second
+// StatTimeout is the timeout of FindCopies for callers that retry.
+const StatTimeout = time.Second
 
 // Copy is one node's report on its copy of a segment.
 type Copy = Reply[*storagepb.CopyStatus]
@@ -49,13 +50,13 @@ func HasRoot(reply Copy, root ct.Hash) bool {
 
 // FindCopies asks the live nodes that are likely to hold segment id, and
 // extraNodes, about their copies.
-func (c *Client) FindCopies(ctx context.Context, id segment.ID, extraNodes ...topology.NodeName) []Copy {
+func (c *Client) FindCopies(ctx context.Context, id segment.ID, timeout time.Duration, extraNodes ...topology.NodeName) []Copy {
 	c.invalidateLocation(id)
 	cataloged, _ := c.locateHolders(ctx, id)
 	live := c.GetTable().Filter(placement.IsLive)
 	ranked := live.Rank(id)
 	names := slices.Concat(extraNodes, cataloged, ranked[:min(len(ranked), searchWidth)], live.Choose(id, nil))
-	return callAll(ctx, c, live.Select(names).Names(), statTimeout,
+	return callAll(ctx, c, live.Select(names).Names(), timeout,
 		func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
 			return node.Stat(ctx, storagepb.EncodeID(id))
 		})

@@ -162,7 +162,7 @@ func (j *job) advance(ctx context.Context) error {
 		return err
 	}
 	members := j.rankMembers(ctx)
-	copies := j.options.Client.FindCopies(ctx, j.id, members...)
+	copies := j.options.Client.FindCopies(ctx, j.id, remote.StatTimeout, members...)
 	var holders []topology.NodeName
 	isSealedElsewhere := false
 	for _, reply := range copies {
