@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -18,7 +19,9 @@ const (
 	queryTimeout = time.Second
 	// The interval between a node's queries bounds the load that all nodes put on the write set.
 	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
-	// searchWidth storage nodes are asked for the write set when it is unknown, or has no majority.
+	// queryHedgeDelay is how long a query waits for the majority that answered the previous one, before it asks all members.
+	queryHedgeDelay = 10 * time.Millisecond
+	// searchWidth storage nodes are asked for a write set that is out of sight.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
 	// cluster opens searchWidth connections per shard only when the lock does not help.
@@ -35,6 +38,8 @@ type queryResult struct {
 	// reports are in order of arrival.
 	reports protocol.Reports
 	err     error
+	// duration excludes any hedge delay.
+	duration time.Duration
 }
 
 type query struct {
@@ -88,14 +93,32 @@ func (s *shard) runQueries(ctx context.Context) {
 	}
 }
 
-// queryMembers drives one protocol.CheckpointRead. Unless the previous one found
-// a majority, it also asks the lock and some storage nodes for the write set.
+// queryMembers first asks only the members that completed the previous query, if they did so within queryHedgeDelay.
 func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryResult {
+	if previous.err != nil || !previous.head.Exists() || previous.duration > queryHedgeDelay {
+		return s.runRead(ctx, previous, nil)
+	}
+	slowest := slices.DeleteFunc(previous.head.Membership.Members(), func(member topology.NodeName) bool { return previous.reports.Get(member).Readable })
+	// The read that omits no member returns its error in the result.
+	result, _ := hedge.Read(ctx, []protocol.WriteSet{slowest, nil}, queryHedgeDelay, func(ctx context.Context, omitted protocol.WriteSet) (queryResult, error) {
+		result := s.runRead(ctx, previous, omitted)
+		if len(omitted) == 0 {
+			return result, nil
+		}
+		return result, result.err
+	})
+	return result
+}
+
+// runRead drives one protocol.CheckpointRead without the omitted members. Unless the previous one found
+// a majority, it also asks the lock and some storage nodes for the write set.
+func (s *shard) runRead(ctx context.Context, previous queryResult, omitted protocol.WriteSet) queryResult {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
+	startTime := time.Now()
 	read := &runningRead{
 		CheckpointRead: protocol.CheckpointRead{Log: s.log, Head: previous.head, Verified: previous.checkpoint},
-		shard:          s, continuations: make(chan continuation),
+		shard:          s, omitted: omitted, continuations: make(chan continuation),
 	}
 	if previous.err != nil || !previous.head.Exists() {
 		read.startWriteSetSearch(ctx)
@@ -103,7 +126,7 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 	read.startCalls(ctx, read.Start())
 	read.runContinuations(ctx)
 
-	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports}
+	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports, duration: time.Since(startTime)}
 	switch {
 	case read.IsComplete():
 	case read.isAbsentFromLock && !read.Head.Exists():
@@ -119,6 +142,7 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 type runningRead struct {
 	protocol.CheckpointRead
 	shard            *shard
+	omitted          protocol.WriteSet
 	continuations    chan continuation
 	pendingCount     int
 	isAbsentFromLock bool
@@ -149,6 +173,9 @@ func (r *runningRead) runContinuations(ctx context.Context) {
 
 func (r *runningRead) startCalls(ctx context.Context, calls []protocol.Call) {
 	for _, call := range calls {
+		if slices.Contains(r.omitted, call.Member) {
+			continue
+		}
 		r.startOperation(ctx, func() continuation {
 			response, err := r.shard.Transport.Call(ctx, call.Member, call.Request)
 			return func() {
