@@ -33,7 +33,11 @@ func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.Txn
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(min(stallTimeout, probeTimeout-current.raftNode.getLeaderSilence()), func() { m.watchLeader(ctx, current) }).Stop()
+	probeDelay := stallTimeout
+	if !current.isLeader() {
+		probeDelay = min(probeDelay, probeTimeout-current.raftNode.getLeaderSilence())
+	}
+	defer time.AfterFunc(probeDelay, func() { m.watchLeader(ctx, current) }).Stop()
 	return current.runTransaction(ctx, request)
 }
 
