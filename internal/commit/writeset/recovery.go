@@ -84,7 +84,7 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 			}
 		}
 		w.lastCheck.Store(check)
-		if !wait.Sleep(ctx, interval) {
+		if !wait.SleepUntilTick(ctx, interval) {
 			return nil
 		}
 	}

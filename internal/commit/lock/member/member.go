@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -108,7 +109,7 @@ func (m *Member) Run(ctx context.Context) error {
 		problem := m.runStep(ctx)
 		m.problem.Store(&problem)
 		if problem == nil {
-			time.Sleep(servingStepInterval)
+			wait.SleepUntilTick(ctx, servingStepInterval)
 		} else {
 			time.Sleep(stepInterval)
 		}
