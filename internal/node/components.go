@@ -95,7 +95,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	c := &components{
 		pool:       peer.NewPool(n.credentials),
 		peerServer: peer.NewServer(n.credentials, operatorserver.NewAuditOptions(slog.Default())...),
-		tasks:      map[string]func(context.Context) error{},
+		tasks:      map[string]func(context.Context) error{"processor count": adaptProcessorCount},
 	}
 	if !n.makesCommitCalls() {
 		c.pool.RedialInterval = peer.SlowRedialInterval
