@@ -47,7 +47,6 @@ func Serve(ctx context.Context, options Options) error {
 		options.FS = vfs.Default
 	}
 	options.FS = descriptors.WaitingFS{FS: options.FS}
-	go manageHeap(ctx)
 	go limitMemory(ctx)
 	earliestRestart := time.After(minRestartInterval)
 
