@@ -16,7 +16,7 @@ const (
 	loadSampleInterval = 100 * time.Millisecond
 	// A sample is busy if the process has used over maxQuietCPUTime, or has over maxQuietRunnableCount runnable
 	// goroutines. The latter shows a backlog even while other programs take the CPU.
-	maxQuietCPUTime       = loadSampleInterval / 2
+	maxQuietCPUTime       = loadSampleInterval / 3
 	maxQuietRunnableCount = 32
 	// minQuietSampleCount consecutive quiet samples select one processor.
 	minQuietSampleCount = 20
@@ -43,7 +43,7 @@ func adaptProcessorCount(ctx context.Context) error {
 	defer runtime.SetDefaultGOMAXPROCS()
 	var history loadHistory
 	var previous, current unix.Timespec
-	for runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}; wait.SleepUntilTick(ctx, loadSampleInterval); previous = current {
+	for runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}; wait.Sleep(ctx, loadSampleInterval); previous = current {
 		if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &current); err != nil {
 			return err
 		}

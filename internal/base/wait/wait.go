@@ -9,15 +9,6 @@ import (
 // Sleep waits for duration or until ctx ends, and reports whether ctx is still live.
 func Sleep(ctx context.Context, duration time.Duration) bool { return SleepOrWake(ctx, duration, nil) }
 
-// tickOrigin is on the monotonic clock.
-var tickOrigin = time.Now()
-
-// SleepUntilTick is like Sleep, but ends at the next multiple of interval since the process started.
-// Periodic tasks whose intervals have common multiples then share one wakeup of the process.
-func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
-	return Sleep(ctx, interval-time.Since(tickOrigin)%interval)
-}
-
 // SleepOrWake is like Sleep, but also returns once wake is closed or delivers a value.
 func SleepOrWake(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
 	if duration > 0 {

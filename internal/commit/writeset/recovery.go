@@ -84,7 +84,7 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 			}
 		}
 		w.lastCheck.Store(check)
-		if !wait.SleepUntilTick(ctx, interval) {
+		if !wait.Sleep(ctx, interval) {
 			return nil
 		}
 	}

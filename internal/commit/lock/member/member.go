@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -109,7 +108,7 @@ func (m *Member) Run(ctx context.Context) error {
 		problem := m.runStep(ctx)
 		m.problem.Store(&problem)
 		if problem == nil {
-			wait.SleepUntilTick(ctx, servingStepInterval)
+			time.Sleep(servingStepInterval)
 		} else {
 			time.Sleep(stepInterval)
 		}
