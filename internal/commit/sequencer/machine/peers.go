@@ -14,7 +14,7 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	pollTimeout  = time.Second
-	// steadyPollInterval applies between a standby and the members other than the sequencer, while isSteady.
+	// steadyPollInterval applies between a standby and the members on nodes other than its own and the sequencer's, while isSteady.
 	steadyPollInterval = 700 * time.Millisecond
 )
 
@@ -98,7 +98,7 @@ func (m *Machine) pollPeers() {
 	isSteady := !slices.ContainsFunc(m.shards, func(s *shard) bool { return !s.isSteady() })
 	for _, member := range slices.Sorted(maps.Keys(shardsByMember)) {
 		isSequencer := slices.ContainsFunc(m.shards, func(s *shard) bool { return s.latestEpoch.Owner == member })
-		if !isSteady || isSequencer || m.Environment.Now().Sub(m.peers[member].answerTime) >= steadyPollInterval {
+		if !isSteady || isSequencer || member == m.Name || m.Environment.Now().Sub(m.peers[member].answerTime) >= steadyPollInterval {
 			m.pollPeer(member, shardsByMember[member])
 		}
 	}
