@@ -110,7 +110,7 @@ func (s *shard) isSteady() bool {
 	members := s.listPolledMembers()
 	return s.term == nil && slices.Contains(members, s.latestEpoch.Owner) && members.Count(func(member topology.NodeName) bool {
 		report, _ := s.getReport(member)
-		return s.isFollowingSequencer(member) && report.Promised == s.latestEpoch && report.ComplaintCount == 0 && !s.machine.peers[member].isPolling
+		return s.isFollowingSequencer(member) && report.Promised == s.latestEpoch && report.SuspicionCount == 0 && !s.machine.peers[member].isPolling
 	}) == len(members)
 }
 
