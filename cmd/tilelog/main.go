@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"navarretrust.example/tilelog/internal/node"
 )
 
 func newRootCommand() *cobra.Command {
@@ -43,6 +45,9 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		node.RaiseTimerSlack()
+	}
 	// The first signal cancels the command's context. A second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)

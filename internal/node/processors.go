@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,26 +16,35 @@ import (
 
 const (
 	loadSampleInterval = 100 * time.Millisecond
-	// A sample is busy if the process has used over maxQuietCPUTime, or has over maxQuietRunnableCount runnable
-	// goroutines. The latter shows a backlog even while other programs take the CPU.
-	maxQuietCPUTime       = loadSampleInterval / 3
-	maxQuietRunnableCount = 32
-	// minQuietSampleCount consecutive quiet samples select one processor.
-	minQuietSampleCount = 20
+	// loadSampleCount is the length of the history. The processor count rises with one sample, and falls after that many.
+	loadSampleCount = 20
+	// maxCPUTimePerProcessor is a processor's share of the CPU time in the history's busiest sample.
+	maxCPUTimePerProcessor = loadSampleInterval / 3
+	// More than maxRunnableCount runnable goroutines are a backlog, which shows even while other programs take the CPU.
+	maxRunnableCount = 32
+	// unlimitedProcessorCount stands for the runtime's default.
+	unlimitedProcessorCount = math.MaxInt
 )
 
-// loadHistory counts the consecutive quiet samples.
-type loadHistory struct{ quietSampleCount int }
+// loadHistory holds the processor count that each recent sample needed, oldest first.
+type loadHistory []int
 
-func (h *loadHistory) recordSample(cpuTime time.Duration, runnableCount uint64) {
-	if h.quietSampleCount++; cpuTime > maxQuietCPUTime || runnableCount > maxQuietRunnableCount {
-		h.quietSampleCount = 0
-	}
+// newLoadHistory leaves a starting node all processors.
+func newLoadHistory() loadHistory {
+	return slices.Repeat(loadHistory{unlimitedProcessorCount}, loadSampleCount)
 }
 
-func (h *loadHistory) isQuiet() bool { return h.quietSampleCount >= minQuietSampleCount }
+// recordSample returns the processor count for the next interval.
+func (h loadHistory) recordSample(cpuTime time.Duration, runnableCount uint64) int {
+	neededCount := 1 + int(cpuTime/maxCPUTimePerProcessor)
+	if runnableCount > maxRunnableCount {
+		neededCount = unlimitedProcessorCount
+	}
+	h[copy(h, h[1:])] = neededCount
+	return slices.Max(h)
+}
 
-// adaptProcessorCount runs a lightly loaded node on one processor, unless GOMAXPROCS is set. With an idle
+// adaptProcessorCount makes runtime.GOMAXPROCS follow the load, unless the environment sets it. With an idle
 // processor, the runtime wakes a thread for each goroutine that becomes runnable. See journal/idle-cost.md.
 // It must start after the components have derived their limits from runtime.GOMAXPROCS.
 func adaptProcessorCount(ctx context.Context) error {
@@ -41,19 +52,18 @@ func adaptProcessorCount(ctx context.Context) error {
 		return nil
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
-	var history loadHistory
+	history, defaultCount := newLoadHistory(), runtime.GOMAXPROCS(0)
 	var previous, current unix.Timespec
 	for runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}; wait.Sleep(ctx, loadSampleInterval); previous = current {
 		if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &current); err != nil {
 			return err
 		}
 		metrics.Read(runnable)
-		wasQuiet := history.isQuiet()
-		history.recordSample(time.Duration(current.Nano()-previous.Nano()), runnable[0].Value.Uint64())
-		if history.isQuiet() {
-			runtime.GOMAXPROCS(1)
-		} else if wasQuiet {
-			runtime.SetDefaultGOMAXPROCS()
+		if count := history.recordSample(time.Duration(current.Nano()-previous.Nano()), runnable[0].Value.Uint64()); count < defaultCount {
+			runtime.GOMAXPROCS(count)
+		} else if runtime.GOMAXPROCS(0) < defaultCount {
+			runtime.SetDefaultGOMAXPROCS() // The default follows changes of the CPU affinity and the cgroup's limit.
+			defaultCount = runtime.GOMAXPROCS(0)
 		}
 	}
 	return nil

@@ -34,12 +34,9 @@ type Options struct {
 }
 
 // Serve runs a node until ctx ends, and then hands over its work. It owns the
-// process: the caller must exit when it returns. At its start and after a disk fault, it
+// process: the caller must exit when it returns, and after a disk fault it
 // re-executes the program with the same arguments.
 func Serve(ctx context.Context, options Options) error {
-	if err := raiseTimerSlack(); err != nil {
-		slog.Warn("cannot raise the timer slack; the node will use more CPU at low load", "error", err)
-	}
 	if options.Now == nil {
 		options.Now = time.Now
 	}

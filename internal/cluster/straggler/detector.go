@@ -5,7 +5,6 @@ package straggler
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -27,8 +26,6 @@ const (
 	minLatency     = 8 * time.Millisecond
 	minRatio       = 4
 	requiredRounds = 6
-	// probeHedgeDelay is how long a round trip waits for the nearest peer before it asks all.
-	probeHedgeDelay = minLatency / 4
 	// Each round after the first takes a sample every sampleInterval for roundDuration.
 	sampleInterval, roundDuration = 10 * time.Millisecond, 200 * time.Millisecond
 )
@@ -57,8 +54,6 @@ type Detector struct {
 	options Options
 	// syncs keeps writes to a stalled disk from accumulating.
 	syncs singleflight.Group
-	// nearestPeer answered the last round trip first.
-	nearestPeer atomic.Pointer[topology.NodeName]
 }
 
 // New registers the detector's service.
@@ -137,24 +132,9 @@ func (d *Detector) measureSample(ctx context.Context) sample {
 }
 
 func (d *Detector) probeFastestPeer(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
-	type answer struct {
-		name     topology.NodeName
-		response *stragglerpb.ProbeResponse
-	}
-	groups := [][]topology.NodeName{d.options.ListPeers()}
-	if nearest := d.nearestPeer.Load(); nearest != nil && !request.Measure {
-		groups = [][]topology.NodeName{{*nearest}, groups[0]}
-	}
-	fastest, err := hedge.Read(ctx, groups, probeHedgeDelay, func(ctx context.Context, group []topology.NodeName) (answer, error) {
-		return hedge.Read(ctx, group, 0, func(ctx context.Context, name topology.NodeName) (answer, error) {
-			response, err := stragglerpb.NewStragglerClient(d.options.Pool.Conn(name, peer.Commit)).Probe(ctx, request)
-			return answer{name, response}, err
-		})
+	return hedge.Read(ctx, d.options.ListPeers(), 0, func(ctx context.Context, name topology.NodeName) (*stragglerpb.ProbeResponse, error) {
+		return stragglerpb.NewStragglerClient(d.options.Pool.Conn(name, peer.Commit)).Probe(ctx, request)
 	})
-	if err == nil && !request.Measure {
-		d.nearestPeer.Store(&fastest.name)
-	}
-	return fastest.response, err
 }
 
 // Probe implements stragglerpb.StragglerServer.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -17,12 +16,9 @@ import (
 
 const (
 	queryTimeout = time.Second
-	// The interval between a shard's queries grows with the nodes, and with the shards that this node is querying.
-	// That bounds the load on the write set, which all shards share.
-	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 250 * time.Millisecond
-	// queryHedgeDelay is how long a query waits for the majority that answered the previous one, before it asks all members.
-	queryHedgeDelay = 10 * time.Millisecond
-	// searchWidth storage nodes are asked for a write set that is out of sight.
+	// The interval between a node's queries bounds the load that all nodes put on the write set.
+	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
+	// searchWidth storage nodes are asked for the write set when it is unknown, or has no majority.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
 	// cluster opens searchWidth connections per shard only when the lock does not help.
@@ -39,8 +35,6 @@ type queryResult struct {
 	// reports are in order of arrival.
 	reports protocol.Reports
 	err     error
-	// duration excludes any hedge delay.
-	duration time.Duration
 }
 
 type query struct {
@@ -76,8 +70,6 @@ func (s *shard) awaitQuery(ctx context.Context) queryResult {
 }
 
 func (s *shard) runQueries(ctx context.Context) {
-	s.queryingShardCount.Add(1)
-	defer s.queryingShardCount.Add(-1)
 	for {
 		s.mutex.Lock()
 		current, previous := s.next, s.last
@@ -86,8 +78,7 @@ func (s *shard) runQueries(ctx context.Context) {
 		if current == nil {
 			return
 		}
-		interval := queryIntervalPerNode * time.Duration(int64(len(s.Nodes()))*s.queryingShardCount.Load())
-		pause := time.After(min(max(minQueryInterval, interval), maxQueryInterval))
+		pause := time.After(min(max(minQueryInterval, queryIntervalPerNode*time.Duration(len(s.Nodes()))), maxQueryInterval))
 		current.result = s.queryMembers(ctx, previous)
 		s.mutex.Lock()
 		s.last = current.result
@@ -97,32 +88,14 @@ func (s *shard) runQueries(ctx context.Context) {
 	}
 }
 
-// queryMembers first asks only the members that completed the previous query, if they did so within queryHedgeDelay.
-func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryResult {
-	if previous.err != nil || !previous.head.Exists() || previous.duration > queryHedgeDelay {
-		return s.runRead(ctx, previous, nil)
-	}
-	slowest := slices.DeleteFunc(previous.head.Membership.Members(), func(member topology.NodeName) bool { return previous.reports.Get(member).Readable })
-	// The read that omits no member returns its error in the result.
-	result, _ := hedge.Read(ctx, []protocol.WriteSet{slowest, nil}, queryHedgeDelay, func(ctx context.Context, omitted protocol.WriteSet) (queryResult, error) {
-		result := s.runRead(ctx, previous, omitted)
-		if len(omitted) == 0 {
-			return result, nil
-		}
-		return result, result.err
-	})
-	return result
-}
-
-// runRead drives one protocol.CheckpointRead without the omitted members. Unless the previous one found
+// queryMembers drives one protocol.CheckpointRead. Unless the previous one found
 // a majority, it also asks the lock and some storage nodes for the write set.
-func (s *shard) runRead(ctx context.Context, previous queryResult, omitted protocol.WriteSet) queryResult {
+func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryResult {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	startTime := time.Now()
 	read := &runningRead{
 		CheckpointRead: protocol.CheckpointRead{Log: s.log, Head: previous.head, Verified: previous.checkpoint},
-		shard:          s, omitted: omitted, continuations: make(chan continuation),
+		shard:          s, continuations: make(chan continuation),
 	}
 	if previous.err != nil || !previous.head.Exists() {
 		read.startWriteSetSearch(ctx)
@@ -130,7 +103,7 @@ func (s *shard) runRead(ctx context.Context, previous queryResult, omitted proto
 	read.startCalls(ctx, read.Start())
 	read.runContinuations(ctx)
 
-	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports, duration: time.Since(startTime)}
+	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports}
 	switch {
 	case read.IsComplete():
 	case read.isAbsentFromLock && !read.Head.Exists():
@@ -146,7 +119,6 @@ func (s *shard) runRead(ctx context.Context, previous queryResult, omitted proto
 type runningRead struct {
 	protocol.CheckpointRead
 	shard            *shard
-	omitted          protocol.WriteSet
 	continuations    chan continuation
 	pendingCount     int
 	isAbsentFromLock bool
@@ -177,9 +149,6 @@ func (r *runningRead) runContinuations(ctx context.Context) {
 
 func (r *runningRead) startCalls(ctx context.Context, calls []protocol.Call) {
 	for _, call := range calls {
-		if slices.Contains(r.omitted, call.Member) {
-			continue
-		}
 		r.startOperation(ctx, func() continuation {
 			response, err := r.shard.Transport.Call(ctx, call.Member, call.Request)
 			return func() {

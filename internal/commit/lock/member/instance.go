@@ -26,7 +26,6 @@ type instance struct {
 	// foundingTime is when its cluster began, and voterTime when it became a voter.
 	foundingTime, voterTime time.Time
 	rewriteTime             time.Time
-	rewriteRevision         int64
 	lastLeaderTime          atomic.Pointer[time.Time]
 	lastLeaderID            atomic.Uint64
 	// shareStartRevision and shareStartTime are when Member.swapCount was last reset.

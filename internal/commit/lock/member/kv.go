@@ -33,11 +33,7 @@ func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.Txn
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	probeDelay := stallTimeout
-	if !current.isLeader() {
-		probeDelay = min(probeDelay, probeTimeout-current.raftNode.getLeaderSilence())
-	}
-	defer time.AfterFunc(probeDelay, func() { m.watchLeader(ctx, current) }).Stop()
+	defer time.AfterFunc(min(stallTimeout, probeTimeout-current.raftNode.getLeaderSilence()), func() { m.watchLeader(ctx, current) }).Stop()
 	return current.runTransaction(ctx, request)
 }
 

@@ -121,17 +121,15 @@ func (i *instance) installRecords(ctx context.Context, records recordSet) error 
 	})
 }
 
-// rewriteRecords swaps each record for itself unless it was written since the previous call ended,
-// so that it is in every member's recent WAL even if its shard has no sequencer.
+// rewriteRecords swaps each record for itself, so that it is in every member's
+// recent WAL even if its shard has no sequencer.
 func (i *instance) rewriteRecords(ctx context.Context) error {
 	i.rewriteTime = time.Now()
 	read := &etcdserverpb.RangeRequest{Key: []byte(lock.RecordPrefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(lock.RecordPrefix))}
-	read.MaxModRevision = i.rewriteRevision // At first it is 0, which means no limit.
 	response, err := i.runTransaction(ctx, newTransaction(&etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: read}}))
 	if err != nil {
 		return err
 	}
-	defer func() { i.rewriteRevision = i.Server.KV().Rev() }()
 	return parallel.Visit(ctx, recordWorkerCount, response.Responses[0].GetResponseRange().Kvs, func(ctx context.Context, pair *mvccpb.KeyValue) error {
 		_, err := i.runTransaction(ctx, lock.NewSwap(pair.Key, pair.Value, pair.Value))
 		return err

@@ -14,8 +14,6 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	pollTimeout  = time.Second
-	// steadyPollInterval applies between a standby and the members on nodes other than its own and the sequencer's, while isSteady.
-	steadyPollInterval = 700 * time.Millisecond
 )
 
 // peer is what the last poll of a storage node revealed. One poll carries the
@@ -95,23 +93,9 @@ func (m *Machine) pollPeers() {
 			shardsByMember[member] = append(shardsByMember[member], s)
 		}
 	}
-	isSteady := !slices.ContainsFunc(m.shards, func(s *shard) bool { return !s.isSteady() })
 	for _, member := range slices.Sorted(maps.Keys(shardsByMember)) {
-		isSequencer := slices.ContainsFunc(m.shards, func(s *shard) bool { return s.latestEpoch.Owner == member })
-		if !isSteady || isSequencer || member == m.Name || m.Environment.Now().Sub(m.peers[member].answerTime) >= steadyPollInterval {
-			m.pollPeer(member, shardsByMember[member])
-		}
+		m.pollPeer(member, shardsByMember[member])
 	}
-}
-
-// isSteady reports whether this node stands by, and every polled node, including the sequencer's, has answered
-// its last poll and follows the latest epoch. A failure of the sequencer ends that state within two ticks, which is before any timeout.
-func (s *shard) isSteady() bool {
-	members := s.listPolledMembers()
-	return s.term == nil && slices.Contains(members, s.latestEpoch.Owner) && members.Count(func(member topology.NodeName) bool {
-		report, _ := s.getReport(member)
-		return s.isFollowingSequencer(member) && report.Promised == s.latestEpoch && report.SuspicionCount == 0 && !s.machine.peers[member].isPolling
-	}) == len(members)
 }
 
 func (s *shard) listPolledMembers() protocol.WriteSet {

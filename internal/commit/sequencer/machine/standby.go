@@ -217,7 +217,7 @@ func (s *shard) refreshHint() {
 // isHintCurrent reports whether a takeover from a silent node can skip its read of the lock.
 // Its claim finds any later change.
 func (s *shard) isHintCurrent() bool {
-	return s.hint.Exists() && s.env.Now().Sub(s.hintTime) < s.machine.extendTimeout(silenceTimeout) && s.hint.Epoch == s.latestEpoch &&
+	return s.hint.Exists() && s.env.Now().Sub(s.hintTime) < silenceTimeout && s.hint.Epoch == s.latestEpoch &&
 		s.hint.Head.Size >= s.latestHead.CommittedSize && s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
 }
 

@@ -18,6 +18,7 @@ func main() {
 	if len(os.Args) != 4 {
 		log.Fatalf("usage: %s=FILE faultnode serve --config FILE", inject.FileVariable)
 	}
+	node.RaiseTimerSlack()
 	injector, err := inject.Watch(os.Getenv(inject.FileVariable))
 	if err != nil {
 		log.Fatal(err)
