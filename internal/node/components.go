@@ -320,7 +320,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Roots:  c.roots.Store(),
 			Index:  c.index,
 			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
-				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer,
+				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
 			}),
 			DescribeShard: c.writeSets.Describe,
 			GetSettings:   c.writeSets.GetSettings,

@@ -13,6 +13,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -80,6 +82,8 @@ type ClientOptions struct {
 	WriteSets *writeset.Client
 	// Local is nil on a node without the sequencer role.
 	Local *Service
+	// Replicas is nil on a node without the storage role.
+	Replicas *replica.Set
 }
 
 // Client reaches each shard's sequencer. It is safe for concurrent use.
@@ -217,7 +221,28 @@ func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, 
 		return callMachine(ctx, local, func(done func(*sequencerpb.SubmitResponse, error)) { local.submit(request, done) })
 	}
 	response := &sequencerpb.SubmitResponse{}
-	return response, c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, forwardInterval)
+	if c.options.Replicas != nil {
+		request.Member = string(c.options.Replicas.Name())
+	}
+	if err := c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, forwardInterval); err != nil {
+		return nil, err
+	}
+	if response.Publication != nil {
+		return response, c.publishCheckpoint(response.Publication)
+	}
+	return response, nil
+}
+
+// publishCheckpoint completes the majority that holds the checkpoint, with this node's member.
+func (c *Client) publishCheckpoint(publication *protocolpb.Request) error {
+	if c.options.Replicas == nil || publication.GetPublish() == nil {
+		return errors.New("the response has an unexpected publication")
+	}
+	response, err := c.options.Replicas.Handle(publication)
+	if refusal := response.GetRefusal(); refusal != protocolpb.Refusal_REFUSAL_NONE {
+		return fmt.Errorf("the local member answered %s to a publication", refusal)
+	}
+	return err
 }
 
 func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {

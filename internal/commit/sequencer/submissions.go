@@ -53,22 +53,26 @@ func (s *Service) submit(request *sequencerpb.SubmitRequest, done func(*sequence
 	for _, der := range request.Issuers {
 		issuers = append(issuers, ct.NewIssuer(der))
 	}
-	s.machine.Submit(ct.ShardName(request.Shard), submissions, issuers, func(results []Result, err error) { done(encodeResults(count, results, err)) })
+	s.machine.Submit(ct.ShardName(request.Shard), topology.NodeName(request.Member), submissions, issuers, func(answer machine.Answer, err error) {
+		done(encodeAnswer(count, answer, err))
+	})
 }
 
-func encodeResults(count int, results []Result, err error) (*sequencerpb.SubmitResponse, error) {
-	response := &sequencerpb.SubmitResponse{Outcomes: make([]byte, count), Indexes: make([]uint64, count), Timestamps: make([]uint64, count)}
+func encodeAnswer(count int, answer machine.Answer, err error) (*sequencerpb.SubmitResponse, error) {
+	response := &sequencerpb.SubmitResponse{
+		Outcomes: make([]byte, count), Indexes: make([]uint64, count), Timestamps: make([]uint64, count), Publication: answer.Publication,
+	}
 	switch retry, isRetry := errors.AsType[*machine.RetryError](err); {
 	case isRetry:
 		response.Sequencer = new(string(retry.Successor))
 	case errors.Is(err, machine.ErrUnknownIssuer):
 		response.NeedsIssuers = true
 	case errors.Is(err, machine.ErrOverloaded):
-		results = slices.Repeat([]Result{{Outcome: Overloaded}}, count)
+		answer.Results = slices.Repeat([]Result{{Outcome: Overloaded}}, count)
 	case err != nil:
 		return nil, err
 	}
-	for i, result := range results {
+	for i, result := range answer.Results {
 		response.Outcomes[i], response.Indexes[i], response.Timestamps[i] = byte(result.Outcome), uint64(result.Index), uint64(result.Timestamp)
 	}
 	return response, nil

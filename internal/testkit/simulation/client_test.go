@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -21,6 +22,15 @@ func newLeaf(serial int) (ct.Leaf, ct.Issuer) {
 
 // submit acts as a submit node whose index trails the log by indexLag entries.
 func (h *host) submit(serial, indexLag int) {
+	var caller *host
+	if w := h.world; w.drawsCallers && w.drawChance(0.5) {
+		caller = drawElement(w, w.hosts)
+	}
+	h.submitFrom(caller, serial, indexLag)
+}
+
+// submitFrom lets the member on caller complete the publication, unless caller is nil.
+func (h *host) submitFrom(caller *host, serial, indexLag int) {
 	if !h.isRunning() {
 		return
 	}
@@ -31,11 +41,29 @@ func (h *host) submit(serial, indexLag int) {
 		return
 	}
 	p.pendingSubmitCount++
-	p.machine.Submit(shardName, []machine.Submission{submission}, []ct.Issuer{issuer}, func(results []machine.Result, err error) {
+	var member topology.NodeName
+	if caller != nil {
+		member = caller.name
+	}
+	p.machine.Submit(shardName, member, []machine.Submission{submission}, []ct.Issuer{issuer}, func(answer machine.Answer, err error) {
 		p.pendingSubmitCount--
-		if err == nil && (results[0].Outcome == machine.Committed || results[0].Outcome == machine.Unverified) {
-			c.recordReceipt(receipt{submission.Key, results[0]})
+		if err != nil || answer.Results[0].Outcome != machine.Committed && answer.Results[0].Outcome != machine.Unverified {
+			return
 		}
+		if answer.Publication == nil {
+			c.recordReceipt(receipt{submission.Key, answer.Results[0]})
+			return
+		}
+		c.recordSignature(protocol.ParseCheckpoint(answer.Publication.GetPublish()).TreeHead)
+		h.world.transmitBetween(h, caller, func() {
+			if receiver := caller.process; receiver != nil {
+				receiver.After(0, func() {
+					if response, err := receiver.replicas.Handle(answer.Publication); err == nil && response.Refusal == protocolpb.Refusal_REFUSAL_NONE {
+						c.recordReceipt(receipt{submission.Key, answer.Results[0]})
+					}
+				})
+			}
+		})
 	})
 }
 

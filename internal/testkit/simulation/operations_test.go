@@ -275,6 +275,7 @@ func (o *operator) finishOperations() {
 func runOperationSeed(seed uint64) *world {
 	sizes := [][2]int{{3, 3}, {5, 3}, {3, 3}, {4, 3}, {3, 3}, {5, 3}, {3, 3}, {6, 5}}[seed%8]
 	w := newWorld(seed, sizes[0], sizes[1])
+	w.drawsCallers = true
 	defer w.close()
 	w.watchesReadiness = true
 	w.restartAllHosts()

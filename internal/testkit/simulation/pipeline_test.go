@@ -32,3 +32,17 @@ func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestCallerCompletesThePublicationOnlyIfThatMakesAMajority(t *testing.T) {
+	for memberCount, expectsReceipt := range map[int]bool{3: true, 5: false} {
+		w := startWorld(t, memberCount, memberCount)
+		sequencer, caller := w.hosts[0], w.hosts[1]
+		w.expectReceipts(1)
+		w.runFor(50 * time.Millisecond)
+		w.holdMessages(func(m message) bool { return m.request.GetPublish() != nil && m.to != sequencer })
+		receiptCount := w.checker.receiptCount
+		sequencer.submitFrom(caller, 1000, 0)
+		w.runFor(100 * time.Millisecond)
+		w.expect(w.checker.receiptCount > receiptCount == expectsReceipt, "a receipt exactly if two members are a majority")
+	}
+}

@@ -37,6 +37,9 @@ type event struct {
 
 // world is one simulated cluster.
 type world struct {
+	// drawsCallers makes half of the submissions come from a random node, which may complete the publication.
+	drawsCallers bool
+
 	// signers begins with that of shardName, the only shard that the checker follows.
 	signers []*ct.Signer
 	// otherLocks has the records of the other shards.

@@ -95,7 +95,7 @@ func (m *Machine) Retire(name ct.ShardName, done func(error)) {
 }
 
 func (s *shard) advanceLifecycle(lifecycle protocol.Lifecycle, done func(error)) {
-	s.enqueue(&request{lifecycle: lifecycle, done: func(_ []Result, err error) { done(err) }})
+	s.enqueue(&request{lifecycle: lifecycle, done: func(_ Answer, err error) { done(err) }})
 }
 
 // Move hands the shard over to successor and pins it there. It does not wait for the takeover.

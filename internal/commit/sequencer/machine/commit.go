@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -43,6 +44,7 @@ func (t *term) finishDurableBatches() {
 		t.publishCheckpoint(f) // 4. Members hold the checkpoint.
 	}
 	t.releasePublishedBatches() // 5. Submit nodes may sign receipts.
+	t.delegatePublications()
 }
 
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
@@ -178,14 +180,43 @@ func (t *term) publishCheckpoint(f *follower) {
 		return
 	}
 	f.publicationCount, f.sentCheckpointTimestamp = f.publicationCount+1, checkpoint.Timestamp
-	request := &protocolpb.Request{Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(checkpoint)}}
-	t.callFollower(f, request, func(_ *protocolpb.Response, err error) {
+	t.callFollower(f, t.newPublication(f), func(_ *protocolpb.Response, err error) {
 		if t.finishCall(&f.publicationCount, err) {
 			f.checkpointTimestamp = max(f.checkpointTimestamp, checkpoint.Timestamp)
 		} else {
 			f.sentCheckpointTimestamp = 0
 		}
 	})
+}
+
+func (t *term) newPublication(f *follower) *protocolpb.Request {
+	return &protocolpb.Request{
+		Shard: string(t.signer.Name), BootId: uint64(f.bootID),
+		Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(t.checkpoint)},
+	}
+}
+
+// delegatePublications answers each request whose own member would complete the majority that
+// holds the checkpoint. The caller then publishes there, which saves a round trip. As in
+// releasePublishedBatches, that must also be a majority for every earlier batch.
+func (t *term) delegatePublications() {
+	unpublished := t.batches[t.publishedCount:]
+	for i, b := range unpublished {
+		if b.head.Timestamp > t.checkpoint.Timestamp {
+			return
+		}
+		b.requests = slices.DeleteFunc(b.requests, func(r *request) bool {
+			f := t.findFollower(r.member)
+			if f == nil || f.acceptedTimestamp == 0 || slices.ContainsFunc(unpublished[:i+1], func(earlier *batch) bool {
+				isHolder := t.holdsCheckpoint(b.head)
+				return !earlier.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) })
+			}) {
+				return false
+			}
+			r.done(Answer{Results: r.results, Publication: t.newPublication(f)}, nil)
+			return true
+		})
+	}
 }
 
 // releasePublishedBatches answers the requests of the batches that every
@@ -196,7 +227,7 @@ func (t *term) releasePublishedBatches() {
 			break
 		}
 		for _, r := range b.requests {
-			r.done(r.results, nil)
+			r.done(Answer{Results: r.results}, nil)
 		}
 		b.requests, t.published = nil, b.head
 		t.machine.recordCommitLatency(t.env.Now().Sub(b.cutTime))

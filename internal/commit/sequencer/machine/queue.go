@@ -6,6 +6,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -61,6 +62,14 @@ type Result struct {
 	Timestamp ct.Timestamp
 }
 
+// Answer is the result of one call of Submit.
+type Answer struct {
+	// Results has one element per submission.
+	Results []Result
+	// Publication, if not nil, must succeed on the caller's member before Results may be used.
+	Publication *protocolpb.Request
+}
+
 // request is one call of Submit. It is sequenced whole, in one batch.
 type request struct {
 	submissions []Submission
@@ -69,23 +78,24 @@ type request struct {
 	length, issuersLength int
 	deadline              time.Time
 	results               []Result
-	done                  func([]Result, error)
+	// member is the node of the caller, or empty if the caller cannot publish.
+	member topology.NodeName
+	done   func(Answer, error)
 	// lifecycle is the least that the request's batch has, in whichever term it is cut.
 	lifecycle protocol.Lifecycle
 }
 
-// Submit queues submissions, whose leaves it does not modify. issuers may omit
-// those of earlier calls. done is called once, with one result per submission or
-// an error.
-func (m *Machine) Submit(name ct.ShardName, submissions []Submission, issuers []ct.Issuer, done func([]Result, error)) {
-	m.runCommand(name, func(err error) { done(nil, err) }, func(s *shard) error {
+// Submit queues submissions, whose leaves it does not modify. issuers may omit those of
+// earlier calls. member is the storage node on which the caller runs, or empty. done is called once.
+func (m *Machine) Submit(name ct.ShardName, member topology.NodeName, submissions []Submission, issuers []ct.Issuer, done func(Answer, error)) {
+	m.runCommand(name, func(err error) { done(Answer{}, err) }, func(s *shard) error {
 		// An empty request is a probe. It is answered during the last steps of a takeover,
 		// so that submissions are queued when it ends, but not while the lock is stalled.
 		if len(submissions) == 0 && s.isLeading() {
-			done(nil, nil)
+			done(Answer{}, nil)
 			return nil
 		}
-		r := &request{submissions: submissions, done: done}
+		r := &request{submissions: submissions, member: member, done: done}
 		for _, submission := range submissions {
 			r.length += len(submission.Leaf.Bytes())
 		}
@@ -121,4 +131,4 @@ func (s *shard) refuseQueue() {
 	}
 }
 
-func (s *shard) refuseRequest(r *request) { r.done(nil, &RetryError{Successor: s.successor}) }
+func (s *shard) refuseRequest(r *request) { r.done(Answer{}, &RetryError{Successor: s.successor}) }

@@ -7,12 +7,13 @@
 package sequencerpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	protocolpb "navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	protocolpb "navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
 
 const (
@@ -29,7 +30,9 @@ type SubmitRequest struct {
 	Leaves     []byte   `protobuf:"bytes,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
 	Watermarks []uint64 `protobuf:"varint,3,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Sent only after a response with needs_issuers.
-	Issuers       [][]byte `protobuf:"bytes,4,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	Issuers [][]byte `protobuf:"bytes,4,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	// The caller's node, if it has the storage role and accepts a publication.
+	Member        string `protobuf:"bytes,5,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +95,13 @@ func (x *SubmitRequest) GetIssuers() [][]byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of each per leaf.
@@ -100,7 +110,9 @@ type SubmitResponse struct {
 	Timestamps   []uint64 `protobuf:"varint,3,rep,packed,name=timestamps,proto3" json:"timestamps,omitempty"`
 	NeedsIssuers bool     `protobuf:"varint,4,opt,name=needs_issuers,json=needsIssuers,proto3" json:"needs_issuers,omitempty"`
 	// Set if the node refused the whole request: the node to try next, or empty.
-	Sequencer     *string `protobuf:"bytes,5,opt,name=sequencer,proto3,oneof" json:"sequencer,omitempty"`
+	Sequencer *string `protobuf:"bytes,5,opt,name=sequencer,proto3,oneof" json:"sequencer,omitempty"`
+	// If set, the outcomes hold only once the caller's member has accepted this request.
+	Publication   *protocolpb.Request `protobuf:"bytes,6,opt,name=publication,proto3" json:"publication,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +180,13 @@ func (x *SubmitResponse) GetSequencer() string {
 		return *x.Sequencer
 	}
 	return ""
+}
+
+func (x *SubmitResponse) GetPublication() *protocolpb.Request {
+	if x != nil {
+		return x.Publication
+	}
+	return nil
 }
 
 type Command struct {
@@ -804,14 +823,15 @@ var File_internal_commit_sequencer_sequencerpb_sequencer_proto protoreflect.File
 
 const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"5internal/commit/sequencer/sequencerpb/sequencer.proto\x12\x14tilelog.sequencer.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"w\n" +
+	"5internal/commit/sequencer/sequencerpb/sequencer.proto\x12\x14tilelog.sequencer.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\x8f\x01\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\fR\x06leaves\x12\x1e\n" +
 	"\n" +
 	"watermarks\x18\x03 \x03(\x04R\n" +
 	"watermarks\x12\x18\n" +
-	"\aissuers\x18\x04 \x03(\fR\aissuers\"\xbc\x01\n" +
+	"\aissuers\x18\x04 \x03(\fR\aissuers\x12\x16\n" +
+	"\x06member\x18\x05 \x01(\tR\x06member\"\xfc\x01\n" +
 	"\x0eSubmitResponse\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x01(\fR\boutcomes\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1e\n" +
@@ -819,7 +839,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"timestamps\x18\x03 \x03(\x04R\n" +
 	"timestamps\x12#\n" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
-	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01B\f\n" +
+	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01\x12>\n" +
+	"\vpublication\x18\x06 \x01(\v2\x1c.tilelog.protocol.v1.RequestR\vpublicationB\f\n" +
 	"\n" +
 	"_sequencer\"\xcf\x05\n" +
 	"\aCommand\x12\x14\n" +
@@ -893,30 +914,32 @@ var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*Command_Recover)(nil),       // 9: tilelog.sequencer.v1.Command.Recover
 	(*Command_Freeze)(nil),        // 10: tilelog.sequencer.v1.Command.Freeze
 	(*Command_Retire)(nil),        // 11: tilelog.sequencer.v1.Command.Retire
-	(*protocolpb.Epoch)(nil),      // 12: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil), // 13: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),      // 14: tilelog.protocol.v1.Chunk
+	(*protocolpb.Request)(nil),    // 12: tilelog.protocol.v1.Request
+	(*protocolpb.Epoch)(nil),      // 13: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil), // 14: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),      // 15: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	7,  // 0: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
-	8,  // 1: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
-	9,  // 2: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
-	10, // 3: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	11, // 4: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	12, // 5: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	13, // 6: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	14, // 7: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2,  // 8: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	6,  // 9: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 10: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	3,  // 11: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 12: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 13: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
+	7,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
+	8,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
+	9,  // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
+	10, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
+	11, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	13, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	14, // 7: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	15, // 8: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	2,  // 9: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	6,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 11: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 13: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 14: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() }
