@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
@@ -41,6 +45,32 @@ func TestDriftOfExpiryRange(t *testing.T) {
 		shard.NotAfterStart, shard.NotAfterLimit = shard.NotAfterStart.AddDate(5, 0, 0), shard.NotAfterLimit.AddDate(5, 0, 0)
 	})
 	require.Equal(t, http.StatusOK, cluster.submitUntil(node, cluster.issueChain(), 5*time.Second).StatusCode)
+}
+
+func TestMetadataStatesTheReplicatedSettings(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	type announcement struct {
+		PlannedChanges []metadata.PlannedChange `json:"planned_changes"`
+		IsTLSOnly      bool                     `json:"tls_only"`
+	}
+	waitForAnnouncement := func(expected announcement) {
+		for _, node := range cluster.Nodes {
+			cluster.waitUntil(func() error {
+				var actual announcement
+				body, err := cluster.FetchBody(t.Context(), node.GetShardURL(metadata.LogPath))
+				if err == nil && (json.Unmarshal(body, &actual) != nil || !reflect.DeepEqual(expected, actual)) {
+					return fmt.Errorf("%s serves %s, expected %+v", node, body, expected)
+				}
+				return err
+			})
+		}
+	}
+	freezeTime := time.Date(2099, 1, 1, 0, 0, 0, 0, time.UTC)
+	edit := func(node *config.Node) { node.Shards[0].FreezeAt, node.Shards[0].RequireServerAuth = freezeTime, true }
+	cluster.reconfigureNode(cluster.Nodes[0], edit)
+	waitForAnnouncement(announcement{})
+	cluster.reconfigureNode(cluster.Nodes[1], edit)
+	waitForAnnouncement(announcement{[]metadata.PlannedChange{{Status: metadata.ReadOnly, Time: freezeTime}}, true})
 }
 
 // reconfigureNode restarts one node with an edited file.

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"path"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/frontend/public"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -23,14 +23,7 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	}
 	builder := metadata.Builder{
 		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
-		ReadHead: func(ctx context.Context, shard ct.ShardName) (ct.TreeHead, bool) {
-			ctx, cancel := context.WithTimeout(ctx, tiles.ProbeTimeout)
-			defer cancel()
-			if description, err := c.writeSets.Describe(ctx, shard); err == nil {
-				return description.Checkpoint.TreeHead, description.Frozen
-			}
-			return c.writeSets.GetCommittedHead(shard)
-		},
+		ReadState: c.readShardState,
 	}
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
@@ -50,4 +43,19 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		}
 	}
 	return routes
+}
+
+func (c *components) readShardState(ctx context.Context, shard config.Shard) metadata.ShardState {
+	ctx, cancel := context.WithTimeout(ctx, tiles.ProbeTimeout)
+	defer cancel()
+	state := metadata.ShardState{Shard: shard}
+	if description, err := c.writeSets.Describe(ctx, shard.Name); err == nil {
+		state.Head, state.IsFrozen = description.Checkpoint.TreeHead, description.Frozen
+	} else {
+		state.Head, state.IsFrozen = c.writeSets.GetCommittedHead(shard.Name)
+	}
+	if settings, err := c.writeSets.GetSettings(ctx, shard.Name); err == nil && settings.Exists() {
+		state.Shard = applySettings(shard, settings)
+	}
+	return state
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -26,4 +27,14 @@ func (n *node) listSettings() map[ct.ShardName]protocol.Settings {
 		proposals[shard.Name] = settings
 	}
 	return proposals
+}
+
+// applySettings is the inverse of listSettings for one shard.
+func applySettings(shard config.Shard, settings protocol.Settings) config.Shard {
+	shard.NotAfterStart, shard.NotAfterLimit = time.Unix(int64(settings.NotAfterStart), 0), time.Unix(int64(settings.NotAfterLimit), 0)
+	shard.RejectExpired, shard.RequireServerAuth, shard.FreezeAt = settings.RejectExpired, settings.RequireServerAuth, time.Time{}
+	if settings.FreezeTime != 0 {
+		shard.FreezeAt = settings.FreezeTime.Time()
+	}
+	return shard
 }

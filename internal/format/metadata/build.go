@@ -31,8 +31,17 @@ type Builder struct {
 	RetiredShards []config.RetiredShard
 	// ReadEntry returns a serialized entry.
 	ReadEntry func(context.Context, ct.ShardName, ct.LeafIndex) ([]byte, error)
-	// ReadHead returns the newest committed head that is known, or zero.
-	ReadHead func(context.Context, ct.ShardName) (head ct.TreeHead, isFrozen bool)
+	// ReadState takes an element of Shards.
+	ReadState func(context.Context, config.Shard) ShardState
+}
+
+// ShardState is what a node knows of a shard's replicated state.
+type ShardState struct {
+	// Shard has the replicated settings instead of the file's, if they are known.
+	Shard config.Shard
+	// Head is the newest committed head that is known, or zero.
+	Head     ct.TreeHead
+	IsFrozen bool
 }
 
 func (b Builder) getOperatorName() string {
@@ -83,13 +92,13 @@ func (b Builder) describeShard(shard config.Shard, key []byte) Log {
 
 // BuildLog returns the content of a shard's LogPath.
 func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
-	shard := b.Shards[shardIndex]
+	state := b.ReadState(ctx, b.Shards[shardIndex])
+	shard, head, isFrozen := state.Shard, state.Head, state.IsFrozen
 	key, err := x509.MarshalPKIXPublicKey(b.Logs[shardIndex].PublicKey)
 	if err != nil {
 		return nil, err
 	}
 	log := b.describeShard(shard, key)
-	head, isFrozen := b.ReadHead(ctx, shard.Name)
 	if !isFrozen && !shard.FreezeAt.IsZero() {
 		log.PlannedChanges = []PlannedChange{{ReadOnly, shard.FreezeAt.UTC()}}
 	}

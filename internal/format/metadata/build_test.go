@@ -33,8 +33,8 @@ func TestStatusFollowsShard(t *testing.T) {
 	}{
 		{0, Active, day}, {0, ReadOnly, day}, {300, Active, time.Second}, {256, ReadOnly, 256 * time.Second}, {257, ReadOnly, 257 * time.Second},
 	} {
-		builder.ReadHead = func(context.Context, ct.ShardName) (ct.TreeHead, bool) {
-			return ct.TreeHead{Size: test.size, Timestamp: ct.Timestamp((day + time.Hour).Milliseconds())}, test.status == ReadOnly
+		builder.ReadState = func(_ context.Context, shard config.Shard) ShardState {
+			return ShardState{shard, ct.TreeHead{Size: test.size, Timestamp: ct.Timestamp((day + time.Hour).Milliseconds())}, test.status == ReadOnly}
 		}
 		var log Log
 		require.NoError(t, json.Unmarshal(testutil.Must(builder.BuildLog(t.Context(), 0)), &log))
