@@ -132,6 +132,8 @@ func TestImportFollowsResumesAndCutsOver(t *testing.T) {
 	cluster.restartNodes(cluster.Nodes[0])
 	cluster.waitUntilReady(cluster.Nodes...)
 	cluster.requireNothingSigned()
+	_, notCreated := cluster.Nodes[0].ReadCheckpoint(t.Context())
+	require.ErrorContains(t, notCreated, "shard_not_created")
 
 	followed := make(chan error, 1)
 	go func() {

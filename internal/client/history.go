@@ -42,6 +42,12 @@ type history struct {
 	conflict error
 }
 
+func (h *history) hasCheckpoint() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.latest.Note != nil
+}
+
 func (h *history) formatPath(suffix string) string {
 	return filepath.Join(h.directory, fmt.Sprintf("%x%s", h.log.ID, suffix))
 }

@@ -31,6 +31,12 @@ func (e *statusError) Error() string {
 	return fmt.Sprintf("status %d: %.300q", e.code, bytes.TrimSpace(e.body))
 }
 
+// isNotCreated reports whether err is tilelog's answer for a shard that awaits its creation or cutover.
+func isNotCreated(err error) bool {
+	refused, isRefused := errors.AsType[*statusError](err)
+	return isRefused && bytes.HasPrefix(refused.body, []byte("shard_not_created:"))
+}
+
 // sendRequest makes one attempt.
 func sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

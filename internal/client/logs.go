@@ -53,6 +53,8 @@ func checkURL(text string) error {
 // Catalog is the content of an operator list.
 type Catalog struct {
 	Logs []Log
+	// InactiveOrigins are the listed logs that are shut down.
+	InactiveOrigins []string
 	// Unreadable names the listed logs that are missing from Logs, or is nil. One halted
 	// shard must not keep a client from the others.
 	Unreadable error
@@ -114,32 +116,36 @@ type CatalogSource struct {
 	NodeURLs []string
 }
 
-// ReadCatalog uses the first node that answers.
-func (s CatalogSource) ReadCatalog(ctx context.Context) (Catalog, error) {
+// ReadCatalog uses the first node that answers. After an error, the catalog has no Logs.
+func (s CatalogSource) ReadCatalog(ctx context.Context) (catalog Catalog, err error) {
 	if len(s.NodeURLs) == 0 {
 		return ReadCatalog(ctx, s.Location, "")
 	}
 	var errs []error
 	for _, nodeURL := range s.NodeURLs {
-		catalog, err := ReadCatalog(ctx, s.Location, nodeURL)
-		if err == nil {
+		if catalog, err = ReadCatalog(ctx, s.Location, nodeURL); err == nil {
 			return catalog, nil
 		}
 		errs = append(errs, err)
 	}
-	return Catalog{}, errors.Join(errs...)
+	return catalog, errors.Join(errs...)
 }
 
-// addLog skips a log that is shut down or has another API.
+// addLog skips a log that has another API.
 func (c *Catalog) addLog(content []byte, nodeURL string) error {
 	var file metadata.Log
 	if err := json.Unmarshal(content, &file); err != nil {
 		return err
 	}
-	if cmp.Or(file.Specification, metadata.StaticAPI) != metadata.StaticAPI || file.Status == metadata.Inactive {
+	if cmp.Or(file.Specification, metadata.StaticAPI) != metadata.StaticAPI {
 		return nil
 	}
 	submissionURL, monitoringURL := cmp.Or(file.Submission.URL, file.SubmissionURL), cmp.Or(file.Monitoring.URL, file.MonitoringURL)
+	_, origin, _ := strings.Cut(strings.TrimRight(submissionURL, "/"), "://")
+	if file.Status == metadata.Inactive {
+		c.InactiveOrigins = append(c.InactiveOrigins, origin)
+		return nil
+	}
 	if err := cmp.Or(checkURL(submissionURL), checkURL(monitoringURL)); err != nil {
 		return fmt.Errorf("submission or monitoring URL: %w", err)
 	}
@@ -149,7 +155,6 @@ func (c *Catalog) addLog(content []byte, nodeURL string) error {
 	if err != nil || !isECDSA {
 		return errors.New("key is not an ECDSA SubjectPublicKeyInfo")
 	}
-	_, origin, _ := strings.Cut(strings.TrimRight(submissionURL, "/"), "://")
 	name := ct.ShardName(file.ShardName)
 	if !config.IsShardName(name) {
 		name = ct.ShardName(path.Base(origin))

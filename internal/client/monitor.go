@@ -84,11 +84,13 @@ func (m *Monitor) AddEndpoint(log Log) (*Endpoint, error) {
 // URL returns the monitoring prefix.
 func (e *Endpoint) URL() string { return e.log.MonitoringURL }
 
-// Run starts a round every interval until ctx ends.
+// Run starts a round every interval until ctx ends, and then withdraws the endpoint's gauges.
 func (e *Endpoint) Run(ctx context.Context, interval time.Duration) {
 	for limiter := rate.NewLimiter(rate.Every(interval), 1); limiter.Wait(ctx) == nil; {
 		_, _ = e.RunChecks(ctx) // Each failure is counted and logged.
 	}
+	e.monitor.up.DeletePartialMatch(prometheus.Labels{"url": e.URL()})
+	e.monitor.checkpointAge.DeleteLabelValues(e.URL())
 }
 
 // RunChecks runs one round, and returns its failures.
@@ -136,7 +138,12 @@ func (e *Endpoint) runCheck(ctx context.Context, name string, check func(context
 		return nil
 	}
 	m.checks.WithLabelValues(url, name, "failure").Inc()
-	m.up.WithLabelValues(url, name).Set(0)
+	// A shard that has served a checkpoint and is no longer created has lost its data.
+	if isNotCreated(err) && !m.history.hasCheckpoint() {
+		m.up.DeleteLabelValues(url, name)
+	} else {
+		m.up.WithLabelValues(url, name).Set(0)
+	}
 	if !wasFailing {
 		m.options.Logger.Warn("check fails", "url", url, "check", name, "error", err)
 	}

@@ -15,19 +15,20 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 )
 
-// catalogInterval is how soon the monitor notices a new shard.
-const catalogInterval = time.Minute
+// defaultCatalogInterval is how soon the monitor notices a new or retired shard.
+const defaultCatalogInterval = time.Minute
 
 // MonitorSet has one Monitor for each origin that a catalog has ever listed.
 type MonitorSet struct {
-	source  CatalogSource
-	options MonitorOptions
-	origins map[string]bool
+	source          CatalogSource
+	options         MonitorOptions
+	origins         map[string]bool
+	catalogInterval time.Duration
 }
 
 // NewMonitorSet performs no I/O.
 func NewMonitorSet(source CatalogSource, options MonitorOptions) *MonitorSet {
-	return &MonitorSet{source: source, options: options, origins: map[string]bool{}}
+	return &MonitorSet{source: source, options: options, origins: map[string]bool{}, catalogInterval: defaultCatalogInterval}
 }
 
 // addLogs returns the endpoints of the new origins. A known origin keeps its first key.
@@ -81,14 +82,16 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 	return errors.Join(errors.Join(errs...), catalog.Unreadable, err)
 }
 
-// Run starts a round every interval, and adds new logs, until ctx ends.
+// Run starts a round every interval until ctx ends. It adds new logs, and stops checking those
+// that their metadata declares inactive. A log that only disappears from the list is still checked.
 func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 	isComplete := promauto.With(s.options.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "tilelog_monitor_metadata_up", Help: "1 if the metadata of every listed log was readable at the latest attempt.",
 	})
+	stopsByOrigin := map[string][]context.CancelFunc{}
 	for ctx.Err() == nil {
 		catalog, err := s.source.ReadCatalog(ctx)
-		delay := catalogInterval
+		delay := s.catalogInterval
 		if err := errors.Join(err, catalog.Unreadable); err != nil {
 			s.options.Logger.Warn("metadata is unreadable", "error", err)
 			isComplete.Set(0)
@@ -101,7 +104,14 @@ func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 			return err
 		}
 		for _, endpoint := range endpoints {
-			go endpoint.Run(ctx, interval)
+			endpointContext, stop := context.WithCancel(ctx)
+			stopsByOrigin[endpoint.log.Origin] = append(stopsByOrigin[endpoint.log.Origin], stop)
+			go endpoint.Run(endpointContext, interval)
+		}
+		for _, origin := range catalog.InactiveOrigins {
+			for _, stop := range stopsByOrigin[origin] {
+				stop()
+			}
 		}
 		wait.Sleep(ctx, delay)
 	}

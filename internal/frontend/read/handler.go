@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/names"
 	"navarretrust.example/tilelog/internal/frontend/admission"
@@ -245,6 +246,8 @@ func classifyError(err error) error {
 		return refusal.NotFound.Wrap(err)
 	case errors.Is(err, context.Canceled):
 		return refusal.Canceled.Wrap(err)
+	case errors.Is(err, writeset.ErrNotCreated):
+		return refusal.ShardNotCreated.Wrap(err)
 	case errors.Is(err, tiles.ErrNoMajority):
 		return refusal.NoMajority.Wrap(err)
 	}

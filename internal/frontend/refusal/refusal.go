@@ -56,6 +56,7 @@ var (
 	DuplicateUnverified  = Kind{http.StatusServiceUnavailable, "duplicate_unverified"}
 	SequencerUnavailable = Kind{http.StatusServiceUnavailable, "sequencer_unavailable"}
 	SequencerOverloaded  = Kind{http.StatusServiceUnavailable, "sequencer_overloaded"}
+	ShardNotCreated      = Kind{http.StatusServiceUnavailable, "shard_not_created"}
 	NoMajority           = Kind{http.StatusServiceUnavailable, "no_majority"}
 	Unavailable          = Kind{http.StatusServiceUnavailable, "unavailable"}
 )
