@@ -65,6 +65,13 @@ func TestClientCommandsUseTheMetadata(t *testing.T) {
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now(), statusTime, time.Hour)
 
+	monitor := []string{"monitor", "--once", "--state-directory=", "--url", cluster.Nodes[0].URL, "--logs", cluster.Nodes[0].GetShardURL("log.v3.json")}
+	output, err := cluster.RunCommand(t.Context(), monitor...)
+	require.NoError(t, err)
+	require.Regexp(t, "^ok .*/"+first.Name+"/ tree size \\d+\n$", output)
+	_, err = cluster.RunCommand(t.Context(), append(monitor, "--max-age=1ns")...)
+	require.ErrorContains(t, err, "freshness")
+
 	// Submitting a logged entry of either type returns its index.
 	for index, seenTypes := 0, map[bool]bool{}; len(seenTypes) < 2; index++ {
 		entry, err := cluster.runClient("get-entry", first.Name, fmt.Sprint(index))

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"os"
@@ -21,6 +22,13 @@ func TestDevWritesClusterFileOnceShardsAcceptWrites(t *testing.T) {
 	cluster, dev := startDev(t)
 	require.Len(t, cluster.Nodes, 3)
 	require.Len(t, cluster.Target.Logs, 8)
+	cluster.waitUntil(func() error {
+		output, err := os.ReadFile(dev.Supervisor.LogFile)
+		if err == nil && !strings.Contains(string(output), "Status page: "+cluster.Nodes[0].AdminURL+"/\n") {
+			return fmt.Errorf("the output lacks the status page's URL: %s", output)
+		}
+		return err
+	})
 	require.WithinRange(t, time.Now(), cluster.Target.Logs[0].NotAfterStart, cluster.Target.Logs[0].NotAfterLimit)
 	for index, shard := range cluster.Target.Logs {
 		require.Equal(t, cluster.Target.Logs[0].NotAfterStart.AddDate(0, 6*index, 0), shard.NotAfterStart)

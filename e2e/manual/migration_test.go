@@ -2,6 +2,7 @@ package manual
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+	"filippo.io/age/armor"
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/client/staticlog/synthetic"
@@ -23,13 +26,13 @@ import (
 const sunlightMetadata = `{"tls_only": true, "submission_url": "https://log2027h1.ct.example/", "monitoring_url": "https://tiles2027h1.ct.example/",
 	"temporal_interval": {"start_inclusive": "2027-01-01T00:00:00Z", "end_exclusive": "2027-07-01T00:00:00Z"}}`
 
-// startProxy returns the URL of an HTTP load balancer for n1.
-func (s *site) startProxy(keepsHostField bool) string {
+// startProxy returns the URL of an HTTP load balancer for n1. It passes on the Host fields that start with hostPrefix.
+func (s *site) startProxy(hostPrefix string) string {
 	server := httptest.NewServer(&httputil.ReverseProxy{
 		Transport: &http.Transport{TLSClientConfig: s.clientTLS.Clone(), ForceAttemptHTTP2: true},
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(&url.URL{Scheme: "https", Host: s.publicAddresses["n1"]})
-			if keepsHostField {
+			if strings.HasPrefix(request.In.Host, hostPrefix) {
 				request.Out.Host = request.In.Host
 			}
 		},
@@ -57,13 +60,23 @@ func TestLogWithOwnHostNameIsMigrated(t *testing.T) {
 	s.replaceLine("name: 2027h1", strings.Replace(entry, "require_server_auth: true", "require_server_auth: false", 1))
 	const cutover = "tilelog import cutover 2027h1 ../source --final-checkpoint ../source/checkpoint --sunlight-lock ../lock.db"
 	s.requireRefusal(applyCommand+"; tilelog shard create 2027h2; "+cutover, "    require_server_auth: true")
+	const dryRun = cutover + " --dry-run --load-balancer "
+	balancerURL := s.startProxy("")
+	s.runScript(dryRun + balancerURL + " --allow-metadata-change --workers 1")
 	s.replaceLine("require_server_auth", "    require_server_auth: true\n")
 	s.requireRefusal("tilelog init cluster.yaml; "+cutover, "node n1 runs with other URLs or another policy")
 	s.runScript(applyCommand)
 
-	const dryRun = cutover + " --dry-run --load-balancer "
-	balancerURL := s.startProxy(true)
-	s.requireRefusal(dryRun+s.startProxy(false), "GET https://log2027h1.ct.example/log.v3.json through")
+	s.requireRefusal(cutover+" --dry-run", "--dry-run needs --load-balancer")
+	s.requireRefusal(dryRun+balancerURL+" --workers 0", "--workers is 0")
+	s.requireRefusal(dryRun+s.startProxy("log"), "GET https://tiles2027h1.ct.example/log.v3.json through")
+	s.runScript(dryRun + s.startProxy("log") + " --external-monitoring")
+	keyCutover := strings.Replace(cutover, "--sunlight-lock ../lock.db", "--source-address "+s.publicAddresses["n1"], 1) + " --source-key "
+	s.requireRefusal(keyCutover+"log-keys/2027h2.key.pem --dry-run --load-balancer "+balancerURL, "the fence would fail")
+	s.runScript(keyCutover + "../secret --dry-run --load-balancer " + balancerURL)
+	s.requireRefusal(keyCutover+"../secret", "the source still listens")
+	require.FileExists(t, s.join("secret"))
+	s.requireRefusal(dryRun+s.startProxy("other"), "GET https://log2027h1.ct.example/log.v3.json through")
 	s.requireRefusal(dryRun+"https://"+s.publicAddresses["n1"], "not log2027h1.ct.example")
 	s.requireRefusal(dryRun+balancerURL+" --sunlight-lock absent.db", "the fence would fail")
 	require.Contains(t, s.runScript(dryRun+balancerURL+"; cmp ../lock.db ../original.db; tilelog shard list"), "The source is not fenced")
@@ -73,4 +86,19 @@ func TestLogWithOwnHostNameIsMigrated(t *testing.T) {
 	s.hostField = "tiles2027h1.ct.example"
 	require.Regexp(t, "^log2027h1.ct.example\n300\n", s.readPath("n2", "/checkpoint"))
 	require.Equal(t, s.readFile(s.join("source", "tile", "0", "000")), s.readPath("n2", "/tile/0/000"))
+}
+
+func TestSunlightKeyIsEncryptedForEachRecipient(t *testing.T) {
+	s := newSite(t)
+	const command = "tilelog import sunlight-key ../secret "
+	identities := []*age.X25519Identity{testutil.Must(age.GenerateX25519Identity()), testutil.Must(age.GenerateX25519Identity())}
+	s.runScript("head -c 32 /dev/urandom > ../secret; " + command + "plain.pem")
+	s.runScript(fmt.Sprintf("%s encrypted.pem --age-recipient %s --age-recipient %s", command, identities[0].Recipient(), identities[1].Recipient()))
+	for _, identity := range identities {
+		decrypted, err := age.Decrypt(armor.NewReader(strings.NewReader(s.readFile(s.join("workstation", "encrypted.pem")))), identity)
+		require.NoError(t, err)
+		require.Equal(t, s.readFile(s.join("workstation", "plain.pem")), string(testutil.Must(io.ReadAll(decrypted))))
+	}
+	s.requireRefusal(command+"invalid.pem --age-recipient age1invalid", "recipient 1 is not an age recipient")
+	require.NoFileExists(t, s.join("workstation", "invalid.pem"))
 }
