@@ -45,7 +45,7 @@ groups:
 
       - alert: TilelogReadsRefused
         expr: |
-          sum(rate(tilelog_http_refusals_total{endpoint!~"add-chain|add-pre-chain|health|other", code="503"}[2m]))
+          sum(rate(tilelog_http_refusals_total{endpoint!~"add-chain|add-pre-chain|health|other", code="503", cause!="shard_not_created"}[2m]))
             > 0.01 * (sum(rate(tilelog_read_responses_total[2m])) or vector(0))
         for: 3m
         labels: {severity: critical}
@@ -140,6 +140,30 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is still recovering."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodenotready
+
+      - alert: TilelogNodeLacksShard
+        expr: count by (shard) (tilelog_shard_available) < scalar(count(tilelog_build_info))
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some nodes answer 404 for shard {{ $labels.shard }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodelacksshard
+
+      - alert: TilelogHealthChecksMissing
+        expr: tilelog_health_check_age_seconds > 60 and on () tilelog_health_check_age_seconds{checked="true"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No load balancer checks the health of {{ $labels.instance }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloghealthchecksmissing
+
+      - alert: TilelogLockPortUnreachable
+        expr: max by (member) (tilelog_lock_port_unreachable)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Other nodes cannot connect to the lock port of node {{ $labels.member }}."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloglockportunreachable
 
       - alert: TilelogVerificationSlow
         expr: tilelog_node_serving > tilelog_node_ready

@@ -39,6 +39,7 @@ tests:
     interval: 30s
     input_series:
       - *up
+      - {series: 'tilelog_http_refusals_total{endpoint="checkpoint",code="503",cause="shard_not_created"}', values: '0+3x40'}
       - {series: 'tilelog_http_refusals_total{endpoint="health",code="503"}', values: '0+300x40'}
       - {series: 'tilelog_http_refusals_total{endpoint="checkpoint",code="503"}', values: '0x20 0+50x20'}
     promql_expr_test:
@@ -309,3 +310,33 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 2m, exp_samples: []}
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="TilelogOutsideCheckFailing"}', value: 1}, {labels: '{alertname="TilelogLogInconsistent"}', value: 1}]}
+
+  - name: a node lacks a shard for longer than a rolling restart
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_build_info{instance="n1"}', values: '1x40'}
+      - {series: 'tilelog_build_info{instance="n2"}', values: '1x40'}
+      - {series: 'tilelog_shard_available{instance="n1",shard="a"}', values: '1x40'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: []}
+      - {expr: *firing, eval_time: 35m, exp_samples: [{labels: '{alertname="TilelogNodeLacksShard"}', value: 1}]}
+
+  - name: health checks are missing only once another node gets them
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_health_check_age_seconds{instance="n1",checked="false"}', values: '0+60x30'}
+      - {series: 'tilelog_health_check_age_seconds{instance="n2",checked="true"}', values: '_x15 0x15'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 14m, exp_samples: []}
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="TilelogHealthChecksMissing"}', value: 1}]}
+
+  - name: a lock port is filtered
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_lock_port_unreachable{member="n2"}', values: '1x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 3m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogLockPortUnreachable"}', value: 1}]}

@@ -184,6 +184,12 @@ func TestPowerCutWhileTheMirrorIsDown(t *testing.T) {
 	cluster.appendEntries(10)
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.requireNoSignatures("waiting for the mirror")
+	cluster.waitUntil(func() error {
+		if output, _ := cluster.runOperator(time.Minute, "status"); !strings.Contains(output, "OUTAGE.\n\nThe mirror does not answer after a cold start.") {
+			return fmt.Errorf("the first finding is not the mirror: %s", output)
+		}
+		return nil
+	})
 
 	cluster.configureEvidence(config.OutsideEvidence{Witnesses: original.OutsideEvidence.Witnesses})
 	cluster.restartNodes(cluster.Nodes...)

@@ -17,18 +17,25 @@ const operatorVariable = "TILELOG_OPERATOR"
 // runAsOperator gives command the --operator flag, and makes it call run with a
 // connection to that cluster. It returns command.
 func runAsOperator(command *cobra.Command, run func(command *cobra.Command, connection *operator.Connection, arguments []string) error) *cobra.Command {
-	command.Flags().String("operator", "", "operator `directory` that init or dev wrote (default $"+operatorVariable+")")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		directory := getOperatorDirectory(command)
-		if directory == "" {
-			return errors.New("--operator or " + operatorVariable + " is required")
-		}
+	return runWithOperatorDirectory(command, func(directory string, arguments []string) error {
 		connection, err := operator.Connect(command.Context(), directory)
 		if err != nil {
 			return err
 		}
 		defer connection.Close()
 		return run(command, connection, arguments)
+	})
+}
+
+// runWithOperatorDirectory is runAsOperator for a command that connects by itself.
+func runWithOperatorDirectory(command *cobra.Command, run func(directory string, arguments []string) error) *cobra.Command {
+	command.Flags().String("operator", "", "operator `directory` that init or dev wrote (default $"+operatorVariable+")")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		directory := getOperatorDirectory(command)
+		if directory == "" {
+			return errors.New("--operator or " + operatorVariable + " is required")
+		}
+		return run(directory, arguments)
 	}
 	return command
 }

@@ -18,17 +18,21 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the nodes, the shards and every problem",
 		Long: `Show the cause, the effect and the next step of every problem, then the nodes and
-the shards. The exit status is 1 if there is a problem, other than refused or
-rejected requests, which clients can cause.`,
+the shards. The exit status is 1 if there is a problem, other than an advisory one:
+refused or rejected requests, missing health checks, past restarts, or a failed
+update of the roots.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&showsClients, "clients", false, "also show the heaviest clients and samples of error responses")
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this `duration` for the cluster to become healthy")
-	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, _ []string) error {
+	return runWithOperatorDirectory(command, func(directory string, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		status := connection.WaitUntilHealthy(ctx, command.ErrOrStderr())
+		status, err := operator.WaitUntilHealthy(ctx, command.ErrOrStderr(), directory)
+		if err != nil {
+			return err
+		}
 		if err := printTextOrJSON(command, status, isJSON); err != nil {
 			return err
 		}

@@ -20,10 +20,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
-// optionalMetrics need outside_evidence, public_tls, `tilelog monitor` or a power cut.
+// optionalMetrics need outside_evidence, public_tls, `tilelog monitor` or a failure.
 var optionalMetrics = []string{
 	"tilelog_evidence_conflict", "tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
-	"tilelog_shard_awaited_member",
+	"tilelog_shard_awaited_member", "tilelog_lock_port_unreachable",
 }
 
 func readText(t *testing.T, pathElements ...string) string {

@@ -23,12 +23,14 @@ func TestOutdatedDirectoryChangesNoHost(t *testing.T) {
 	s.requireRefusal("command "+applyCommand+" < /dev/null", "No host was changed")
 	require.Contains(t, s.runScript(applyCommand+" --dry-run; cmp ../outdated/roots.pem ../hosts/n1/etc/files/roots.pem"), `+certificate "CN=tilelog cluster CA`)
 	s.requireRefusal("touch ../hosts/n3/unreachable; "+applyCommand, "--skip n3")
-	require.NotContains(t, s.runScript(applyCommand+" --skip n3; rm ../hosts/n3/unreachable; "+applyCommand), "estart")
+	output := s.runScript(applyCommand + " --skip n3; rm ../hosts/n3/unreachable; command " + applyCommand + " --yes < /dev/null")
+	require.NotContains(t, output, "estart")
+	require.Regexp(t, `(?s)Not updated: n3\..*Installing revision 2 on n3`, output)
 
 	// Further edits give the outdated directory a higher revision number than the hosts have.
 	s.workstation = s.join("outdated")
 	s.runScript("for i in 1 2 3; do echo >> roots.pem; tilelog init cluster.yaml; done")
-	output, err := s.tryScript(applyCommand)
+	output, err = s.tryScript(applyCommand)
 	require.Error(t, err)
 	require.Regexp(t, `(?s)-certificate "CN=tilelog cluster CA.*revision 2 on n1, n2, n3 is not in this directory's history`, output)
 	s.runScript("cmp ../workstation/roots.pem ../hosts/n1/etc/files/roots.pem; cp ../workstation/roots.pem .")
@@ -72,6 +74,7 @@ func TestClusterGrowsToFiveNodes(t *testing.T) {
 	require.Positive(t, s.submitChains("2027h1", "n5").Receipts)
 	s.replaceLine("name: 2027h2", "${0}  - {name: 2028h1}\n")
 	s.requireRefusal(applyCommand+" --skip n1,n2", "could interrupt the log")
+	require.Contains(t, s.runScript(applyCommand+" --skip n1,n2 --allow-outage"), "Restarting n5")
 }
 
 func TestKeysAreEncryptedAndReplaced(t *testing.T) {

@@ -31,7 +31,7 @@ func TestKeysAreRestoredAndRotated(t *testing.T) {
 		s.requireRefusal("tilelog init --rotate-ca finish cluster.yaml", `the next step of the CA rotation is "prepare"`)
 		s.runSection("Replace the cluster CA")
 		// The old certificate is refused even by a client that trusts the new CA.
-		s.requireRefusal("cp operator/cluster-ca.pem ../workstation/operator; tilelog status --operator ../workstation/operator", "no seed node answers")
+		s.requireRefusal("cp operator/cluster-ca.pem ../workstation/operator; tilelog status --operator ../workstation/operator", "No seed node answers")
 	})
 	s.requireRefusal("cp -r operator unauthorized; cp nodes/n1/{certificate,key}.pem unauthorized; tilelog node drain n2 --operator unauthorized", "has none of the roles [operator]")
 	s.runScript("tilelog status --wait 1m --operator operators/on-call; tilelog shard freeze 2027h1 --confirm 2027h1 --operator operators/on-call")

@@ -54,6 +54,7 @@ type components struct {
 	registry    *cluster.Registry
 	lock        *lock.Client
 	lockMember  *member.Member
+	lockPorts   lockPortProber
 	replicas    *replica.Set
 	writeSets   *writeset.Client
 	sequencer   *sequencer.Service
@@ -332,7 +333,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Registerer:    n.metrics,
 		})
 	}
-	c.publicHandlers = public.Handlers{Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c)}
+	c.publicHandlers = public.Handlers{Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), ObserveHealthCheck: n.recordHealthCheck}
 	return nil
 }
 

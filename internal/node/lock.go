@@ -33,6 +33,7 @@ func (n *node) openLock(c *components) error {
 			Logger:            slog.Default(),
 		})
 		c.addComponent("lock member", c.lockMember)
+		c.lockPorts.listVoters, c.tasks["lock port probe"] = c.lockMember.ListOtherVoters, c.lockPorts.run
 		local = c.lockMember
 	}
 	policy := lock.SlowRetries

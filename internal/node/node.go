@@ -38,6 +38,12 @@ type node struct {
 	credentials   *peer.Credentials
 	metrics       *prometheus.Registry
 
+	bootTime time.Time
+	// healthCheckTime is that of a trusted proxy's last check.
+	healthCheckTime atomic.Pointer[time.Time]
+	// unplannedBootTimes is set once the node has started.
+	unplannedBootTimes atomic.Pointer[[]time.Time]
+
 	// The first value sent on outcome ends the boot.
 	outcome chan error
 
@@ -50,7 +56,7 @@ type node struct {
 
 // loadNode reads and checks the configuration, the keys and the certificate.
 func loadNode(options Options) (n *node, err error) {
-	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error)}
+	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error), bootTime: time.Now()}
 	// If the files change meanwhile, an earlier digest can only cause another restart.
 	if n.restartDigest, err = config.ComputeRestartDigest(options.ConfigFile); err != nil {
 		return nil, err

@@ -1,15 +1,23 @@
 package node
 
 import (
+	"net/http"
+	"time"
+
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
 
 func (n *node) readObservations(c *components) operatorpb.Observations {
-	observations := operatorpb.Observations{Shards: n.describeShards(c)}
+	observations := operatorpb.Observations{Shards: n.describeShards(c), UnreachableLockPorts: c.lockPorts.listUnreachable(), UnplannedBootCount: n.countUnplannedBoots()}
+	observations.HealthCheckAge, observations.HasHealthCheck = n.getHealthCheckAge()
+	if c.roots != nil {
+		observations.RootsErrors = c.roots.ListErrors()
+	}
 	if c.submissions != nil {
 		observations.Submissions = c.submissions.ReportTraffic()
 	}
@@ -17,6 +25,22 @@ func (n *node) readObservations(c *components) operatorpb.Observations {
 		observations.Reads = reads.ReportTraffic()
 	}
 	return observations
+}
+
+// recordHealthCheck ignores clients' requests, which a proxy forwards under their address.
+func (n *node) recordHealthCheck(request *http.Request) {
+	if (admission.Identifier{TrustedProxies: n.config.TrustedProxies}).IsTrustedProxy(request.RemoteAddr) && len(request.Header["X-Forwarded-For"]) == 0 {
+		n.healthCheckTime.Store(new(time.Now()))
+	}
+}
+
+func (n *node) getHealthCheckAge() (age time.Duration, hasCheck bool) {
+	if checkTime := n.healthCheckTime.Load(); checkTime != nil {
+		return time.Since(*checkTime), true
+	} else if n.config.ServesPublic() {
+		return time.Since(n.bootTime), false
+	}
+	return 0, false
 }
 
 func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDescription) {

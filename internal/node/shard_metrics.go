@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -49,6 +50,13 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	}
 	if c == nil {
 		return registry.Gather()
+	}
+	if age, hasCheck := n.getHealthCheckAge(); age > 0 {
+		setGauge("tilelog_health_check_age_seconds", "Time since a trusted proxy checked this node's health, or else since the start of this boot.",
+			prometheus.Labels{"checked": strconv.FormatBool(hasCheck)}, age.Seconds())
+	}
+	for name := range c.lockPorts.listUnreachable() {
+		setGauge("tilelog_lock_port_unreachable", "1 for each voter to whose lock port this node cannot connect.", prometheus.Labels{"member": string(name)}, 1)
 	}
 	for _, shard := range n.describeShards(c) {
 		setGauge("tilelog_shard_lacks_clock_agreement", "1 if this node sequences the shard although fewer than f+1 members' clocks agree.",

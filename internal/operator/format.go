@@ -88,6 +88,9 @@ func (s Status) FormatClients() string {
 
 // String returns the findings, a table of the nodes and a table of the shards.
 func (s Status) String() string {
+	if len(s.Nodes) == 0 {
+		return strings.TrimSuffix(formatReport(s.Report), "\n")
+	}
 	var nodeRows, shardRows [][]string
 	for _, node := range s.Nodes {
 		state := string(node.State)
@@ -95,7 +98,7 @@ func (s Status) String() string {
 			state += ",draining"
 		}
 		nodeRows = append(nodeRows, []string{string(node.Name), state, node.Host, node.Zone, joinNames(node.Roles),
-			humanize.IBytes(node.FreeBytes), formatTime(node.CertificateExpiry, time.DateOnly), node.Version})
+			humanize.Bytes(node.FreeBytes), formatTime(node.CertificateExpiry, time.DateOnly), node.Version})
 	}
 	for _, shard := range s.Shards {
 		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), shard.formatSegmentCount(),

@@ -79,7 +79,7 @@ type Status struct {
 	diagnosis.Report
 	Submissions traffic.Report `json:"submissions"`
 	Reads       traffic.Report `json:"reads"`
-	// Problems is empty exactly when the cluster is healthy, apart from the findings that clients can cause.
+	// Problems is empty exactly when the cluster is healthy, apart from advisory findings.
 	Problems []string `json:"problems"`
 }
 

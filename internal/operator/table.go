@@ -29,6 +29,11 @@ const (
 	settleTimeout = 200 * time.Millisecond
 )
 
+// noSeedError has one line for each seed.
+type noSeedError struct{ seedErrors error }
+
+func (e *noSeedError) Error() string { return "no seed node answers:\n" + e.seedErrors.Error() }
+
 // Table is a copy of the membership table, which it polls from the seeds.
 type Table struct {
 	pool  *peer.Pool
@@ -117,7 +122,7 @@ func (t *Table) fetchNodes(ctx context.Context) ([]topology.Node, error) {
 	}
 	group.Wait()
 	if best == nil {
-		return nil, fmt.Errorf("no seed node answers:\n%w", errors.Join(errs...))
+		return nil, &noSeedError{errors.Join(errs...)}
 	}
 	return best, nil
 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 const (
@@ -93,12 +95,24 @@ func (node NodeStatus) listUnverified() (descriptions []string) {
 	return descriptions
 }
 
-// WaitUntilHealthy returns the first status without problems, or the current
-// status once ctx ends.
-func (c *Connection) WaitUntilHealthy(ctx context.Context, progress io.Writer) (status Status) {
+// WaitUntilHealthy returns the first status without problems of the cluster that an operator
+// directory describes, or the current status once ctx ends. It also waits for a seed to answer.
+func WaitUntilHealthy(ctx context.Context, progress io.Writer, directory string) (status Status, connectErr error) {
+	var connection *Connection
 	_ = waitUntilDone(ctx, progress, func() ([]string, error) { // status.Problems describes a timeout.
-		status = c.ReadStatus(context.WithoutCancel(ctx))
-		return status.Problems, nil
+		if connection == nil {
+			connection, connectErr = Connect(context.WithoutCancel(ctx), directory)
+		}
+		if connection != nil {
+			status = connection.ReadStatus(context.WithoutCancel(ctx))
+		} else if noSeed, isNoSeed := errors.AsType[*noSeedError](connectErr); isNoSeed {
+			report := diagnosis.NewUnreachableReport(strings.Split(noSeed.seedErrors.Error(), "\n"))
+			status, connectErr = Status{Report: report, Problems: diagnosis.ListProblems(report.Findings)}, nil
+		}
+		return status.Problems, connectErr
 	})
-	return status
+	if connection != nil {
+		connection.Close()
+	}
+	return status, connectErr
 }

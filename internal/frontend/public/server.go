@@ -53,6 +53,8 @@ type Handlers struct {
 	Read   *read.Handler
 	// Routes maps further exact paths, such as "/2027h1/log.v3.json", to handlers.
 	Routes map[string]http.Handler
+	// ObserveHealthCheck, if set, is called for each request to a health endpoint.
+	ObserveHealthCheck func(*http.Request)
 }
 
 // Server serves the same handlers with net/http for HTTP/2 and with fasthttp, which
@@ -188,6 +190,9 @@ func servePreflight(response http.ResponseWriter) {
 }
 
 func (r *router) serveHealth(response http.ResponseWriter, request *http.Request, checkHealth func(context.Context) error) {
+	if r.ObserveHealthCheck != nil {
+		r.ObserveHealthCheck(request)
+	}
 	if err := checkHealth(request.Context()); err != nil {
 		r.refusals.Write(response, healthEndpoint, err)
 		return

@@ -279,6 +279,16 @@ func (m *Manager) getRecords() (current records, digest string) {
 	return m.records, m.digest
 }
 
+// ListErrors describes the steps whose last attempt failed. It omits the exchange, which fails whenever the lock does.
+func (m *Manager) ListErrors() (descriptions []string) {
+	for _, name := range []step{stepReadFiles, stepFetchCCADB, stepMerge, stepSaveState} {
+		if text, _ := m.lastErrors.Load(name); text != nil && text != fmt.Sprint(nil) {
+			descriptions = append(descriptions, fmt.Sprintf("%s: %s", name, text))
+		}
+	}
+	return descriptions
+}
+
 // reportResult logs an error unless the step's previous attempt gave the same one.
 func (m *Manager) reportResult(name step, err error) {
 	previous, _ := m.lastErrors.Swap(name, fmt.Sprint(err))

@@ -87,8 +87,9 @@ type Finding struct {
 	Effect   string   `json:"effect"`
 	NextStep string   `json:"next_step"`
 	Details  []string `json:"details,omitempty"`
-	// IsFromTraffic marks a finding that clients can cause, and for which no procedure may therefore wait.
-	IsFromTraffic bool `json:"is_from_traffic,omitempty"`
+	// IsAdvisory marks a finding for which no procedure may wait, because it describes the past, or
+	// because clients or other systems can cause it.
+	IsAdvisory bool `json:"is_advisory,omitempty"`
 }
 
 // String returns the cause and the details on one line.
@@ -102,11 +103,11 @@ type Report struct {
 	Findings []Finding `json:"findings"`
 }
 
-// ListProblems returns one line for each finding that is neither Healthy nor from traffic.
+// ListProblems returns one line for each finding that is neither Healthy nor advisory.
 func ListProblems(findings []Finding) []string {
 	problems := []string{}
 	for _, finding := range findings {
-		if finding.Health != Healthy && !finding.IsFromTraffic {
+		if finding.Health != Healthy && !finding.IsAdvisory {
 			problems = append(problems, finding.String())
 		}
 	}
@@ -117,12 +118,13 @@ func ListProblems(findings []Finding) []string {
 func (c Cluster) BuildReport() Report {
 	findings := c.diagnoseStalledShards()
 	if len(findings) == 0 {
-		findings = slices.Concat(c.diagnoseDownNodes(), c.diagnoseLock(), c.diagnoseRecovery(), c.diagnoseTraffic())
+		findings = slices.Concat(c.diagnoseDownNodes(), c.diagnoseLock(), c.diagnoseRecovery(), c.diagnoseTraffic(), c.diagnoseHealthChecks())
 		if len(c.listDownNodes()) == 0 {
 			findings = append(findings, c.DiagnoseRedundancy()...)
 		}
 	}
-	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence())
+	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(),
+		c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(order, a.Health), slices.Index(order, b.Health))

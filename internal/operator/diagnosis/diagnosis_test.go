@@ -59,12 +59,30 @@ func TestEachCauseIsOneFinding(t *testing.T) {
 		"^No sequencer can take over. halted .* shard b get": {Outage, func(c *Cluster) {
 			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError = time.Time{}, "halted"
 		}},
-		"^86% of recent submissions were refused.*overloaded":   {Degraded, addErrors(503, "queue_delay", 86)},
-		"^100% of recent submissions were rejected.*Add a root": {Degraded, addErrors(400, "unknown_root", 100)},
+		"^The mirror does not answer after a cold start. waiting for the mirror: denied New .*power cut while the mirror": {Outage, func(c *Cluster) {
+			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError, c.Nodes[1].Shards[1].TakeoverError = time.Time{}, "waiting for [n2]", "waiting for the mirror: denied"
+		}},
+		"^Node n3 does not answer.* only 90 MB of free disk space.*journalctl": {Degraded, func(c *Cluster) {
+			c.Nodes[2].State, c.Nodes[2].FreeBytes, c.Nodes[0].UnreachableLockPorts = topology.StateDown, 90e6, map[topology.NodeName]string{"n3": "c:8403"}
+		}},
+		"^The lock port of node n3 is unreachable. node n1 cannot connect to node n3 at c:8403": {Degraded, func(c *Cluster) {
+			c.Nodes[0].UnreachableLockPorts = map[topology.NodeName]string{"n3": "c:8403"}
+		}},
+		"^No load balancer checks the health of nodes n1 and n2. node n1 has not been checked.* n2 was last checked 2m0s ago": {Degraded, func(c *Cluster) {
+			c.Nodes[1].HasHealthCheck, c.Nodes[1].HealthCheckAge = true, 2*time.Minute
+		}},
+		"^Node n2 restarts repeatedly. node n2 started 4 times":       {Degraded, func(c *Cluster) { c.Nodes[0].UnplannedBootCount, c.Nodes[1].UnplannedBootCount = 3, 4 }},
+		"^The accepted roots cannot be updated on node n1.*roots.pem": {Degraded, func(c *Cluster) { c.Nodes[0].RootsErrors = []string{"roots.pem"} }},
+		"^86% of recent submissions were refused.*overloaded":         {Degraded, addErrors(503, "queue_delay", 86)},
+		"^100% of recent submissions were rejected.*Add a root":       {Degraded, addErrors(400, "unknown_root", 100)},
 		"node n1 lacks shard b .*tilelog apply": {Degraded, func(c *Cluster) {
 			c.Shards, c.Nodes[0].Shards, c.Nodes[0].LogIDs = c.Shards[:1], c.Nodes[0].Shards[:1], c.Nodes[0].LogIDs[:1]
+			c.Nodes[0].Unverified = []string{"shard b"}
 		}},
-		"^Shard b is not created.*import cutover":                {Degraded, func(c *Cluster) { c.Shards[1] = Shard{Name: "b", LogID: []byte("b"), IsNotCreated: true} }},
+		"^Shard b is not created.*import cutover": {Degraded, func(c *Cluster) {
+			c.Shards[1] = Shard{Name: "b", LogID: []byte("b"), IsNotCreated: true}
+			addErrors(503, refusal.ShardNotCreated.Cause, 30)(c)
+		}},
 		"^The public TLS certificate of node n1 has expired":     {Outage, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(-time.Hour) }},
 		"^The public TLS certificate of node n1 expires within ": {Degraded, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(time.Hour) }},
 		"^Too few clocks agree in the write set of shard a":      {Degraded, func(c *Cluster) { c.Nodes[0].Shards[0].LacksClockAgreement = true }},
@@ -74,6 +92,7 @@ func TestEachCauseIsOneFinding(t *testing.T) {
 	} {
 		cluster := newHealthyCluster()
 		addErrors(400, "expired", 30)(&cluster)
+		cluster.Nodes[0].HealthCheckAge = time.Hour // No node has had a check, so none is expected.
 		require.Empty(t, cluster.BuildReport().Findings)
 		test.change(&cluster)
 		report := cluster.BuildReport()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -15,6 +17,15 @@ const (
 	minClusterCertificateLifetime = 30 * 24 * time.Hour
 	minPublicCertificateLifetime  = 10 * 24 * time.Hour
 )
+
+// A node with more than maxUnplannedBootCount in RestartWindow is reported. deploy/alerts.yml has the same values.
+const (
+	RestartWindow         = 30 * time.Minute
+	maxUnplannedBootCount = 3
+)
+
+// minFreeBytes is the last reported free space below which a full disk may be why a node is down.
+const minFreeBytes = 1e9
 
 func (c Cluster) listDownNodes() []topology.NodeName {
 	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown })
@@ -43,11 +54,17 @@ func addPrefix(prefix string, lines []string) (prefixed []string) {
 func (c Cluster) describeDownNodes(consequence string) Finding {
 	names := c.listDownNodes()
 	finding := Finding{
-		Cause:    formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
-		NextStep: fmt.Sprintf(`Start or reconnect %s. If a machine is lost, follow "Replace a dead host" in the runbook.`, formatNames("node", names)),
+		Cause: formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
+		NextStep: fmt.Sprintf("Start or reconnect %s. If a node runs, `journalctl -u tilelog` gives the cause, such as a full disk. "+
+			`If a machine is lost, follow "Replace a dead host" in the runbook.`, formatNames("node", names)),
 	}
 	for _, name := range names {
-		finding.Details = append(finding.Details, fmt.Sprintf("node %s does not answer at %s", name, c.findNode(name).Address))
+		node := c.findNode(name)
+		detail := fmt.Sprintf("node %s does not answer at %s", name, node.Address)
+		if node.FreeBytes > 0 && node.FreeBytes < minFreeBytes {
+			detail += fmt.Sprintf(", and last reported only %s of free disk space", humanize.Bytes(node.FreeBytes))
+		}
+		finding.Details = append(finding.Details, detail)
 	}
 	return finding
 }
@@ -71,7 +88,13 @@ func (c Cluster) diagnoseLock() []Finding {
 func (c Cluster) diagnoseRecovery() []Finding {
 	recovering := c.selectNodes(func(node Node) bool { return node.State == topology.StateRecovering })
 	_, waits := c.collectLines(func(node Node) []string { return addPrefix("is waiting: ", node.Waiting) })
-	verifying, unverified := c.collectLines(func(node Node) []string { return addPrefix("has not verified ", node.Unverified) })
+	misconfigured, _ := c.compareConfigurations()
+	verifying, unverified := c.collectLines(func(node Node) []string {
+		if slices.Contains(misconfigured, node.Name) {
+			return nil // Its verification may be waiting for the operator.
+		}
+		return addPrefix("has not verified ", node.Unverified)
+	})
 	return slices.Concat(reportIf(len(recovering) > 0, Finding{
 		Health: Degraded, Cause: formatClause("Node", recovering, "is", "are") + " recovering.", Details: waits,
 		Effect:   "The log keeps serving, but tolerates fewer failures.",
@@ -115,9 +138,9 @@ func (c Cluster) diagnoseExpiry(kind string, minLifetime time.Duration, verifier
 	}))
 }
 
-// diagnoseConfiguration compares each node with the observer and with the other nodes, because the
+// compareConfigurations compares each node with the observer and with the other nodes, because the
 // observer may be the one that is outdated.
-func (c Cluster) diagnoseConfiguration() []Finding {
+func (c Cluster) compareConfigurations() (names []topology.NodeName, details []string) {
 	logIDs, sourceCount := map[ct.ShardName][]byte{}, 0
 	for _, node := range c.Nodes {
 		for i, shard := range node.Shards[:min(len(node.Shards), len(node.LogIDs))] {
@@ -130,7 +153,7 @@ func (c Cluster) diagnoseConfiguration() []Finding {
 	for _, shard := range c.Shards {
 		logIDs[shard.Name] = shard.LogID
 	}
-	names, details := c.collectLines(func(node Node) (lines []string) {
+	return c.collectLines(func(node Node) (lines []string) {
 		if !node.isDescribed() {
 			return nil
 		}
@@ -149,9 +172,13 @@ func (c Cluster) diagnoseConfiguration() []Finding {
 		}
 		return lines
 	})
+}
+
+func (c Cluster) diagnoseConfiguration() []Finding {
+	names, details := c.compareConfigurations()
 	return reportIf(len(names) > 0, Finding{
 		Health: Degraded, Cause: formatClause("Node", names, "runs", "run") + " with a different configuration.", Details: details,
-		Effect:   "A node answers 404 for a shard that it lacks, and neither asks nor updates outside evidence that it lacks.",
+		Effect:   "A node answers 404 for a shard that it lacks, and ignores outside evidence that it lacks. A shard's settings change only once a majority of its write set has them.",
 		NextStep: "Run `tilelog apply` with the current cluster file.",
 	})
 }
@@ -162,6 +189,29 @@ func (c Cluster) diagnoseEvidence() []Finding {
 		Health: Degraded, Cause: "A witness or the mirror is not current.", Details: details,
 		Effect:   "Receipts are unaffected, but that source cannot reveal a rollback of every machine to a time within its lag.",
 		NextStep: "Check that source. The log of the reporting node has the error.",
+	})
+}
+
+func (c Cluster) diagnoseRestarts() []Finding {
+	names, details := c.collectLines(func(node Node) []string {
+		if node.UnplannedBootCount <= maxUnplannedBootCount {
+			return nil
+		}
+		return []string{fmt.Sprintf("started %d times in %.0f minutes without having been asked to stop", node.UnplannedBootCount, RestartWindow.Minutes())}
+	})
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, IsAdvisory: true, Cause: formatClause("Node", names, "restarts", "restart") + " repeatedly.", Details: details,
+		Effect:   "During each restart the log tolerates fewer failures, and receipts may be delayed.",
+		NextStep: "Read `journalctl -u tilelog` on the host, and look for disk faults or a lack of memory. `systemctl restart tilelog` resets the count.",
+	})
+}
+
+func (c Cluster) diagnoseRoots() []Finding {
+	names, details := c.collectLines(func(node Node) []string { return addPrefix("fails at step ", node.RootsErrors) })
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, IsAdvisory: true, Cause: fmt.Sprintf("The accepted roots cannot be updated on %s.", formatNames("node", names)), Details: details,
+		Effect:   "The previous roots stay in use. A node cannot start with an unusable roots file.",
+		NextStep: "Correct the file or URL that the error names, and run `tilelog apply`.",
 	})
 }
 

@@ -3,6 +3,7 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -10,6 +11,9 @@ import (
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/storage/placement"
 )
+
+// mirrorWaitText is in the error of a takeover that waits for the mirror.
+const mirrorWaitText = "waiting for the mirror"
 
 func (c Cluster) isStalled(shard Shard) bool {
 	return !shard.IsNotCreated && IsStalled(shard.CheckpointTime, c.Time)
@@ -74,6 +78,13 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 		if own, _ := node.findShard(shard.Name); own.TakeoverError != "" {
 			finding.Cause = "No sequencer can take over."
 			finding.Details = append(finding.Details, own.TakeoverError)
+		}
+	}
+	// The other nodes' errors may date from before all members had started.
+	if waits := slices.DeleteFunc(slices.Clone(finding.Details), func(text string) bool { return !strings.Contains(text, mirrorWaitText) }); len(waits) > 0 {
+		return Finding{
+			Cause: "The mirror does not answer after a cold start.", Details: waits,
+			NextStep: `Repair the mirror or its credentials. If that is impossible, follow "A power cut while the mirror is down" in the runbook.`,
 		}
 	}
 	return finding

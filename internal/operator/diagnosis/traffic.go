@@ -41,9 +41,10 @@ func (c Cluster) MergeTraffic() (submissions, reads traffic.Report) {
 	return traffic.MergeReports(submissionReports), traffic.MergeReports(readReports)
 }
 
-// isRefusal distinguishes a lack of capacity or availability from a client's error.
+// isRefusal distinguishes a lack of capacity or availability from a client's error. diagnoseCreation
+// reports a shard that is not created.
 func isRefusal(item traffic.ErrorRate) bool {
-	return item.Status == http.StatusServiceUnavailable || item.Cause == refusal.ClientLimit.Cause
+	return item.Status == http.StatusServiceUnavailable && item.Cause != refusal.ShardNotCreated.Cause || item.Cause == refusal.ClientLimit.Cause
 }
 
 // isRejection excludes a frozen shard's answer, which is the purpose of a freeze.
@@ -84,7 +85,7 @@ func (c Cluster) diagnoseTraffic() []Finding {
 		Effect: "These submissions get no receipt.", NextStep: cmp.Or(nextStepsByCause[cause], "Contact the client's operator. `client_limits` can limit its rate."),
 	}), diagnoseRefusals(reads, "reads", "TilelogReadsRefused"))
 	for i := range findings {
-		findings[i].IsFromTraffic = true
+		findings[i].IsAdvisory = true
 	}
 	return findings
 }

@@ -1,6 +1,9 @@
 package operatorpb
 
 import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
@@ -12,6 +15,16 @@ type Observations struct {
 	Shards      []ShardDescription `json:"shards,omitempty"`
 	Submissions traffic.Report     `json:"submissions,omitzero"`
 	Reads       traffic.Report     `json:"reads,omitzero"`
+	// UnreachableLockPorts has the lock address of each voter to which the node cannot connect.
+	UnreachableLockPorts map[topology.NodeName]string `json:"unreachable_lock_ports,omitempty"`
+	// HasHealthCheck means that a trusted proxy has checked the node in this boot.
+	HasHealthCheck bool `json:"has_health_check,omitempty"`
+	// HealthCheckAge counts from the start of the boot if there was no check. It is zero without a public listener.
+	HealthCheckAge time.Duration `json:"health_check_age_nanoseconds,omitempty"`
+	// UnplannedBootCount counts the recent starts that followed no requested stop.
+	UnplannedBootCount int `json:"unplanned_boot_count,omitempty"`
+	// RootsErrors has the error of each failing step in updating the accepted roots.
+	RootsErrors []string `json:"roots_errors,omitempty"`
 }
 
 // ShardDescription is what a node knows of a shard without asking another node.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
@@ -66,6 +67,9 @@ func Apply(ctx context.Context, options Options) error {
 		}
 		if err := r.runActions(ctx); err != nil {
 			return fmt.Errorf("%w\nStopped at this failure. Remove its cause and run `tilelog apply` again", err)
+		}
+		if len(r.SkippedNodes) > 0 {
+			fmt.Fprintf(r.Output, "Not updated: %s. Run this command again without --skip.\n", strings.Join(r.SkippedNodes, ", "))
 		}
 		fmt.Fprintln(r.Output, "The cluster file is applied. Back up this directory.")
 		return nil
