@@ -22,3 +22,11 @@ func TestOperatorProceduresUnderLoadWithSealedSegments(t *testing.T) {
 	_, err := scenario.Run(t.Context(), cluster.Cluster, options)
 	require.NoError(t, err)
 }
+
+func TestOperatorCommandsBesideSecondFault(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{NodeCount: 5})
+	cluster.runRounds([]scenario.Round{
+		{Faults: []scenario.Fault{{Kind: scenario.Kill, Target: scenario.TargetSequencer}, {Kind: scenario.MoveShard}}},
+		{Faults: []scenario.Fault{{Kind: scenario.BlockRestore, Target: scenario.TargetSequencer}, {Kind: scenario.Recover}}},
+	}, backgroundRate, harness.RecoveryTimeout)
+}

@@ -98,3 +98,9 @@ Ten double faults at 1,500/s, with five nodes, the proxies and the client on 4 s
 In that one, the takeovers ended after 1.1 s, but the nodes returned after 1.8 s and the cluster stayed overloaded. There is no such run without the change.
 
 Two cleanups were left out. A restriction in a renewal's claim would change what a commit writes to the lock. Counting the busy shards once per tick would add state to save a loop over the shards.
+
+## A sequencer that loses only the lock
+
+Three nodes with an external etcd ran under light load, and the sequencer was cut off from etcd 16 times. A submission to another node got its receipt after
+1.50 to 2.99 s, with a median of 1.63 s. The three results over 1.75 s were consecutive, while the load average on 8 cores rose to 68. The timeouts add up to 1.6 s: 0.8 s for the stalled swap,
+0.7 s for the missing heartbeats, and one poll.

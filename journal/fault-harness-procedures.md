@@ -23,5 +23,20 @@ Sixteen flapping partitions on five nodes, at 300/s with 20 segments in each of 
 Another 38 runs, limited to 6 s each, were made during the partitions. Of the 14 that finished, one reported a single problem: `write set member ...: entries are not published on this
 member`. It coincided with the start of a partition, so the report was true, and the check after that round was clean.
 
-A member that trails the checkpoint for 5 s thus gives the same symptom. That is a likely cause, but no proof. From reading the code, two more
-transient states would be reported, and neither was seen: a surplus copy that is being removed during both of its checks, and an index replica that needs over 10 s to catch up.
+A member that trails the checkpoint for 5 s thus gives the same symptom, and so does an index replica that needs over 10 s to catch up. Both reports are true.
+
+Two false reports were then reproduced in `internal/storage/operations_test.go`. The first release had the same code, and each gives one problem that a repetition does not.
+
+| State | Report | Fix |
+|---|---|---|
+| A surplus copy is being removed. | `segment 0 ... is being removed` | That copy is ignored. Too few remaining copies are still reported. |
+| A node takes over 1 s to answer, the handshake included. | `context deadline exceeded` | The second pass waits for 10 s. |
+
+The first fits the lost case best: a long partition creates surplus copies, and their removal begins when the node returns, just as `fsck` did. Without the message, that is no proof.
+
+## Commands beside a second fault
+
+Those twenty procedures ran where f is 1, so none had met another fault, and `recover` always had its round to itself. It now shares one too.
+Forty faults on six nodes at 60/s passed, with 24,296 verified receipts and a clean `fsck` after each of 26 rounds. Ten rounds had a command beside a second fault or command.
+
+The first run failed in the harness: it took an answer of the admin port to mean that a node accepts commands, which was 3 s early on a busy disk. It now waits for the boot ID.

@@ -48,6 +48,25 @@ Three drafts were wrong.
   claims is durable on a majority first, so the publisher reads a majority's *head* afterwards, and halts only if that is behind too.
   This also ends the unlimited lag. The earlier objection, that reads can return half-published checkpoints, does not apply to heads.
 
+## A delayed claim
+
+A cold start first claimed an interrupted generation only if a majority still held it, and otherwise drew another with the same number.
+But a generation that a majority once held is on a minority after one restore, and its claim may still be in flight. If the mirror executed
+that claim after the next cold start had read the record, no disk held the mirror's generation any more, and the shard halted for good.
+
+The simulation had missed this because its mirror executed every claim after 1 ms. With delays of up to 4 s, 6 of the first 183 seeds of
+`TestRepeatedlyInterruptedColdStarts` halted. `model/generations.pml` finds the halt within 3,000 states. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Rewrite the record first, so that the delayed `If-Match` fails | It does not stop a claimant that is paused before its read. |
+| Reserve the number in the record | Safe, but it adds a field, a request, and a state in which a takeover's claim fails for good. |
+| Let a generation name the one that it replaces | Repeated interruptions need a list without a bound. |
+| Replicate and claim the interrupted generation, and then draw a new one | Chosen. The review had rejected it, because a standby could sign with a generation that a copy holds too. So the rule now covers every takeover: one that adopts a generation which the lock lacks never commits it, and draws its own. |
+
+A takeover that completes a cold start needs one more batch and up to two claims. Other takeovers are unchanged. The model has no violation
+in 13.9 million states with two clusters and four cold starts; the script uses three, which take 1.4 million.
+
 ## When the mirror returns
 
 A copy that was taken and started during an outage of the mirror waits, and would then race the original, with an equal

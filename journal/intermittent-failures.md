@@ -56,3 +56,14 @@ and no cause other than the contention was found.
 
 `TestKeyFence` failed once with "the source still listens". It closed a listener, and needed that port to refuse connections for seconds, while other packages' tests bound port 0.
 One of them was probably assigned it. The test now keeps an accepted connection open, which reserves the port. Its assertions are unchanged.
+
+## Two storage tests under the race detector
+
+Both had failed on a busy machine. They passed 12 of 12 runs at a load average of 38, and both failed with 16 tests on one shared core.
+
+- `TestVerifyCopiesFindsUncatalogedCopiesOnAnyNode` found a fault of `fsck`. It gave 13 nodes 1 s for a handshake and an answer, and reported a slower one as a problem.
+  [The fix](fault-harness-procedures.md#the-unexplained-fsck-problem) has a test of its own, and this test's assertions are unchanged.
+- `TestColdStartWaitsForPeersBeforePresumingLoss` must start its late node within the 10 s for which a node waits for silent peers. After that the node rightly copies the segment.
+  A delay of 11 s before that start failed with "node copied a segment that it never lost". The timeout is now an option, which this test and one like it set to a day. The assertions are unchanged.
+
+On that one core, tests also exceeded the catalog's 2 s timeout and their own limit of two minutes. Those were left as they are.

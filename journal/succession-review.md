@@ -21,8 +21,8 @@ Options that were rejected on paper:
 - Delaying a publication while a change is queued leaves a race between the check of the head and its queueing.
 - Fencing before every claim lets two standbys with the same epoch counter block each other in an ordinary failover.
 
-One halt remains. A claim is sent, the cluster loses power, and a disk with the generation is restored. If the mirror executes
-that request only after the next cold start has read the record, the shard halts. It does not fork.
+One halt remained. A claim is sent, the cluster loses power, and a disk with the generation is restored. If the mirror executes
+that request only after the next cold start has read the record, the shard halted. [Generations](generations.md#a-delayed-claim) has the fix, which replaced the one in the first row.
 
 ## Schedules that passed
 

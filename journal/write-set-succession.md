@@ -59,6 +59,9 @@ states on five nodes. That takes 1,000 s, so the script uses four nodes.
 It drew all operations equally often, and restored the lock without the membership table, so standbys still polled the successor. After
 both changes, 3 of 500 seeds forked without the stored head, and 1 of 500 with the old `recover`. A seed costs about 0.1 s of CPU.
 
+So few hits did not survive later changes to the protocol's timing, after which the default seeds missed the second fork. The seeds now draw
+the cold start of a former write set as one operation, and consecutive outages as another. Of 500 seeds, 15 then forked without the stored head, and 14 with the old `recover`.
+
 With the rules in place it found three further faults, all after an interrupted creation:
 
 | Schedule | Result | Fix |

@@ -16,6 +16,8 @@ const pollInterval = 25 * time.Millisecond
 type Status struct {
 	Shards []ShardStatus `json:"shards"`
 	Nodes  []NodeStatus  `json:"nodes"`
+	// BootID is empty until the answering node has opened its data directory.
+	BootID string `json:"boot_id"`
 	// IsLockLeader concerns the answering node.
 	IsLockLeader bool `json:"lock_leader"`
 	// Text is the whole document.

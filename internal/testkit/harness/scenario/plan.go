@@ -30,7 +30,9 @@ type Fault struct {
 
 func (fault Fault) isColdStart() bool { return fault.Kind == ColdStart || fault.Kind == Recover }
 
-func (fault Fault) affectsAllNodes() bool { return fault.isColdStart() || fault.Kind == RollingRestore }
+func (fault Fault) affectsAllNodes() bool {
+	return fault.Kind == ColdStart || fault.Kind == RollingRestore
+}
 
 // Round is a set of concurrent faults. It injects them, waits for writes on all
 // other nodes, holds, removes the causes, and waits until every node is ready.

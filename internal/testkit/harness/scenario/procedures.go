@@ -89,18 +89,21 @@ func injectReplacement(ctx context.Context, fault injection) (func() error, erro
 }
 
 // injectRecovery kills all nodes, and resumes the log without the target, which later returns with an older disk.
+// The targets of the round's earlier faults keep those faults instead.
 func injectRecovery(ctx context.Context, fault injection) (func() error, error) {
 	snapshot, err := fault.selectSnapshot(fault.node)
 	if err != nil {
 		return nil, err
 	}
-	if err := harness.WaitUntilReady(ctx, fault.cluster.Nodes...); err != nil {
+	index := slices.Index(fault.event.Targets, fault.node)
+	killed, restarted := fault.cluster.Exclude(fault.event.Targets[:index]...), fault.cluster.Exclude(fault.event.Targets[:index+1]...)
+	if err := harness.WaitUntilReady(ctx, killed...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(harness.KillNodes(fault.cluster.Nodes...), snapshot.Restore(disk.BlockLevel), harness.StartNodes(fault.event.Survivors...)); err != nil {
+	if err := errors.Join(harness.KillNodes(killed...), snapshot.Restore(disk.BlockLevel), harness.StartNodes(restarted...)); err != nil {
 		return nil, err
 	}
-	if err := harness.WaitForStatus(ctx, fault.event.Survivors, "any status", func(harness.Status) bool { return true }); err != nil {
+	if err := harness.WaitForStatus(ctx, restarted, "a boot ID", func(status harness.Status) bool { return status.BootID != "" }); err != nil {
 		return nil, err
 	}
 	return fault.node.Start, fault.runCommand(ctx, "recover")
