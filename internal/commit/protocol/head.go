@@ -46,8 +46,9 @@ type Head struct {
 	// AcceptedTimestamps has, for each member of Membership.Current, the timestamp of
 	// the last head of Epoch that it had fsynced, or zero. It may be empty.
 	AcceptedTimestamps []ct.Timestamp
-	// EmptyMembers had acknowledged no head since the creation, so their empty directories prove no loss.
-	EmptyMembers WriteSet
+	// JoiningMembers had acknowledged no head as members of Membership.Current. Such a node may have been
+	// restored and become ready outside the write set, so an empty or older tail on it proves no loss.
+	JoiningMembers WriteSet
 	// Encoded is the authenticated form of the other fields, or nil for no head.
 	Encoded []byte
 }
@@ -77,7 +78,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		Generation:         parseGeneration(message.Generation),
 		PinnedCheckpoint:   ParseCheckpoint(message.PinnedCheckpoint),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
-		EmptyMembers:       convertStrings[topology.NodeName](message.EmptyMembers),
+		JoiningMembers:     convertStrings[topology.NodeName](message.JoiningMembers),
 		Settings:           parseSettings(message.Settings),
 		Encoded:            encoded,
 	}, nil
@@ -93,7 +94,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
-		EmptyMembers:       convertStrings[string](h.EmptyMembers),
+		JoiningMembers:     convertStrings[string](h.JoiningMembers),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 		Generation: h.Generation.encode(), PinnedCheckpoint: pinned,
 	})

@@ -8,11 +8,12 @@ import (
 )
 
 // StoreCommittedHead makes head durable, without its entries, and reports it as
-// protocol.Report.CommittedHead. head must be that of a lock record.
+// protocol.Report.CommittedHead. head must be that of a lock record that proves this node to be
+// outside the write set. The disk then lacks nothing, so it is no longer suspect.
 func (r *Replica) StoreCommittedHead(head protocol.Head) error {
 	r.writeMutex.Lock()
 	next := &change{storedState: r.getQueuedState().storedState}
-	next.committedHead = head
+	next.committedHead, next.suspect = head, false
 	err := r.queueChange(next, &protocolpb.WALRecord{CommittedHead: head.Encoded}, nil, nil)
 	r.writeMutex.Unlock()
 	return errors.Join(err, r.set.journal.SyncAndWait())

@@ -125,6 +125,7 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 		if r.state.committedHead, err = protocol.ParseHead(record.CommittedHead); err != nil {
 			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 		}
+		r.state.suspect = false
 	}
 	added, err := r.selectNewIssuers(slices.Concat(record.Issuers, record.Chunk.GetIssuers()))
 	if r.issuers.Add(added.issuers); err != nil || record.Chunk == nil {

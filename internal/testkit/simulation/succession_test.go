@@ -100,3 +100,59 @@ func TestMemberThatMissedTheFirstHeadIsNotStale(t *testing.T) {
 		t.Error(w.violation)
 	}
 }
+
+// D is restored as it catches up, and is ready outside the write set. It then joins without a further head.
+func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
+	for variant, restoreDisk := range map[string]func(d *host, earlier *vfs.MemFS){
+		"empty":       func(d *host, _ *vfs.MemFS) { d.restoreDisk(vfs.NewCrashableMem()) },
+		"rolled back": (*host).restoreDisk,
+		"file copy":   func(d *host, _ *vfs.MemFS) { d.restoreDisk(d.disk); d.wasCopied = true },
+	} {
+		t.Run(variant, func(t *testing.T) {
+			w, _, b, _ := startSchedule(t, 4)
+			w.watchesReadiness, w.nodes[2].Draining = true, true
+			d := w.hosts[3]
+			held := w.holdMessages(func(m message) bool {
+				head := testutil.Must(protocol.ParseHead(m.request.GetAppend().GetHead()))
+				return head.Membership.Next != nil && m.to != d || m.request.GetAppend() != nil && m.to == d && d.process.isReady
+			})
+			w.expect(w.runUntil(time.Minute, func() bool { return d.getReplica().Head().Exists() }), "a head on D")
+			earlier := d.snapshotDisk()
+			w.expect(w.runUntil(time.Minute, func() bool { return d.getReplica().Head().Membership.Next != nil }), "a joint head on D")
+			w.runFor(5 * time.Millisecond)
+			restoreDisk(d, earlier)
+			d.start()
+			w.expectReady(d)
+			w.releaseMessages(held)
+			w.holdMessages(func(m message) bool { return m.to == d && m.request.GetAppend() != nil })
+			w.expectWriteSet("A", "B", "D")
+			b.restoreDisk(vfs.NewCrashableMem())
+			w.restartAllHosts()
+			w.expectRecovery()
+		})
+	}
+}
+
+// C has promised the cutover's epoch, but missed its first head. Only B has the shard.
+func TestEmptyMemberIsNotReadyAfterLockReturnsToTheCutover(t *testing.T) {
+	s := startImport(1)
+	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
+	var cutoverRecord []byte
+	s.holdMessages(func(m message) bool {
+		isHeld := m.to == c && len(m.request.GetAppend().GetHead()) > 0
+		if isHeld && cutoverRecord == nil {
+			cutoverRecord = s.lock.value
+		}
+		return isHeld
+	})
+	s.expect(s.runCutover(a) == nil, "the cutover to succeed")
+	s.expectReceipts(3)
+	b.crash()
+	s.watchesReadiness, s.lock.value = true, cutoverRecord
+	c.restart()
+	a.rollBack(vfs.NewCrashableMem())
+	s.expect(!s.runUntil(5*time.Second, func() bool { return a.process.isReady }), "an empty member that is not ready")
+	b.start()
+	s.expectRecovery()
+	s.requireNoViolation(t, 0)
+}

@@ -220,7 +220,7 @@ type Head struct {
 	PinnedCheckpoint *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
 	// One for each element of write_set, or none.
 	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
-	EmptyMembers       []string  `protobuf:"bytes,12,rep,name=empty_members,json=emptyMembers,proto3" json:"empty_members,omitempty"`
+	JoiningMembers     []string  `protobuf:"bytes,12,rep,name=joining_members,json=joiningMembers,proto3" json:"joining_members,omitempty"`
 	Settings           *Settings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -340,9 +340,9 @@ func (x *Head) GetAcceptedTimestamps() []uint64 {
 	return nil
 }
 
-func (x *Head) GetEmptyMembers() []string {
+func (x *Head) GetJoiningMembers() []string {
 	if x != nil {
-		return x.EmptyMembers
+		return x.JoiningMembers
 	}
 	return nil
 }
@@ -1781,7 +1781,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xc2\x04\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xc6\x04\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1797,8 +1797,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"generation\x12L\n" +
 	"\x11pinned_checkpoint\x18\x15 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x10pinnedCheckpoint\x12/\n" +
 	"\x13accepted_timestamps\x18\n" +
-	" \x03(\x04R\x12acceptedTimestamps\x12#\n" +
-	"\rempty_members\x18\f \x03(\tR\femptyMembers\x129\n" +
+	" \x03(\x04R\x12acceptedTimestamps\x12'\n" +
+	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\"\x94\x02\n" +
 	"\bSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +

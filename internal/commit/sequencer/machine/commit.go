@@ -82,8 +82,11 @@ func (t *term) cutBatch() {
 		Generation:         cmp.Or(t.claim.current, t.head.Generation),
 		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
-		EmptyMembers:       t.listEmptyMembers(),
+		JoiningMembers:     t.listJoiningMembers(membership),
 	}.Authenticate(t.signer)
+	if membership.Next != nil {
+		t.lastJointTimestamp = timestamp
+	}
 	b.head, t.latestHead = t.head, t.head
 	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
 }

@@ -20,13 +20,8 @@ import (
 //
 // A failure before step 3 leaves nothing that a takeover could adopt.
 
-const (
-	// Genesis heads are never signed, so their timestamps only order them. The
-	// write set of a reservation is replaced; that of a cutover may hold a head.
-	reservationTimestamp, cutoverTimestamp ct.Timestamp = 0, 1
-	// maxSourceClockLead is how far an import may move the log into the future.
-	maxSourceClockLead = time.Second
-)
+// maxSourceClockLead is how far an import may move the log into the future.
+const maxSourceClockLead = time.Second
 
 var (
 	// ErrInvalidImport refuses an import that a retry cannot complete.
@@ -131,7 +126,7 @@ func (t *term) resumeImport() error {
 		return ErrAlreadyExists
 	case t.imported == nil:
 		return errReserved
-	case t.record.Head.Timestamp == reservationTimestamp:
+	case t.record.Head.Timestamp == protocol.ReservationTimestamp:
 		return t.substituteRecord()
 	default:
 		return nil
@@ -141,7 +136,7 @@ func (t *term) resumeImport() error {
 func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
 	genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: t.lifecycle}
 	if t.imported != nil {
-		genesis.Timestamp = cutoverTimestamp
+		genesis.Timestamp = protocol.CutoverTimestamp
 	}
 	return genesis.Authenticate(t.signer)
 }

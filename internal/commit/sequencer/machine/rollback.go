@@ -49,8 +49,8 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 func (t *term) checkColdStart(reports protocol.Reports, adopted protocol.Head, isNew bool) error {
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
-		wasEmptied := !report.Head.Exists() && !slices.Contains(adopted.EmptyMembers, member)
-		return reports.Contains(member) && (isNew || !report.Suspect && !wasEmptied && !reports.IsRolledBack(member))
+		hasLostTail := (!report.Head.Exists() || reports.IsRolledBack(member)) && !slices.Contains(adopted.JoiningMembers, member)
+		return reports.Contains(member) && (isNew || !report.Suspect && !hasLostTail)
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return newRollbackError(reports, adopted, "a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")
@@ -88,15 +88,15 @@ func (t *term) listAcceptedTimestamps(writeSet protocol.WriteSet) []ct.Timestamp
 	return timestamps
 }
 
-// listEmptyMembers returns the value of Head.EmptyMembers.
-func (t *term) listEmptyMembers() protocol.WriteSet {
-	writeSet := t.head.Membership.Current
+// listJoiningMembers returns the value of Head.JoiningMembers for the head after t.head.
+func (t *term) listJoiningMembers(membership protocol.Membership) protocol.WriteSet {
 	if t.head.Epoch.Counter == 0 {
-		return writeSet
+		return membership.Current
 	}
-	return slices.DeleteFunc(slices.Clone(t.head.EmptyMembers), func(member topology.NodeName) bool {
+	return slices.DeleteFunc(membership.Members(), func(member topology.NodeName) bool {
 		f := t.findFollower(member)
-		return f != nil && f.acceptedTimestamp != 0 || !slices.Contains(writeSet, member)
+		hasJoined := !slices.Contains(t.head.JoiningMembers, member) || f != nil && f.acceptedTimestamp > t.lastJointTimestamp
+		return hasJoined && slices.Contains(t.head.Membership.Current, member)
 	})
 }
 

@@ -70,6 +70,8 @@ type term struct {
 	published  protocol.Head
 	frontier   tree.Frontier
 	lifecycle  protocol.Lifecycle
+	// lastJointTimestamp is that of the term's last head that names two write sets, or zero.
+	lastJointTimestamp ct.Timestamp
 
 	// batches are consecutive and end with head. The first publishedCount are
 	// published, and are retained only for lagging followers.
