@@ -24,6 +24,9 @@ const (
 	// maxNodeBytes is enforced with RLIMIT_DATA, which needs no privilege. It is stricter than
 	// a limit on resident memory, because it also counts the pages that the runtime has returned.
 	maxNodeBytes = 1 << 30
+	// threadStackBytes replaces the 8 MiB per thread that a build with cgo maps, and that
+	// RLIMIT_DATA would count. A release is built without cgo, and maps none.
+	threadStackBytes = 256 << 10
 	// retryDelay is the Retry-After of a refusal.
 	retryDelay = time.Second
 	// linkPacketBytes is a reader's turn on the shared link.
@@ -33,7 +36,7 @@ const (
 // LimitResources makes Run restart the nodes under a memory cap, and with at most
 // descriptorCount open files unless that is 0.
 func (b *Benchmark) LimitResources(descriptorCount int) {
-	b.nodePrefix = []string{"prlimit", fmt.Sprint("--data=", maxNodeBytes)}
+	b.nodePrefix = []string{"prlimit", fmt.Sprint("--data=", maxNodeBytes), fmt.Sprint("--stack=", threadStackBytes)}
 	if descriptorCount > 0 {
 		b.nodePrefix = append(b.nodePrefix, fmt.Sprint("--nofile=", descriptorCount))
 	}

@@ -52,17 +52,22 @@ func (b *Benchmark) newStreamOpener(connectionCount int, openedCount *atomic.Int
 	dialer.Config.NextProtos = []string{http2.NextProtoTLS}
 	return func(ctx context.Context, index int) {
 		wait.Sleep(ctx, b.Duration/2*time.Duration(index)/time.Duration(connectionCount))
-		connection, err := dialer.DialContext(ctx, "tcp", target.Host)
-		if err != nil {
-			return
-		}
-		defer connection.Close()
-		defer context.AfterFunc(ctx, func() { connection.Close() })()
-		if _, err := connection.Write(frames); err == nil {
-			openedCount.Add(1)
-			_, _ = io.Copy(io.Discard, connection) // It ends when either side closes the connection.
-		}
+		sendAndStall(ctx, &dialer, target.Host, frames, func() { openedCount.Add(1) })
 	}, nil
+}
+
+// sendAndStall writes content to a new connection, and returns once either side closes it.
+func sendAndStall(ctx context.Context, dialer *tls.Dialer, address string, content []byte, onSent func()) {
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if _, err := connection.Write(content); err == nil {
+		onSent()
+		_, _ = io.Copy(io.Discard, connection)
+	}
 }
 
 func encodeUnreadStreams(target *url.URL) ([]byte, error) {
