@@ -113,7 +113,7 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 		if err != nil {
 			return nil, err
 		}
-		return encodeJSON(entriesResponse{entries})
+		return encodeEntries(entries)
 	})}, nil
 }
 
@@ -229,10 +229,19 @@ func sliceHashes(hashes []ct.Hash) [][]byte {
 	return sliced
 }
 
-func encodeJSON[T sthResponse | consistencyResponse | entriesResponse | entryAndProofResponse](value T) ([]byte, error) {
+func encodeJSON[T sthResponse | consistencyResponse | entryAndProofResponse](value T) ([]byte, error) {
 	body, err := json.Marshal(&value)
 	if err != nil {
 		return nil, fmt.Errorf("encode response: %w", err)
 	}
 	return body, nil
+}
+
+// encodeEntries allocates the body once. json.Marshal would grow a buffer, copy it, and keep it in a pool.
+func encodeEntries(entries []leafEntry) ([]byte, error) {
+	length := len(`{"entries":[]}`)
+	for _, entry := range entries {
+		length += len(`{"leaf_input":"","extra_data":""},`) + base64.StdEncoding.EncodedLen(len(entry.LeafInput)) + base64.StdEncoding.EncodedLen(len(entry.ExtraData))
+	}
+	return json.Append(make([]byte, 0, length), &entriesResponse{entries}, 0)
 }
