@@ -35,7 +35,8 @@ func limitMemory(ctx context.Context) {
 }
 
 // computeMemoryLimit rises with liveBytes, since a fixed limit would make a node
-// that needs more collect continuously.
+// that needs more collect continuously. With every budget of the public port full, about
+// 600 MiB is live, and that must still give the minimum.
 func computeMemoryLimit(liveBytes uint64) int64 {
-	return int64(max(minMemoryLimitBytes, (liveBytes+liveBytes/2)/memoryLimitStepBytes*memoryLimitStepBytes))
+	return int64(max(minMemoryLimitBytes, (liveBytes+liveBytes/4)/memoryLimitStepBytes*memoryLimitStepBytes))
 }
