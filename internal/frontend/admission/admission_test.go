@@ -128,20 +128,34 @@ func TestReputationRecovers(t *testing.T) {
 	}
 }
 
-func TestLongBacklogIsShedEarlyOnlyAtLowPriorities(t *testing.T) {
+func TestQueueHoldsABurstButNotAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := NewQueue(0, time.Second, time.Second)
-		queue.ShedEarly(1)
-		for i := range 2 * longBacklog {
-			go func() { _ = queue.Acquire(t.Context(), Priority(i%2), clientA) }()
+		enqueue := func(priority Priority, count int) {
+			for range count {
+				go func() { _ = queue.Acquire(t.Context(), priority, clientA) }()
+			}
+			synctest.Wait()
 		}
-		go func() { _ = queue.Acquire(t.Context(), 1, clientB) }()
-		time.Sleep(100 * time.Millisecond)
+		enqueue(1, 1)
+		time.Sleep(400 * time.Millisecond)
+		enqueue(0, 2*defaultOverloadLength)
+		enqueue(1, 2*defaultOverloadLength)
 		require.NoError(t, queue.CheckBacklog(1, clientA))
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
 		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
 		require.NoError(t, queue.CheckBacklog(0, clientA))
 		require.NoError(t, queue.CheckBacklog(1, clientB))
+
+		// Without the oldest waiter, only the recent refusal explains another.
+		for range 2*defaultOverloadLength + 1 {
+			queue.Release()
+		}
+		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
+		for range defaultOverloadLength + 1 {
+			queue.Release()
+		}
+		require.NoError(t, queue.CheckBacklog(1, clientA))
 	})
 }
 

@@ -16,8 +16,15 @@ type Priority int
 const (
 	maxWaiters       = 8192
 	maxClientWaiters = maxWaiters * 3 / 4
-	// longBacklog distinguishes overload from a short pause of the process.
-	longBacklog = 128
+)
+
+// A queue holds a burst for as long as its delay limits allow. A refusal shows an overload
+// instead, which lasts until overloadDuration has passed without another. Each waiter makes an
+// HTTP/1.1 client open a further connection, which costs more than a refusal, so an overloaded
+// queue holds only enough waiters to keep its slots busy.
+const (
+	overloadDuration      = 500 * time.Millisecond
+	defaultOverloadLength = 128
 )
 
 var (
@@ -32,12 +39,14 @@ type Queue struct {
 	mutex sync.Mutex
 	// freeSlots > 0 implies waiterCount == 0. It is negative while removed slots are in use.
 	freeSlots, waiterCount int
-	levels                 []priorityLevel
+	// overloadLength limits one client's waiters at an overloaded priority.
+	overloadLength int
+	levels         []priorityLevel
 }
 
 type priorityLevel struct {
 	maxDelay    time.Duration
-	isShedEarly bool
+	refusalTime time.Time
 	// rotation lists the values of flows in service order.
 	rotation list.List
 	flows    map[Client]*flow
@@ -60,20 +69,11 @@ type waiter struct {
 
 // NewQueue returns a queue in which priority p waits for at most maxDelays[p].
 func NewQueue(slotCount int, maxDelays ...time.Duration) *Queue {
-	queue := &Queue{freeSlots: slotCount, levels: make([]priorityLevel, len(maxDelays))}
+	queue := &Queue{freeSlots: slotCount, overloadLength: defaultOverloadLength, levels: make([]priorityLevel, len(maxDelays))}
 	for i, maxDelay := range maxDelays {
 		queue.levels[i] = priorityLevel{maxDelay: maxDelay, flows: map[Client]*flow{}}
 	}
 	return queue
-}
-
-// ShedEarly makes first and all lower priorities refuse a client with a long backlog
-// at an eighth of the delay limit. Each waiter makes an HTTP/1.1 client open another
-// connection, which costs more than a refusal. Call it before Acquire.
-func (q *Queue) ShedEarly(first Priority) {
-	for i := int(first); i < len(q.levels); i++ {
-		q.levels[i].isShedEarly = true
-	}
 }
 
 // Acquire takes a slot, which the caller must Release, or returns a refusal.
@@ -131,8 +131,7 @@ func (q *Queue) CheckBacklog(priority Priority, client Client) error {
 	return q.checkLimits(&q.levels[priority], client)
 }
 
-// checkLimits refuses at half of the delay limit, so that under sustained
-// overload most refusals are immediate and retain no connection.
+// checkLimits refuses at half of the delay limit, so that most refusals are immediate.
 func (q *Queue) checkLimits(level *priorityLevel, client Client) error {
 	switch clientFlow := level.flows[client]; {
 	case q.waiterCount >= maxWaiters:
@@ -141,17 +140,12 @@ func (q *Queue) checkLimits(level *priorityLevel, client Client) error {
 		return nil
 	case clientFlow.waiters.Len() >= maxClientWaiters:
 		return errClientWaiters
-	case time.Since(clientFlow.getOldestWaiter().enqueuedAt) > level.getRefusalDelay(clientFlow.waiters.Len()):
+	case clientFlow.waiters.Len() >= q.overloadLength && time.Since(level.refusalTime) < overloadDuration,
+		time.Since(clientFlow.getOldestWaiter().enqueuedAt) > level.maxDelay/2:
+		level.refusalTime = time.Now()
 		return errQueueDelay
 	}
 	return nil
-}
-
-func (l *priorityLevel) getRefusalDelay(waiterCount int) time.Duration {
-	if l.isShedEarly && waiterCount >= longBacklog {
-		return l.maxDelay / 8
-	}
-	return l.maxDelay / 2
 }
 
 // Release returns a slot.
@@ -162,14 +156,11 @@ func (q *Queue) Release() {
 	}
 }
 
-// addSlots is count calls of Release, or removes slots if count is negative.
-func (q *Queue) addSlots(count int) {
-	if count < 0 {
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.freeSlots += count
-		return
-	}
+// resize is count calls of Release, or removes slots if count is negative.
+func (q *Queue) resize(count, overloadLength int) {
+	q.mutex.Lock()
+	q.freeSlots, q.overloadLength = q.freeSlots+min(count, 0), overloadLength
+	q.mutex.Unlock()
 	for range count {
 		q.Release()
 	}

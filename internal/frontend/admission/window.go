@@ -6,39 +6,45 @@ import (
 	"time"
 )
 
-// journal/flow-control.md explains these values.
 const (
-	minWindowSize = 16
-	// idleWindowSize lets a path that has shown no congestion absorb a failover or a burst.
-	idleWindowSize = 2048
 	// targetLatency follows from the request's deadline, not from the path's best latency.
-	// A smaller window cannot shorten a delay that other programs cause.
+	// A smaller window cannot shorten a delay that distance or other programs cause.
 	targetLatency = HoldTimeout / 2
-	// sampleWeight is the share of the window that one slow request determines.
-	sampleWeight = 1.0 / 16
+	// minWindowSize is small because all shards on all nodes admit that many at the start of a flood.
+	minWindowSize = 8
+	// Between distant sites, a window would double too slowly for a burst. A commit that has met no
+	// queue therefore earns a further credit for each latencyPerCredit that it took.
+	latencyPerCredit = 10 * time.Millisecond
+	// periodCount periods make up targetLatency.
+	periodCount = 16
+	// An overloaded window has a waiter for every creditsPerWaiter credits.
+	creditsPerWaiter = 4
 )
 
-// Window limits the new entries in flight to what the whole path completes within a
-// target latency, whichever processor, disk or link is the limit. The excess waits in
-// the window's queue, where it has cost nothing yet and is shed by priority.
+// Window limits the new entries in flight to the number that the whole path has committed during the
+// last targetLatency, plus minWindowSize. By Little's law they then take about that long, whichever
+// processor, disk or link is the limit. While they take less, the size doubles with each commit. The
+// excess waits in the window's queue, where it has cost little and is shed by priority.
 type Window struct {
-	queue *Queue
+	queue     *Queue
+	startTime time.Time
 
-	mutex         sync.Mutex
-	size          float64
-	inFlightCount int
+	mutex sync.Mutex
+	// size is minWindowSize plus the sum of creditCounts.
+	size int
+	// creditCounts is a ring of the earned credits, whose newest element is for the period with index period.
+	creditCounts [periodCount]int
+	// minLatency is that of all commits so far, or targetLatency if it is lower.
+	minLatency time.Duration
+	period     int64
 }
 
 // Credit is one admitted request.
-type Credit struct {
-	admittedAt time.Time
-	// inFlightCount is that of the window at admittedAt, with this request.
-	inFlightCount int
-}
+type Credit struct{ admissionTime time.Time }
 
 // NewWindow returns a window in which priority p waits for at most maxDelays[p].
 func NewWindow(maxDelays ...time.Duration) *Window {
-	return &Window{queue: NewQueue(idleWindowSize, maxDelays...), size: idleWindowSize}
+	return &Window{queue: NewQueue(minWindowSize, maxDelays...), startTime: time.Now(), size: minWindowSize, minLatency: targetLatency}
 }
 
 // CheckBacklog returns the refusal that AcquireCredit would return without waiting.
@@ -46,32 +52,43 @@ func (w *Window) CheckBacklog(priority Priority, client Client) error {
 	return w.queue.CheckBacklog(priority, client)
 }
 
-// AcquireCredit returns a credit, which the caller must release, or a refusal.
+// AcquireCredit takes a credit, which the caller must release, or returns a refusal.
 func (w *Window) AcquireCredit(ctx context.Context, priority Priority, client Client) (Credit, error) {
 	if err := w.queue.Acquire(ctx, priority, client); err != nil {
 		return Credit{}, err
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.inFlightCount++
-	return Credit{admittedAt: time.Now(), inFlightCount: w.inFlightCount}, nil
+	return Credit{admissionTime: time.Now()}, nil
 }
 
-// ReleaseCredit ends a request and resizes the window. It ignores the zero Credit.
+// ReleaseCredit ends a request. It ignores the zero Credit.
 func (w *Window) ReleaseCredit(credit Credit, isCommitted bool) {
-	if credit.inFlightCount == 0 {
-		return
+	if credit != (Credit{}) {
+		w.updateSize(credit, isCommitted)
+		w.queue.Release()
 	}
+}
+
+// updateSize runs only when a request ends, so the window keeps its size through a stall.
+func (w *Window) updateSize(credit Credit, isCommitted bool) {
 	w.mutex.Lock()
-	w.inFlightCount--
-	previousSize, ratio := int(w.size), float64(time.Since(credit.admittedAt))/float64(targetLatency)
-	if ratio > 1 {
-		// By Little's law, inFlightCount / ratio requests would have met the target.
-		w.size = max(minWindowSize, w.size+sampleWeight*(float64(credit.inFlightCount)/ratio-w.size))
-	} else if isCommitted && previousSize < max(idleWindowSize, 2*credit.inFlightCount) {
-		w.size += 1 - ratio
+	now, previousSize := time.Now(), w.size
+	period := int64(now.Sub(w.startTime) / (targetLatency / periodCount))
+	for w.period = max(w.period, period-periodCount); w.period < period; {
+		w.period++
+		w.size -= w.creditCounts[w.period%periodCount]
+		w.creditCounts[w.period%periodCount] = 0
 	}
-	addedCount := int(w.size) - previousSize
+	if isCommitted {
+		latency, creditCount := now.Sub(credit.admissionTime), 1
+		if w.minLatency = min(w.minLatency, latency); latency <= w.minLatency*5/4 {
+			creditCount += int(w.minLatency / latencyPerCredit)
+		}
+		w.creditCounts[period%periodCount] += creditCount
+		w.size += creditCount
+	}
+	size := w.size
 	w.mutex.Unlock()
-	w.queue.addSlots(1 + addedCount)
+	if size != previousSize {
+		w.queue.resize(size-previousSize, size/creditsPerWaiter)
+	}
 }

@@ -40,6 +40,7 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 				client.slot.unprotect()
 			case fasthttp.StateClosed, fasthttp.StateHijacked:
 			case fasthttp.StateActive:
+				s.intake.gate.Pass()
 				// Only one byte has arrived, so the connection stays evictable. fasthttp renews
 				// the deadline too late for 100 Continue. If this fails, so does the next read.
 				_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -108,6 +109,9 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	}
 	s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()
+	if s.intake.takeSurplus() {
+		exchange.SetConnectionClose()
+	}
 }
 
 // releaseRequest drops the buffers that fasthttp would keep for the connection, which

@@ -21,6 +21,7 @@ type listener struct {
 	net.Listener
 	tlsConfig *tls.Config
 	clients   admission.Identifier
+	intake    *intake
 }
 
 // Accept retries errors such as EMFILE, on which fasthttp would stop serving.
@@ -29,6 +30,10 @@ func (l listener) Accept() (net.Conn, error) {
 		connection, err := l.Listener.Accept()
 		if err == nil {
 			accepted := newSocket(connection.(*net.TCPConn))
+			if !l.intake.admitConnection(l.Listener.(*net.TCPListener), accepted) {
+				accepted.abort()
+				continue
+			}
 			accepted.mayHaveProxyHeader = l.clients.IsTrustedProxy(accepted.remoteAddress)
 			connection = accepted
 			if l.tlsConfig != nil {

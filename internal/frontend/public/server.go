@@ -67,6 +67,7 @@ type Server struct {
 
 	router  router
 	limiter *limiter
+	intake  intake
 	http1   *fasthttp.Server
 	http2   *http.Server
 }
@@ -90,7 +91,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
-	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients})
+	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients, &s.intake})
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.

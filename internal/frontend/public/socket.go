@@ -142,3 +142,15 @@ func (s *socket) isDisconnected() bool {
 	})
 	return err != nil || readyCount > 0
 }
+
+// getInputAge returns the time since the kernel last received data, or since the handshake.
+func (s *socket) getInputAge() (age time.Duration) {
+	raw, _ := s.SyscallConn() // It fails only for a nil connection.
+	// These fail only for a closed connection.
+	_ = raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return age
+}

@@ -5,6 +5,7 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -189,7 +190,8 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	// The request cannot have a higher priority than this once it is parsed.
-	if err := shard.window.CheckBacklog(selectPriority(isPrecertificate, 0, false), client); err != nil {
+	bestPriority := selectPriority(isPrecertificate, 0, false)
+	if err := cmp.Or(shard.window.CheckBacklog(bestPriority, client), h.processors.CheckBacklog(bestPriority, client)); err != nil {
 		return err
 	}
 	reservation := h.memory.NewReservation(client)

@@ -35,8 +35,8 @@ var (
 	}
 	// maxCreditDelays leave an admitted request most of admission.HoldTimeout.
 	maxCreditDelays = [...]time.Duration{
-		priorityPrecertificate: 600 * time.Millisecond,
-		priorityCertificate:    300 * time.Millisecond,
+		priorityPrecertificate: 700 * time.Millisecond,
+		priorityCertificate:    600 * time.Millisecond,
 		priorityOld:            200 * time.Millisecond,
 		priorityDuplicate:      100 * time.Millisecond,
 	}

@@ -31,9 +31,7 @@ func newProcessorQueue() *processorQueue {
 		// With every processor busy, the runtime polls the network only every 10 ms.
 		slotCount--
 	}
-	queue := admission.NewQueue(slotCount, maxQueueDelays[:]...)
-	queue.ShedEarly(priorityCertificate)
-	return &processorQueue{Queue: queue}
+	return &processorQueue{Queue: admission.NewQueue(slotCount, maxQueueDelays[:]...)}
 }
 
 func (q *processorQueue) runWork(ctx context.Context, priority admission.Priority, client admission.Client, work func() error) error {

@@ -56,7 +56,7 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
-	s.shard.window.ReleaseCredit(s.credit, err == nil && !logged.isDuplicate)
+	s.shard.window.ReleaseCredit(s.credit, err == nil)
 	if err != nil || logged.signature != nil {
 		return logged, err
 	}

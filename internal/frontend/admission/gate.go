@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"sync"
+	"time"
+)
+
+// passesPerPoll requests take under a millisecond to refuse.
+const passesPerPoll = 8
+
+// Gate lets a limited number of goroutines pass between two polls of the network. If clients send
+// more than a node can even refuse, their backlog then forms here, and not in the runtime's
+// poller, where every message of a commit would wait behind all of it. The zero value is ready.
+type Gate struct {
+	mutex sync.Mutex
+	// Unless passCount is passesPerPoll, waiters is empty and releaseWaiters is not running.
+	passCount int
+	waiters   []gateWaiter
+}
+
+type gateWaiter struct {
+	enqueuedAt time.Time
+	released   chan struct{}
+}
+
+// Pass returns in the order of the calls.
+func (g *Gate) Pass() {
+	g.mutex.Lock()
+	if g.passCount < passesPerPoll {
+		if g.passCount++; g.passCount == passesPerPoll {
+			go g.releaseWaiters()
+		}
+		g.mutex.Unlock()
+		return
+	}
+	released := make(chan struct{})
+	g.waiters = append(g.waiters, gateWaiter{time.Now(), released})
+	g.mutex.Unlock()
+	<-released
+}
+
+// GetDelay returns the age of the oldest waiter.
+func (g *Gate) GetDelay() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.waiters) == 0 {
+		return 0
+	}
+	return time.Since(g.waiters[0].enqueuedAt)
+}
+
+func (g *Gate) releaseWaiters() {
+	for isClosed := true; isClosed; {
+		YieldToNetwork()
+		g.mutex.Lock()
+		g.passCount = min(passesPerPoll, len(g.waiters))
+		passing := g.waiters[:g.passCount]
+		g.waiters, isClosed = g.waiters[g.passCount:], g.passCount == passesPerPoll
+		g.mutex.Unlock()
+		for _, waiter := range passing {
+			close(waiter.released)
+		}
+	}
+}

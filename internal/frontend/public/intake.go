@@ -1,0 +1,76 @@
+package public
+
+import (
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+)
+
+const (
+	// maxGateDelay is reached only if requests arrive faster than the node can answer them.
+	maxGateDelay = 50 * time.Millisecond
+	// congestedAcceptInterval keeps the open connections from excluding all other clients.
+	congestedAcceptInterval = 10 * time.Millisecond
+	// maxAcceptDelay leaves a request time to succeed before a CA's timeout of 2 s.
+	maxAcceptDelay = time.Second
+	// congestedBacklog connections are accepted well within maxAcceptDelay. The kernel ignores
+	// further attempts to connect, which is the only refusal that costs the node nothing.
+	congestedBacklog = 32
+)
+
+// intake keeps the number of connections constant while its gate is congested. An HTTP/1.1 client opens
+// another for each request that waits, so the delay would otherwise grow until all requests time out.
+type intake struct {
+	gate admission.Gate
+	// surplusCount connections were accepted during the congestion, and no other was closed for them yet.
+	surplusCount atomic.Int64
+	// congestionTime is when admitConnection last observed congestion.
+	congestionTime  time.Time
+	hasShortBacklog bool
+}
+
+// admitConnection delays the accept loop, its only caller. It reports false for a connection that
+// the congestion has kept waiting for too long.
+func (i *intake) admitConnection(source *net.TCPListener, accepted *socket) bool {
+	isCongested := i.gate.GetDelay() > maxGateDelay
+	if isCongested {
+		i.congestionTime = time.Now()
+	}
+	if time.Since(i.congestionTime) > maxAcceptDelay {
+		i.setShortBacklog(source, false)
+	} else if accepted.getInputAge() > maxAcceptDelay {
+		i.setShortBacklog(source, true)
+		return false
+	}
+	if isCongested {
+		i.surplusCount.Add(1)
+		time.Sleep(congestedAcceptInterval)
+	} else {
+		i.surplusCount.Store(0)
+	}
+	return true
+}
+
+func (i *intake) setShortBacklog(source *net.TCPListener, isShort bool) {
+	if i.hasShortBacklog == isShort {
+		return
+	}
+	i.hasShortBacklog = isShort
+	backlog := math.MaxInt32 // The kernel limits it to net.core.somaxconn.
+	if isShort {
+		backlog = congestedBacklog
+	}
+	raw, _ := source.SyscallConn() // It fails only for a nil listener.
+	// These fail only for a closed listener.
+	_ = raw.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), backlog) })
+}
+
+// takeSurplus reports whether the caller must close its connection after the response.
+func (i *intake) takeSurplus() bool {
+	count := i.surplusCount.Load()
+	return count > 0 && i.surplusCount.CompareAndSwap(count, count-1)
+}
