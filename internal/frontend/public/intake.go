@@ -1,12 +1,9 @@
 package public
 
 import (
-	"math"
-	"net"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
@@ -17,9 +14,6 @@ const (
 	congestedAcceptInterval = 10 * time.Millisecond
 	// maxAcceptDelay leaves a request time to succeed before a CA's timeout of 2 s.
 	maxAcceptDelay = time.Second
-	// congestedBacklog connections are accepted well within maxAcceptDelay. The kernel ignores
-	// further attempts to connect, which is the only refusal that costs the node nothing.
-	congestedBacklog = 32
 )
 
 // intake keeps the number of connections constant while its gate is congested. An HTTP/1.1 client opens
@@ -29,21 +23,17 @@ type intake struct {
 	// surplusCount connections were accepted during the congestion, and no other was closed for them yet.
 	surplusCount atomic.Int64
 	// congestionTime is when admitConnection last observed congestion.
-	congestionTime  time.Time
-	hasShortBacklog bool
+	congestionTime time.Time
 }
 
 // admitConnection delays the accept loop, its only caller. It reports false for a connection that
 // the congestion has kept waiting for too long.
-func (i *intake) admitConnection(source *net.TCPListener, accepted *socket) bool {
-	isCongested := i.gate.GetDelay() > maxGateDelay
+func (i *intake) admitConnection(gateDelay time.Duration, getInputAge func() time.Duration) bool {
+	isCongested := gateDelay > maxGateDelay
 	if isCongested {
 		i.congestionTime = time.Now()
 	}
-	if time.Since(i.congestionTime) > maxAcceptDelay {
-		i.setShortBacklog(source, false)
-	} else if accepted.getInputAge() > maxAcceptDelay {
-		i.setShortBacklog(source, true)
+	if time.Since(i.congestionTime) < maxAcceptDelay && getInputAge() > maxAcceptDelay {
 		return false
 	}
 	if isCongested {
@@ -53,20 +43,6 @@ func (i *intake) admitConnection(source *net.TCPListener, accepted *socket) bool
 		i.surplusCount.Store(0)
 	}
 	return true
-}
-
-func (i *intake) setShortBacklog(source *net.TCPListener, isShort bool) {
-	if i.hasShortBacklog == isShort {
-		return
-	}
-	i.hasShortBacklog = isShort
-	backlog := math.MaxInt32 // The kernel limits it to net.core.somaxconn.
-	if isShort {
-		backlog = congestedBacklog
-	}
-	raw, _ := source.SyscallConn() // It fails only for a nil listener.
-	// These fail only for a closed listener.
-	_ = raw.Control(func(descriptor uintptr) { _ = unix.Listen(int(descriptor), backlog) })
 }
 
 // takeSurplus reports whether the caller must close its connection after the response.
