@@ -5,6 +5,8 @@ package straggler
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -28,6 +30,8 @@ const (
 	requiredRounds = 6
 	// Each round after the first takes a sample every sampleInterval for roundDuration.
 	sampleInterval, roundDuration = 10 * time.Millisecond, 200 * time.Millisecond
+	// overloadDuration is how long a report of overload prevents handovers for a slow link.
+	overloadDuration = time.Minute
 )
 
 // Options configures a Detector.
@@ -54,6 +58,8 @@ type Detector struct {
 	options Options
 	// syncs keeps writes to a stalled disk from accumulating.
 	syncs singleflight.Group
+	// overloadTime is that of the last report of overload, or nil.
+	overloadTime atomic.Pointer[time.Time]
 }
 
 // New registers the detector's service.
@@ -65,19 +71,45 @@ func New(options Options) *Detector {
 
 // Run compares the node with its peers until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, healthyInterval) {
-		if !d.options.IsStandby() && !d.options.IsLeading() {
+	for hasTransferred := false; wait.Sleep(ctx, healthyInterval); {
+		if !hasTransferred && !d.options.IsStandby() && !d.options.IsLeading() {
 			continue
 		}
-		latency, peerLatency, isSlow := compareLatencies(ctx, d.measureSample, d.measurePeerLatency)
+		latency, peerLatency, isSlow := compareLatencies(ctx, d.measureOwnSample, d.measurePeerLatency)
+		if hasTransferred && !isSlow {
+			d.reportOverload(ctx)
+		}
 		if isSlow && d.options.IsStandby() {
 			d.options.MarkSlow()
 		}
-		if isSlow && d.options.IsLeading() {
+		if hasTransferred = isSlow && d.options.IsLeading(); hasTransferred {
 			d.options.TransferLeadership(ctx, latency, peerLatency)
 		}
 	}
 	return nil
+}
+
+// reportOverload tells the peers that this node was slow only while it had the leading roles. Their
+// traffic then saturates its link or its processors, and would saturate a successor's too.
+func (d *Detector) reportOverload(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, healthyInterval)
+	defer cancel()
+	d.overloadTime.Store(new(time.Now()))
+	var calls sync.WaitGroup
+	for _, name := range d.options.ListPeers() {
+		// A peer that misses the report hands over once more.
+		calls.Go(func() { _, _ = d.probePeer(ctx, name, &stragglerpb.ProbeRequest{ReportsOverload: true}) })
+	}
+	calls.Wait()
+}
+
+// measureOwnSample omits the round trip during an overload.
+func (d *Detector) measureOwnSample(ctx context.Context) sample {
+	own := d.measureSample(ctx)
+	if overloadTime := d.overloadTime.Load(); overloadTime != nil && time.Since(*overloadTime) < overloadDuration {
+		own.roundTrip = 0
+	}
+	return own
 }
 
 // sample times the two operations that a commit repeats.
@@ -133,12 +165,19 @@ func (d *Detector) measureSample(ctx context.Context) sample {
 
 func (d *Detector) probeFastestPeer(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
 	return hedge.Read(ctx, d.options.ListPeers(), 0, func(ctx context.Context, name topology.NodeName) (*stragglerpb.ProbeResponse, error) {
-		return stragglerpb.NewStragglerClient(d.options.Pool.Conn(name, peer.Commit)).Probe(ctx, request)
+		return d.probePeer(ctx, name, request)
 	})
+}
+
+func (d *Detector) probePeer(ctx context.Context, name topology.NodeName, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
+	return stragglerpb.NewStragglerClient(d.options.Pool.Conn(name, peer.Commit)).Probe(ctx, request)
 }
 
 // Probe implements stragglerpb.StragglerServer.
 func (d *Detector) Probe(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
+	if request.ReportsOverload {
+		d.overloadTime.Store(new(time.Now()))
+	}
 	if !request.Measure {
 		return &stragglerpb.ProbeResponse{}, nil
 	}

@@ -3,16 +3,19 @@ package straggler
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
-// startDetectors returns the first of two detectors. A slow disk times out.
-func startDetectors(t *testing.T, isSlow [2]bool, transferLeadership func()) *Detector {
+// startDetectors returns two detectors. A slow disk times out.
+func startDetectors(t *testing.T, isSlow [2]bool, transferLeadership func()) []*Detector {
 	cluster := peertest.New(t, 2)
 	var detectors []*Detector
 	for i, p := range cluster.Peers {
@@ -29,14 +32,14 @@ func startDetectors(t *testing.T, isSlow [2]bool, transferLeadership func()) *De
 		}))
 	}
 	cluster.Start()
-	return detectors[0]
+	return detectors
 }
 
 func TestNodeThatIsSlowerThanItsPeerTransfersLeadership(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	hasTransferred := false
-	detector := startDetectors(t, [2]bool{true, false}, func() { hasTransferred = true; cancel() })
+	detector := startDetectors(t, [2]bool{true, false}, func() { hasTransferred = true; cancel() })[0]
 	if err := detector.Run(ctx); err != nil || !hasTransferred {
 		t.Errorf("the node did not step aside; error %v", err)
 	}
@@ -46,7 +49,7 @@ func TestSlowStandbyIsMarked(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	isMarked := false
-	detector := startDetectors(t, [2]bool{true, false}, func() { t.Error("a node that does not lead transferred leadership") })
+	detector := startDetectors(t, [2]bool{true, false}, func() { t.Error("a node that does not lead transferred leadership") })[0]
 	detector.options.IsLeading, detector.options.IsStandby = func() bool { return false }, func() bool { return true }
 	detector.options.MarkSlow = func() { isMarked = true; cancel() }
 	if err := detector.Run(ctx); err != nil || !isMarked {
@@ -55,10 +58,30 @@ func TestSlowStandbyIsMarked(t *testing.T) {
 }
 
 func TestNodeThatIsAsSlowAsItsPeerStays(t *testing.T) {
-	detector := startDetectors(t, [2]bool{true, true}, nil)
+	detector := startDetectors(t, [2]bool{true, true}, nil)[0]
 	if latency, peerLatency, isSlow := compareLatencies(t.Context(), detector.measureSample, detector.measurePeerLatency); isSlow {
 		t.Errorf("latency %v counts as slower than %v", latency, peerLatency)
 	}
+}
+
+func TestSlownessThatEndsWithAHandoverStopsFurtherHandoversForLinks(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	transferred := make(chan struct{})
+	detectors := startDetectors(t, [2]bool{}, sync.OnceFunc(func() { close(transferred) }))
+	first, successor := detectors[0], detectors[1]
+	first.options.SyncDisk = func() error {
+		<-transferred
+		return nil
+	}
+	require.Positive(t, successor.measureOwnSample(ctx).roundTrip)
+	go func() { _ = first.Run(ctx) }()
+	require.Eventually(t, func() bool { return successor.measureOwnSample(ctx).roundTrip == 0 }, time.Minute, 50*time.Millisecond)
+	require.Positive(t, successor.measureOwnSample(ctx).fsync)
+
+	cancel()
+	successor.overloadTime.Store(new(time.Now().Add(-overloadDuration)))
+	require.Positive(t, successor.measureOwnSample(t.Context()).roundTrip)
 }
 
 func TestOnlyAHighMinimumIsSlow(t *testing.T) {
