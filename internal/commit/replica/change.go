@@ -66,7 +66,5 @@ func (r *Replica) applyFirstChange(writeErr error) {
 		if !s.recovered || s.head.Timestamp < s.recoveryTimestamp {
 			s.recovered, s.recoveryTimestamp = true, s.head.Timestamp
 		}
-		close(r.acceptance)
-		r.acceptance = make(chan struct{})
 	})
 }

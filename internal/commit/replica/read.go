@@ -55,19 +55,9 @@ func (r *Replica) IsFollowing() bool {
 
 // WaitForEntry returns once the entry at index is published, or ctx ends.
 func (r *Replica) WaitForEntry(ctx context.Context, index ct.LeafIndex) {
-	r.waitUntil(ctx, func() (bool, <-chan struct{}) { return r.state.published > ct.TreeSize(index), r.publication })
-}
-
-// WaitForTail returns once the accepted tail has reached size, or ctx ends.
-func (r *Replica) WaitForTail(ctx context.Context, size ct.TreeSize) {
-	r.waitUntil(ctx, func() (bool, <-chan struct{}) { return r.state.head.Size >= size, r.acceptance })
-}
-
-// waitUntil calls check under stateMutex, again after each change, until it reports isDone.
-func (r *Replica) waitUntil(ctx context.Context, check func() (isDone bool, changed <-chan struct{})) {
 	for ctx.Err() == nil {
 		r.stateMutex.Lock()
-		isDone, changed := check()
+		isDone, changed := r.state.published > ct.TreeSize(index), r.publication
 		r.stateMutex.Unlock()
 		if isDone {
 			return

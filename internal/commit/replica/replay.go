@@ -31,7 +31,7 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 	options := &s.options
 	r = &Replica{
 		set: s, options: options, log: log, suspicions: map[suspicion]time.Time{}, unsynced: relocationPlan{},
-		publication: make(chan struct{}), acceptance: make(chan struct{}),
+		publication: make(chan struct{}),
 	}
 	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
 	directory := r.joinPath("")

@@ -67,8 +67,6 @@ type Replica struct {
 	suspicions map[suspicion]time.Time
 	// publication is closed and replaced when state.published grows.
 	publication chan struct{}
-	// acceptance is closed and replaced when a head is accepted.
-	acceptance chan struct{}
 }
 
 // storedState is what survives a restart. tail matches head.

@@ -1217,9 +1217,7 @@ type Append struct {
 	Chunk *Chunk                 `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// Without a head the member only stages the chunk. With one it accepts all
 	// that is staged as its new tail.
-	Head []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	// The preceding entries are in an append that is still in flight.
-	IsPipelined   bool `protobuf:"varint,4,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
+	Head          []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,13 +1271,6 @@ func (x *Append) GetHead() []byte {
 		return x.Head
 	}
 	return nil
-}
-
-func (x *Append) GetIsPipelined() bool {
-	if x != nil {
-		return x.IsPipelined
-	}
-	return false
 }
 
 // ReadTail asks for a prefix of the entries [start, end), committed or not. If
@@ -1865,12 +1856,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\vunreachable\x18\x03 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\vunreachable\"s\n" +
 	"\x05Fence\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x128\n" +
-	"\bbindings\x18\x02 \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\"\xa3\x01\n" +
+	"\bbindings\x18\x02 \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\"\x86\x01\n" +
 	"\x06Append\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\fR\x04head\x12!\n" +
-	"\fis_pipelined\x18\x04 \x01(\bR\visPipelined\"z\n" +
+	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"z\n" +
 	"\bReadTail\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12F\n" +
