@@ -66,11 +66,22 @@ With the rules in place it found three further faults, all after an interrupted 
 
 | Schedule | Result | Fix |
 |---|---|---|
-| A member fails before its first head, and another is restored. | The first counted as emptied, so the shard halted for good. | `Head.EmptyMembers` |
+| A member fails before its first head, and another is restored. | The first counted as emptied, so the shard halted for good. | `Head.JoiningMembers` |
 | The lock is wiped before the first head, and `recover` runs. | It wrote a record that no tail could extend, so the shard halted for good. | It restores the genesis head. |
 | `recover` completes a creation without a member. Later the lock loses the record, and that member tells an empty one that no shard exists. | The empty member was ready, and the next restore lost the shard. | A creation needs every member, also for `recover`. |
 
 Once `check-mutations.sh` required the named test, it showed that schedule 1 no longer detected receipts before publication. The random seeds do.
+
+## What larger sweeps found
+
+The default 500 seeds, and 2,500 more, passed. In a large sweep, about one seed in 7,000 ended without receipts. The first five had two causes, both inside the fault model.
+
+| Schedule | Result | Fix |
+|---|---|---|
+| A node is restored, and becomes ready outside the write set. It joins, but has accepted no further head when another member is restored and the power fails (four seeds). | The checks for more than f stale disks still counted it as a file copy, as emptied or as rolled back. The shard halted for good. | Storing the lock's head clears the mark of a copy. A head lists the members that have acknowledged nothing since they joined, and their tails prove no loss. |
+| A member promises a cutover's epoch, and misses its first head. The lock returns to the cutover's record, a second member is emptied, and the third is down (one seed). | The promise was no higher than the record, so the shard seemed not to exist. The empty member was ready, and the next restore lost the shard. | With a cutover's record, only the answers of all members prove absence. |
+
+Exempting a joining member from the mark too would have needed no change to the members. But every member is joining in a shard's first head, so a file copy of a new shard would have gone unnoticed.
 
 ## Limits
 
