@@ -53,9 +53,14 @@ func (f dataFile) readFrame(offset, end int64) ([]byte, error) {
 	return parseFrame(io.NewSectionReader(f, offset, end-offset), offset, end)
 }
 
+// openFrames returns a reader for consecutive calls of parseFrame.
+func (f dataFile) openFrames(start, end int64) io.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(f, start, end-start), int(min(end-start, ioBufferBytes)))
+}
+
 // scanFrames visits the issuers up to end.
 func (f dataFile) scanFrames(end int64, visit func(storedIssuer) error) error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(f, 0, end), int(min(end, ioBufferBytes)))
+	reader := f.openFrames(0, end)
 	for offset := int64(0); offset < end; {
 		der, err := parseFrame(reader, offset, end)
 		if err == nil {

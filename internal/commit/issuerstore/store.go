@@ -166,11 +166,12 @@ func (s *Store) ReadPage(offset int64, maxBytes int) (issuers [][]byte, next int
 	s.mutex.Lock()
 	state, pending, end := s.state, s.pending, s.pendingEnd
 	s.mutex.Unlock()
+	stored := s.data.openFrames(min(offset, state.Length), state.Length)
 	for next = offset; next < min(end, offset+int64(maxBytes)); {
 		var der []byte
 		if index, isPending := slices.BinarySearchFunc(pending, next, func(p storedIssuer, offset int64) int { return cmp.Compare(p.offset, offset) }); isPending {
 			der = pending[index].DER
-		} else if der, err = s.data.readFrame(next, state.Length); err != nil {
+		} else if der, err = parseFrame(stored, next, state.Length); err != nil {
 			return nil, 0, false, err
 		}
 		issuers, next = append(issuers, der), next+getFrameLength(der)

@@ -42,6 +42,8 @@ type follower struct {
 	// because on a slow link each read may delay its source's polls.
 	pendingRead      *protocolpb.ReadTail
 	hasAbandonedRead bool
+	// readAhead is the read of the chunk after the one that it is storing, or nil.
+	readAhead *tailRead
 	// isCopying means that the last replication call is a copy.
 	isCopying bool
 
@@ -245,10 +247,15 @@ func (t *term) isFarBehind(f *follower) bool {
 	return isKnown && report.Head.Timestamp+maxLagMilliseconds < max(t.adopted.Timestamp, t.published.Timestamp)
 }
 
-// pauseCopies halves the rate of the copies to member while commits are slow. It does so only
-// soon after its return, so that the member also catches up under lasting overload.
+// isCopyPaced is true while commits are slow, but only soon after member's return, so
+// that it also catches up under lasting overload.
+func (t *term) isCopyPaced(member topology.NodeName) bool {
+	return t.machine.hasSlowCommits() && t.env.Now().Sub(t.machine.peers[member].returnTime) < policy.OutageTimeout
+}
+
+// pauseCopies halves the rate of paced copies to member.
 func (t *term) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
-	if now := t.env.Now(); t.machine.hasSlowCommits() && now.Sub(t.machine.peers[member].returnTime) < policy.OutageTimeout {
+	if now := t.env.Now(); t.isCopyPaced(member) {
 		t.machine.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
 	}
 }
@@ -333,7 +340,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor}
 	f.pendingRead = read
 	startTime := t.env.Now()
-	t.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: read}}, func(response *protocolpb.Response, err error) {
+	t.readTail(f, read, func(response *protocolpb.Response, err error) {
 		if f.pendingRead != read {
 			return // Another source has replaced it.
 		}
@@ -351,9 +358,13 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			t.sendBatches(f, []*batch{{start: start, entries: chunk.Entries, issuers: chunk.Issuers, head: t.batches[0].head}})
 			return
 		}
+		next := &protocolpb.ReadTail{Start: uint64(start) + uint64(len(leaves)), End: read.End, IssuerCursor: cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)}
+		// Only a long copy gains from reading ahead, and a paced one would read during its pauses.
+		if next.Start < next.End && f.source != nil && t.isFarBehind(f) && !t.isCopyPaced(f.name) {
+			f.readAhead = t.startTailRead(f.source, next)
+		}
 		t.sendAppend(f, chunk, protocol.Head{}, func() {
-			f.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)
-			f.nextSize = start + ct.TreeSize(len(leaves))
+			f.nextSize, f.issuerCursor = ct.TreeSize(next.Start), next.IssuerCursor
 			f.copiedChunkCount++
 			t.pauseCopies(f.name, startTime)
 		})
