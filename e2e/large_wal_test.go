@@ -16,7 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-var walScale = flag.Int("wal-scale", 1, "factor for the issuer counts and the tail's length in large_wal_test.go")
+var walScale = flag.Int("wal-scale", 1, "factor for the issuer counts and the tail's length in large_wal_test.go and import_test.go")
 
 // appendSizedEntries adds exactly entryCount recorded precertificates to the first shard.
 func (cluster fixture) appendSizedEntries(entryCount, connectionCount int, sizes load.SizeOptions) {
@@ -40,6 +40,20 @@ func (cluster fixture) restartWithEmptyDisk(node *harness.Node) {
 	cluster.startNodes(node)
 }
 
+// waitForCatchUp repeats action until node is ready. Its timeout grows with the data.
+func (cluster fixture) waitForCatchUp(node *harness.Node, action func()) {
+	startTime := time.Now()
+	for {
+		if status, _ := node.ReadStatus(cluster.t.Context()); status.GetState(node) == "ready" {
+			break
+		}
+		require.Less(cluster.t, time.Since(startTime), time.Duration(*walScale)*harness.RecoveryTimeout, "%s is not ready", node)
+		action()
+	}
+	cluster.logStep("%s has caught up in %v", node, time.Since(startTime))
+	cluster.waitUntilReady(cluster.Nodes...)
+}
+
 func (cluster fixture) requirePeakMemoryBelowGibibyte() {
 	for _, node := range cluster.Nodes {
 		peakBytes := testutil.Must(node.Process().ReadUsage()).PeakResidentBytes
@@ -55,6 +69,7 @@ func countWrittenBytes(node *harness.Node) int {
 
 func TestDistinctIssuersAreStoredOnceAndCopied(t *testing.T) {
 	t.Parallel()
+	pause := func() { time.Sleep(50 * time.Millisecond) }
 	for _, test := range []struct {
 		name                        string
 		entryCount, connectionCount int
@@ -77,12 +92,12 @@ func TestDistinctIssuersAreStoredOnceAndCopied(t *testing.T) {
 			require.Less(t, countWrittenBytes(second)-initialBytes, 128<<20, "appends must not write the stored issuers again")
 
 			cluster.restartWithEmptyDisk(third)
-			cluster.waitUntilReady(cluster.Nodes...)
+			cluster.waitForCatchUp(third, pause)
 			cluster.requirePeakMemoryBelowGibibyte()
 			// The history is verified against disks that have only copied the issuers.
 			for _, node := range cluster.Exclude(third) {
 				cluster.restartWithEmptyDisk(node)
-				cluster.waitUntilReady(cluster.Nodes...)
+				cluster.waitForCatchUp(node, pause)
 			}
 			cluster.restartNodes(cluster.Nodes...)
 			cluster.requireService()
@@ -98,14 +113,10 @@ func TestCatchUpResumesAfterEachTakeover(t *testing.T) {
 	sequencer, second, third := cluster.findRoles()
 	cluster.restartWithEmptyDisk(third)
 	moveCount := 0
-	for deadline := time.Now().Add(time.Duration(*walScale) * harness.RecoveryTimeout); ; moveCount++ {
-		if status, _ := third.ReadStatus(t.Context()); status.GetState(third) == "ready" {
-			break
-		}
-		require.True(t, time.Now().Before(deadline), "%s is not ready after %d takeovers", third, moveCount)
+	cluster.waitForCatchUp(third, func() {
 		require.NoError(t, cluster.MoveShard(t.Context(), second))
-		sequencer, second = second, sequencer
-	}
+		sequencer, second, moveCount = second, sequencer, moveCount+1
+	})
 	tailBytes := entryCount * 2 * paddingBytes // An entry holds the precertificate and its TBSCertificate.
 	cluster.logStep("%s has written %d MiB for a tail of %d MiB, during %d takeovers", third, countWrittenBytes(third)>>20, tailBytes>>20, moveCount)
 	require.Less(t, countWrittenBytes(third), tailBytes*3/2)
