@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -106,18 +108,19 @@ func (c *shardChecker) checkWriteSet(ctx context.Context) error {
 // checkMember verifies a member's issuers, segment roots and unsealed entries. The
 // member itself compares the entries' checksum, which covers the unhashed fields.
 func (c *shardChecker) checkMember(ctx context.Context, member topology.NodeName) error {
-	for fingerprint := range c.issuers {
+	err := parallel.Visit(ctx, c.WorkerCount, slices.Collect(maps.Keys(c.issuers)), func(ctx context.Context, fingerprint ct.Fingerprint) error {
 		der, err := retryMemberRead(ctx, func(ctx context.Context) ([]byte, error) {
 			request := &protocolpb.Request{Shard: string(c.Log.Name), Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
 			response, err := writeset.Transport{Pool: c.cluster.Pool}.Call(ctx, member, request)
 			return response.GetContent(), err
 		})
-		if err != nil {
-			return err
-		}
-		if ct.NewIssuer(der).Fingerprint != fingerprint {
+		if err == nil && ct.NewIssuer(der).Fingerprint != fingerprint {
 			c.addProblem(fmt.Errorf("write set member %s: %s is missing", member, fingerprint.Path()))
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	source := func(ctx context.Context, path string) ([]byte, error) {
 		tile, err := ct.ParseTilePath(path)
