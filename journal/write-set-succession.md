@@ -79,7 +79,16 @@ The default 500 seeds, and 2,500 more, passed. In a large sweep, about one seed 
 | Schedule | Result | Fix |
 |---|---|---|
 | A node is restored, and becomes ready outside the write set. It joins, but has accepted no further head when another member is restored and the power fails (four seeds). | The checks for more than f stale disks still counted it as a file copy, as emptied or as rolled back. The shard halted for good. | Storing the lock's head clears the mark of a copy. A head lists the members that have acknowledged nothing since they joined, and their tails prove no loss. |
-| A member promises a cutover's epoch, and misses its first head. The lock returns to the cutover's record, a second member is emptied, and the third is down (one seed). | The promise was no higher than the record, so the shard seemed not to exist. The empty member was ready, and the next restore lost the shard. | With a cutover's record, only the answers of all members prove absence. |
+| A member promises a cutover's epoch, and misses its first head. The lock returns to the cutover's record, a second member is emptied, and the third is down (one seed). | The promise was no higher than the record, so the shard seemed not to exist. The empty member was ready, and the next restore lost the shard. | An import's first commit waits until every member has held its head at one time. |
+
+The import's rule took four attempts. The first passed that seed. Once the model knew the cutover's record, it refuted the first three within a second each.
+
+| Attempt | Counterexample |
+|---|---|
+| With a cutover's record, only the answers of all members prove absence. | A member acknowledges the first head, is emptied, and is ready because no other has it yet. Its acknowledgement still counts. |
+| The first head needs the acknowledgements of all members. | The same, for one member after another. |
+| The first attempt, and a second fence shows that a majority held the head at one time. | By inspection, the third member is emptied during the cutover and is ready without a promise. Later it tells an empty member that no shard exists. |
+| A second fence shows that all members held the head at one time. | None. Chosen; the rule for absence is unchanged. |
 
 Exempting a joining member from the mark too would have needed no change to the members. But every member is joining in a shard's first head, so a file copy of a new shard would have gone unnoticed.
 

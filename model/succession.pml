@@ -6,14 +6,15 @@
  *
  *   0 nothing   1 genesis   2 SET_0   3 joint   4 SET_1   5 joint   6 SET_2   7 more entries
  *
- * A fork is a takeover that adopts, or a creation that ignores, less than was signed. An import
- * is a creation with other entries. Each read of the lock yields any earlier record, or none.
+ * A fork is a takeover that adopts, or a creation that ignores, less than was signed. With IMPORT,
+ * the genesis head is that of a cutover, which nodes take for the absence of the shard.
+ * Each read of the lock yields any earlier record, or none.
  * At most one disk is stale, and a disk stops being stale exactly when its node is ready.
  *
  * Bounds: NODES, and SET_0 to SET_2 as bit masks. A set of one member, which one node's
  * configuration could once cause, must give a fork. So must each of FORGET_SUCCESSOR,
- * RECOVER_ALONE, TRUST_EMPTY_LOCK and IGNORE_EVIDENCE, which remove one rule. PAST_F allows
- * any number of stale disks; then only what the outside evidence has seen must survive.
+ * RECOVER_ALONE, TRUST_EMPTY_LOCK, IMPORT_ON_MAJORITY, SKIP_CONFIRMATION and IGNORE_EVIDENCE,
+ * which remove one rule. PAST_F allows any number of stale disks; then only what the outside evidence has seen must survive.
  */
 
 #define GENESIS 1
@@ -28,6 +29,21 @@
 #define IS_MAJORITY(set, mask) (2 * COUNT((set) & (mask)) > COUNT(set))
 #define HAS_MAJORITY(head, mask) (IS_MAJORITY(CURRENT(head), mask) && IS_MAJORITY(NEXT(head), mask))
 #define IS_QUORUM(set) (IS_MAJORITY(set, answered & recovered) || (answered & (set)) == (set))
+
+#ifdef IMPORT
+#define ABSENT_HEAD GENESIS
+#else
+#define ABSENT_HEAD 0
+#endif
+
+/* The first head of an import needs every member, and none may have restarted since it accepted that head. */
+#if !defined(IMPORT) || defined(IMPORT_ON_MAJORITY)
+#define IS_CONFIRMED true
+#elif defined(SKIP_CONFIRMATION)
+#define IS_CONFIRMED (accepted == SET_0)
+#else
+#define IS_CONFIRMED ((accepted & bound) == SET_0)
+#endif
 
 #ifdef PAST_F
 #define IS_TOLERATED(failed) true
@@ -126,7 +142,7 @@ inline confirm_readiness() {
 #ifdef TRUST_EMPTY_LOCK
   :: stale = stale & ~BIT(node)
 #else
-  :: latest == 0 && COUNT(ALL_NODES & ~answered) <= 1 -> stale = stale & ~BIT(node)
+  :: latest <= ABSENT_HEAD && COUNT(ALL_NODES & ~answered) <= 1 -> stale = stale & ~BIT(node)
 #endif
   :: else
   fi
@@ -138,7 +154,7 @@ active proctype cluster() {
       if
       :: create_shard()
       :: take_over()
-      :: proposed && HAS_MAJORITY(proposed, accepted) ->
+      :: proposed && HAS_MAJORITY(proposed, accepted) && (proposed > GENESIS + 1 || IS_CONFIRMED) ->
         signed_head = proposed;
 #ifdef PAST_F
         if

@@ -37,6 +37,9 @@ check_model succession 1 "${shrinking[@]}" RECOVER_ALONE
 check_model succession 1 "${shrinking[@]}" TRUST_EMPTY_LOCK
 check_model succession 1 "${shrinking[@]}" PAST_F IGNORE_EVIDENCE
 check_model succession 1 NODES=3 SET_0=7 SET_1=1 SET_2=7
+check_model succession 1 "${shrinking[@]}" IMPORT IMPORT_ON_MAJORITY
+check_model succession 1 "${shrinking[@]}" IMPORT SKIP_CONFIRMATION
+check_model succession 0 "${shrinking[@]}" IMPORT
 check_model succession 0 "${shrinking[@]}"
 check_model succession 0 "${shrinking[@]}" PAST_F
 check_model succession 0 NODES=3 SET_0=7 SET_1=3 SET_2=7

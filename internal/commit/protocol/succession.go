@@ -13,13 +13,6 @@ import (
 // a head as late as any that it may have lost: a member's tail, or on any other storage
 // node Report.CommittedHead. See journal/write-set-succession.md.
 
-// The genesis heads of an import are never signed, so their timestamps only order them. The
-// write set of a reservation is replaced; that of a cutover may hold a head.
-const (
-	ReservationTimestamp ct.Timestamp = 0
-	CutoverTimestamp     ct.Timestamp = 1
-)
-
 // ProvesOutside reports whether node is in no write set, and r.Head is as late as any head by
 // which it left one. latest and published are the result of a CheckpointRead that began in
 // the node's current boot. The lock alone proves nothing, because it may have been rolled back.
@@ -30,12 +23,7 @@ func (r LockRecord) ProvesOutside(node topology.NodeName, latest Head, published
 
 // ProvesAbsence reports whether the shard has yet to be created, as opposed to lost by the lock.
 // That takes reports from all but f of nodeCount storage nodes, none of which knows more than the record.
-// Once a cutover has begun, it also takes every member.
 func (r LockRecord) ProvesAbsence(reports Reports, nodeCount, writeSetSize int) bool {
-	// A promise of the record's own epoch is all that remains of a cutover on a member that missed its first head.
-	if members := r.Head.Membership.Current; r.Head.Timestamp == CutoverTimestamp && members.Count(reports.Contains) < len(members) {
-		return false
-	}
 	return len(reports) >= max(nodeCount, writeSetSize)-writeSetSize/2 && !reports.FindLatestHead(r.Head).IsCreated() &&
 		!slices.ContainsFunc(reports, func(report Report) bool { return report.Promised.Counter > r.Epoch.Counter })
 }

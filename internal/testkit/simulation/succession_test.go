@@ -133,26 +133,32 @@ func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
 	}
 }
 
-// C has promised the cutover's epoch, but missed its first head. Only B has the shard.
-func TestEmptyMemberIsNotReadyAfterLockReturnsToTheCutover(t *testing.T) {
+// C would have only the promise of the cutover's epoch, which proves nothing once the lock returns to that record.
+func TestImportSignsNothingWhileOneMemberLacksItsFirstHead(t *testing.T) {
 	s := startImport(1)
-	a, b, c := s.hosts[0], s.hosts[1], s.hosts[2]
-	var cutoverRecord []byte
-	s.holdMessages(func(m message) bool {
-		isHeld := m.to == c && len(m.request.GetAppend().GetHead()) > 0
-		if isHeld && cutoverRecord == nil {
-			cutoverRecord = s.lock.value
-		}
-		return isHeld
-	})
-	s.expect(s.runCutover(a) == nil, "the cutover to succeed")
-	s.expectReceipts(3)
-	b.crash()
-	s.watchesReadiness, s.lock.value = true, cutoverRecord
-	c.restart()
-	a.rollBack(vfs.NewCrashableMem())
-	s.expect(!s.runUntil(5*time.Second, func() bool { return a.process.isReady }), "an empty member that is not ready")
-	b.start()
+	signed := s.checker.lastSigned
+	s.holdMessages(func(m message) bool { return m.to == s.hosts[2] && len(m.request.GetAppend().GetHead()) > 0 })
+	s.expect(s.runCutover(s.hosts[0]) != nil, "the cutover to fail")
+	s.runFor(10 * time.Second)
+	s.expect(s.checker.lastSigned == signed, "no signature by a standby either")
+	s.expectRecovery()
+	s.requireNoViolation(t, 0)
+}
+
+// B acknowledges the first head and is emptied. No member then has a head, so B is ready.
+func TestImportCountsNoAcknowledgementOfEmptiedMember(t *testing.T) {
+	s := startImport(1)
+	b, signed := s.hosts[1], s.checker.lastSigned
+	held := s.holdMessages(func(m message) bool { return m.to != b && len(m.request.GetAppend().GetHead()) > 0 })
+	s.startCutover(s.hosts[0], func(error) {})
+	s.expect(s.runUntil(time.Minute, func() bool { return b.getReplica().Head().Exists() }), "the first head on B")
+	s.runFor(10 * time.Millisecond)
+	s.watchesReadiness = true
+	b.rollBack(vfs.NewCrashableMem())
+	s.expectReady(b)
+	s.releaseMessages(held)
+	s.expect(s.runUntil(time.Minute, func() bool { return s.checker.lastSigned != signed }), "a signature")
+	s.expect(b.getReplica().Head().Exists(), "a head on B before the first signature")
 	s.expectRecovery()
 	s.requireNoViolation(t, 0)
 }

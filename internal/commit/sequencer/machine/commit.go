@@ -132,7 +132,7 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (t *term) commitDurableBatches() {
-	if len(t.swaps) == maxPipelineDepth || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
+	if t.isCommitWithheld || len(t.swaps) == maxPipelineDepth || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
 		return
 	}
 	last := &t.record

@@ -16,12 +16,17 @@ import (
 //  1. ReserveImport puts a genesis head with protocol.Importing in the lock. It
 //     makes Create fail, and no takeover commits on top of it.
 //  2. Import stages the unsealed entries on the write set, without a head.
-//  3. Once they give the final root, the first head is committed like any other.
+//  3. Once they give the final root, every member stores the first head, which is then committed.
 //
 // A failure before step 3 leaves nothing that a takeover could adopt.
 
-// maxSourceClockLead is how far an import may move the log into the future.
-const maxSourceClockLead = time.Second
+const (
+	// Genesis heads are never signed, so their timestamps only order them. The
+	// write set of a reservation is replaced; that of a cutover may hold a head.
+	reservationTimestamp, cutoverTimestamp ct.Timestamp = 0, 1
+	// maxSourceClockLead is how far an import may move the log into the future.
+	maxSourceClockLead = time.Second
+)
 
 var (
 	// ErrInvalidImport refuses an import that a retry cannot complete.
@@ -126,7 +131,7 @@ func (t *term) resumeImport() error {
 		return ErrAlreadyExists
 	case t.imported == nil:
 		return errReserved
-	case t.record.Head.Timestamp == protocol.ReservationTimestamp:
+	case t.record.Head.Timestamp == reservationTimestamp:
 		return t.substituteRecord()
 	default:
 		return nil
@@ -136,7 +141,7 @@ func (t *term) resumeImport() error {
 func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
 	genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: t.lifecycle}
 	if t.imported != nil {
-		genesis.Timestamp = protocol.CutoverTimestamp
+		genesis.Timestamp = cutoverTimestamp
 	}
 	return genesis.Authenticate(t.signer)
 }
@@ -196,6 +201,24 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 		f.nextSize = adopted.Size
 	}
 	return adopted.Authenticate(t.signer), nil
+}
+
+// confirmImportedHead withholds the first commit until every member has held t.head at one time. A member
+// without a head tells others that the shard does not exist, and an emptied one becomes ready on that answer.
+func (t *term) confirmImportedHead() error {
+	head, members := t.head, t.head.Membership.Current
+	errIncomplete := fmt.Errorf("waiting for all of %v to store the imported tree; start the missing ones, with an empty data directory if necessary", members)
+	t.isCommitWithheld = true
+	if t.waitWhileCopying(func() bool { return members.Count(t.hasAccepted(head)) == len(members) }) != nil {
+		return errIncomplete
+	}
+	// Only the boot that has accepted head answers the fence.
+	round := t.startFenceRound(t.followers)
+	if t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 }); members.Count(round.reports.Contains) < len(members) {
+		return errIncomplete
+	}
+	t.isCommitWithheld = false
+	return nil
 }
 
 // extendFrontier appends chunk to t.frontier, and calls visitSize at each size.

@@ -284,9 +284,19 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 	}
 	t.inheritedWindow = nil
 	t.cutBatch()
-	for !t.published.Exists() {
+	if !t.record.Head.IsCreated() && t.head.CommittedSize == 0 {
+		if err := t.confirmImportedHead(); err != nil {
+			return err
+		}
+	}
+	return t.waitWhileCopying(func() bool { return t.published.Exists() })
+}
+
+// waitWhileCopying waits for condition, for as long as the followers' copies of the tail make progress.
+func (t *term) waitWhileCopying(condition func() bool) error {
+	for !condition() {
 		progress := t.countCopiedChunks()
-		if !t.waitUntil(2*callTimeout, func() bool { return t.published.Exists() || t.countCopiedChunks() > progress }) {
+		if !t.waitUntil(2*callTimeout, func() bool { return condition() || t.countCopiedChunks() > progress }) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
 		}
 	}

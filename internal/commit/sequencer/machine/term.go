@@ -96,6 +96,8 @@ type term struct {
 	renewal *renewal
 	// predecessor is the renewed term until its batches are published, or nil. Its swaps precede this term's.
 	predecessor *term
+	// isCommitWithheld is set during confirmImportedHead.
+	isCommitWithheld bool
 	// isFlushing prevents further batches before a renewal.
 	isFlushing bool
 	// isPinned keeps the shard from following the others, because an operator chose this node.
