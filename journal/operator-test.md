@@ -59,8 +59,8 @@ filters a port of a running cluster; the second series of draws did.
 
 The other options were these, none of which was built:
 
-- etcd's transport counts a peer as active if any connection works, and its streams carry Raft in both directions as long
-  as one side can connect. Its state therefore cannot show a filtered port. A probe at the time of `status` would not fit
+- etcd's transport keeps one activity flag for all connections to a peer, and Raft continues as long as one side can
+  connect. That flag therefore cannot show a filtered port reliably. A probe at the time of `status` would not fit
   the page's 500 ms.
 - HAProxy's own metrics show an unreachable node, but only for HAProxy, and not in `tilelog status`. Counting every request
   to `/health` would let any client make the other nodes look unchecked.
