@@ -132,6 +132,9 @@ func (process *Process) LimitDescriptors(limit uint64) (previous uint64, err err
 type Usage struct {
 	CPUSeconds        float64
 	PeakResidentBytes uint64
+	// WakeupCount counts the waits of the live threads, WriteCount the write system calls to files and
+	// sockets, and DiskBytes what was sent to storage.
+	WakeupCount, WriteCount, DiskBytes uint64
 	// ResidentBytes and DescriptorCount are current values.
 	ResidentBytes   uint64
 	DescriptorCount int
@@ -147,7 +150,14 @@ func (process *Process) ReadUsage() (Usage, error) {
 	status, statusError := entry.NewStatus()
 	descriptorCount, countError := entry.FileDescriptorsLen()
 	usage := Usage{CPUSeconds: stat.CPUTime(), PeakResidentBytes: status.VmHWM, ResidentBytes: status.VmRSS, DescriptorCount: descriptorCount}
-	return usage, errors.Join(statError, statusError, countError)
+	transfers, transferError := entry.IO()
+	usage.WriteCount, usage.DiskBytes = transfers.SyscW, transfers.WriteBytes
+	threads, threadError := procfs.AllThreads(process.PID())
+	for _, thread := range threads {
+		threadStatus, _ := thread.NewStatus() // A thread may have ended.
+		usage.WakeupCount += threadStatus.VoluntaryCtxtSwitches
+	}
+	return usage, errors.Join(statError, statusError, countError, transferError, threadError)
 }
 
 // OwnsSocket reports whether the process holds the socket with the given inode.

@@ -19,11 +19,13 @@ import (
 const (
 	idleDuration   = 3 * time.Second
 	failoverPeriod = 6 * time.Second
+	// The reference workload runs at dailyMeanRate and at BenchmarkOptions.Rate.
+	dailyMeanRate, referenceMonitorCount = 46, 40
 )
 
 // BenchmarkOptions configures RunBenchmark.
 type BenchmarkOptions struct {
-	// KeyTypes are issuer key types; each gets a fixed-rate and a saturation phase.
+	// KeyTypes are issuer key types; each gets a fixed-rate and a saturation phase on one shard.
 	KeyTypes []string
 	// Rate and Duration define the fixed-rate phases. A zero Duration omits them.
 	Rate     float64
@@ -48,19 +50,28 @@ type phase struct {
 
 func (options BenchmarkOptions) listPhases(cluster *harness.Cluster) []phase {
 	var phases []phase
-	addPhase := func(name, keyType string, leafCount, connections int) {
-		workload := load.DefaultOptions()
-		workload.Target, workload.Shards = cluster.Target, []string{cluster.Target.Logs[0].Name}
-		workload.KeyMix, workload.Rate, workload.Connections = keyType, options.Rate, connections
-		// Only new entries, until the corpus ends: duplicates are cheaper, and readers are not receipts.
-		workload.Duration, workload.DuplicateShare = 0, 0
-		workload.TailingMonitors, workload.Pollers, workload.ProbeRate = 0, 0, 1
+	addWorkload := func(name string, leafCount int, workload load.Options) {
+		// A phase lasts until its corpus ends.
+		workload.Target, workload.Duration = cluster.Target, 0
 		workload.CorpusFile = filepath.Join(cluster.Directory, fmt.Sprintf("corpus-%d", len(phases)))
 		if leafCount > 0 {
 			phases = append(phases, phase{name, leafCount, workload})
 		}
 	}
-	addPhase("warmup", "p256", options.WarmupEntries, options.Connections)
+	addPhase := func(name, keyType string, leafCount, connections int) {
+		workload := load.DefaultOptions()
+		workload.Shards = []string{cluster.Target.Logs[0].Name}
+		workload.KeyMix, workload.Rate, workload.Connections = keyType, options.Rate, connections
+		// Only new entries: duplicates are cheaper, and readers are not receipts.
+		workload.DuplicateShare, workload.TailingMonitors, workload.Pollers, workload.ProbeRate = 0, 0, 0, 1
+		addWorkload(name, leafCount, workload)
+	}
+	addPhase("warmup", "mix", options.WarmupEntries, options.Connections)
+	for _, rate := range []float64{options.Rate, dailyMeanRate} {
+		workload := load.DefaultOptions()
+		workload.Rate, workload.TailingMonitors = rate, referenceMonitorCount
+		addWorkload(fmt.Sprintf("reference %g/s", rate), int(rate*options.Duration.Seconds()), workload)
+	}
 	for _, keyType := range options.KeyTypes {
 		addPhase(fmt.Sprintf("%g/s", options.Rate), keyType, int(options.Rate*options.Duration.Seconds()), 0)
 		addPhase("saturation", keyType, options.SaturationEntries, options.Connections)
@@ -68,8 +79,8 @@ func (options BenchmarkOptions) listPhases(cluster *harness.Cluster) []phase {
 	return phases
 }
 
-// RunBenchmark measures latency, CPU time, memory and failover on the first
-// shard, verifies every receipt, and prints the results.
+// RunBenchmark measures latency, CPU time, memory and failover,
+// verifies every receipt, and prints the results.
 func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options BenchmarkOptions) error {
 	// Leaves are issued beforehand, on all cores: that costs more than logging them.
 	phases := options.listPhases(cluster)
@@ -87,7 +98,8 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 	}
 	fmt.Fprintf(options.Output, "%d nodes, %d shards, %.3f cores when idle; CPU is the sum over all nodes, RSS the highest peak so far\n",
 		len(cluster.Nodes), len(cluster.Target.Logs), idle.CPUSeconds/idleDuration.Seconds())
-	fmt.Fprintln(options.Output, "load        issuer   receipts  receipts/s  p50 ms  p99 ms  max ms  refusals  CPU us/receipt  cores  RSS MiB  client cores")
+	fmt.Fprintln(options.Output, "load              issuer   receipts  receipts/s  p50 ms  p99 ms  max ms  refusals  CPU us/receipt  cores  RSS MiB  client cores"+
+		"  per receipt: wakeups  writes  disk KiB")
 	for _, phase := range phases {
 		if err := runPhase(ctx, cluster, phase, options.Output); err != nil {
 			return fmt.Errorf("%s phase with %s issuers: %w", phase.name, phase.load.KeyMix, err)
@@ -112,18 +124,19 @@ func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output
 	if err != nil {
 		return err
 	}
-	warning := ""
+	warning, receiptCount := "", float64(report.Receipts)
 	if report.Generator.FellBehind {
 		warning = " (client fell behind)"
 	}
-	fmt.Fprintf(output, "%-10s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f%s\n",
+	fmt.Fprintf(output, "%-16s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f  %20.2f  %6.2f  %8.1f%s\n",
 		phase.name, phase.load.KeyMix, report.Receipts, report.ReceiptsPerSecond, report.Latency.P50, report.Latency.P99, report.Latency.Max,
-		report.Refusals, 1e6*usage.CPUSeconds/float64(report.Receipts), usage.CPUSeconds/report.Seconds, usage.PeakResidentBytes>>20,
-		report.Generator.CPUSeconds/report.Seconds, warning)
+		report.Refusals, 1e6*usage.CPUSeconds/receiptCount, usage.CPUSeconds/report.Seconds, usage.PeakResidentBytes>>20,
+		report.Generator.CPUSeconds/report.Seconds,
+		float64(usage.WakeupCount)/receiptCount, float64(usage.WriteCount)/receiptCount, float64(usage.DiskBytes)/1024/receiptCount, warning)
 	return os.Remove(phase.load.CorpusFile)
 }
 
-// MeasureUsage returns the CPU time that all nodes used during action, and the
+// MeasureUsage returns the resources that all nodes used during action, and the
 // highest peak resident size among them.
 func MeasureUsage(cluster *harness.Cluster, action func() error) (process.Usage, error) {
 	before, err := readUsage(cluster)
@@ -135,6 +148,9 @@ func MeasureUsage(cluster *harness.Cluster, action func() error) (process.Usage,
 	}
 	usage, err := readUsage(cluster)
 	usage.CPUSeconds -= before.CPUSeconds
+	usage.WakeupCount -= before.WakeupCount
+	usage.WriteCount -= before.WriteCount
+	usage.DiskBytes -= before.DiskBytes
 	return usage, err
 }
 
@@ -146,6 +162,9 @@ func readUsage(cluster *harness.Cluster) (process.Usage, error) {
 			return process.Usage{}, fmt.Errorf("measure %s: %w", node, err)
 		}
 		total.CPUSeconds += usage.CPUSeconds
+		total.WakeupCount += usage.WakeupCount
+		total.WriteCount += usage.WriteCount
+		total.DiskBytes += usage.DiskBytes
 		total.PeakResidentBytes = max(total.PeakResidentBytes, usage.PeakResidentBytes)
 	}
 	return total, nil
