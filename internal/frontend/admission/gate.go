@@ -5,8 +5,15 @@ import (
 	"time"
 )
 
-// passesPerPoll requests take under a millisecond to refuse.
-const passesPerPoll = 8
+const (
+	// passesPerPoll requests take under a millisecond to refuse.
+	passesPerPoll = 8
+	// A gate that stays closed for maxBurstDuration is overloaded, until its delay has been
+	// below MinOverloadDelay for overloadDuration.
+	maxBurstDuration = 250 * time.Millisecond
+	// MinOverloadDelay is the least delay that Gate.GetOverloadDelay reports.
+	MinOverloadDelay = 10 * time.Millisecond
+)
 
 // Gate lets a limited number of goroutines pass between two polls of the network. If clients send
 // more than a node can even refuse, their backlog then forms here, and not in the runtime's
@@ -16,6 +23,8 @@ type Gate struct {
 	// Unless passCount is passesPerPoll, waiters is empty and releaseWaiters is not running.
 	passCount int
 	waiters   []gateWaiter
+	// closeTime is when releaseWaiters started, and overloadTime when an overload was last observed.
+	closeTime, overloadTime time.Time
 }
 
 type gateWaiter struct {
@@ -28,6 +37,7 @@ func (g *Gate) Pass() {
 	g.mutex.Lock()
 	if g.passCount < passesPerPoll {
 		if g.passCount++; g.passCount == passesPerPoll {
+			g.closeTime = time.Now()
 			go g.releaseWaiters()
 		}
 		g.mutex.Unlock()
@@ -39,14 +49,20 @@ func (g *Gate) Pass() {
 	<-released
 }
 
-// GetDelay returns the age of the oldest waiter.
-func (g *Gate) GetDelay() time.Duration {
+// GetOverloadDelay returns the age of the oldest waiter, or 0 if the gate is not overloaded.
+func (g *Gate) GetOverloadDelay() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if len(g.waiters) == 0 {
 		return 0
 	}
-	return time.Since(g.waiters[0].enqueuedAt)
+	now := time.Now()
+	delay := now.Sub(g.waiters[0].enqueuedAt)
+	if delay < MinOverloadDelay || now.Sub(g.closeTime) < maxBurstDuration && now.Sub(g.overloadTime) > overloadDuration {
+		return 0
+	}
+	g.overloadTime = now
+	return delay
 }
 
 func (g *Gate) releaseWaiters() {

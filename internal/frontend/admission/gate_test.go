@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,5 +26,22 @@ func TestGateLetsTheNetworkOvertakeABacklog(t *testing.T) {
 	YieldToNetwork()
 	require.Less(t, passedCount.Load(), int64(backlogCount/2))
 	requests.Wait()
-	require.Zero(t, gate.GetDelay())
+	require.Zero(t, gate.GetOverloadDelay())
+}
+
+func TestGateReportsOnlyTheDelayOfAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gate Gate
+		measureDelay := func(delay time.Duration) time.Duration {
+			gate.closeTime, gate.waiters = time.Now(), []gateWaiter{{enqueuedAt: time.Now()}}
+			time.Sleep(delay)
+			return gate.GetOverloadDelay()
+		}
+		require.Zero(t, measureDelay(maxBurstDuration/2))
+		require.Equal(t, maxBurstDuration, measureDelay(maxBurstDuration))
+		require.Equal(t, MinOverloadDelay, measureDelay(MinOverloadDelay))
+		require.Zero(t, measureDelay(MinOverloadDelay/2))
+		time.Sleep(overloadDuration)
+		require.Zero(t, measureDelay(MinOverloadDelay))
+	})
 }

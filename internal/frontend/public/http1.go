@@ -40,7 +40,7 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 				client.slot.unprotect()
 			case fasthttp.StateClosed, fasthttp.StateHijacked:
 			case fasthttp.StateActive:
-				s.intake.gate.Pass()
+				s.router.intake.gate.Pass()
 				// Only one byte has arrived, so the connection stays evictable. fasthttp renews
 				// the deadline too late for 100 Continue. If this fails, so does the next read.
 				_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -109,7 +109,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	}
 	s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()
-	if s.intake.takeSurplus() {
+	if s.router.intake.takeSurplus() {
 		exchange.SetConnectionClose()
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxGateDelay is reached only if requests arrive faster than the node can answer them.
-	maxGateDelay = 50 * time.Millisecond
+	maxGateDelay = 100 * time.Millisecond
 	// congestedAcceptInterval keeps the open connections from excluding all other clients.
 	congestedAcceptInterval = 10 * time.Millisecond
 	// maxAcceptDelay leaves a request time to succeed before a CA's timeout of 2 s.

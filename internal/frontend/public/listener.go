@@ -30,7 +30,7 @@ func (l listener) Accept() (net.Conn, error) {
 		connection, err := l.Listener.Accept()
 		if err == nil {
 			accepted := newSocket(connection.(*net.TCPConn))
-			if !l.intake.admitConnection(l.intake.gate.GetDelay(), accepted.getInputAge) {
+			if !l.intake.admitConnection(l.intake.gate.GetOverloadDelay(), accepted.getInputAge) {
 				accepted.abort()
 				continue
 			}

@@ -67,7 +67,6 @@ type Server struct {
 
 	router  router
 	limiter *limiter
-	intake  intake
 	http1   *fasthttp.Server
 	http2   *http.Server
 }
@@ -91,7 +90,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
 	s.http1.NextProto("h2", s.serveHTTP2)
-	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients, &s.intake})
+	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients, &s.router.intake})
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.
@@ -108,6 +107,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // router replaces http.ServeMux, which redirects non-canonical paths. Some
 // monitors refuse redirects.
 type router struct {
+	intake intake
 	Handlers
 	refusals *refusal.Writer
 	prefixes Prefixes
@@ -137,6 +137,7 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		return
 	}
 	timing, err := r.awaitHandlers(getHeaderTime(response))
+	timing.GateDelay = r.intake.gate.GetOverloadDelay()
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
 		return

@@ -191,7 +191,7 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	}
 	// The request cannot have a higher priority than this once it is parsed.
 	bestPriority := selectPriority(isPrecertificate, 0, false)
-	if err := cmp.Or(shard.window.CheckBacklog(bestPriority, client), h.processors.CheckBacklog(bestPriority, client)); err != nil {
+	if err := cmp.Or(shard.window.CheckBacklog(bestPriority, client), h.checkBacklog(bestPriority, client, timing.GateDelay)); err != nil {
 		return err
 	}
 	reservation := h.memory.NewReservation(client)
@@ -213,10 +213,10 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	pending := submission{
-		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed,
+		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed, gateDelay: timing.GateDelay,
 		priority: selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
 	}
-	if err := h.admitSubmission(&reservation, pending.priority, client); err != nil {
+	if err := pending.checkAdmission(); err != nil {
 		return err
 	}
 	receipt, err := pending.obtainReceipt(ctx)

@@ -1,9 +1,11 @@
 package submit
 
 import (
+	"math"
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // Priorities, from last shed to first shed. See journal/overload.md.
@@ -40,6 +42,15 @@ var (
 		priorityOld:            200 * time.Millisecond,
 		priorityDuplicate:      100 * time.Millisecond,
 	}
+	// maxGateDelays shed the lower priorities, whose refusals shorten the wait for precertificates.
+	maxGateDelays = [...]time.Duration{
+		priorityPrecertificate: math.MaxInt64,
+		priorityCertificate:    3 * admission.MinOverloadDelay,
+		priorityOld:            0,
+		priorityDuplicate:      0,
+	}
+	errGateDelay = refusal.QueueDelay.Errorf("requests arrive faster than this node can answer them")
+
 	memoryLimitPercents = [...]int{
 		priorityPrecertificate: 100,
 		priorityCertificate:    70,
@@ -61,10 +72,18 @@ func selectPriority(isPrecertificate bool, age time.Duration, isClientSuspect bo
 	return priorityCertificate
 }
 
-// admitSubmission sheds a parsed request before it costs a lookup or a signature.
-func (h *Handler) admitSubmission(reservation *admission.Reservation, priority admission.Priority, client admission.Client) error {
-	if err := reservation.Grow(0, memoryLimitPercents[priority]); err != nil {
-		return err
+// checkBacklog returns the refusal that the node's load implies for a priority.
+func (h *Handler) checkBacklog(priority admission.Priority, client admission.Client, gateDelay time.Duration) error {
+	if gateDelay > maxGateDelays[priority] {
+		return errGateDelay
 	}
 	return h.processors.CheckBacklog(priority, client)
+}
+
+// checkAdmission sheds a parsed request before it costs a lookup or a signature.
+func (s *submission) checkAdmission() error {
+	if err := s.reservation.Grow(0, memoryLimitPercents[s.priority]); err != nil {
+		return err
+	}
+	return s.handler.checkBacklog(s.priority, s.client, s.gateDelay)
 }

@@ -36,6 +36,7 @@ type submission struct {
 	clientContext context.Context
 	reservation   *admission.Reservation
 	priority      admission.Priority
+	gateDelay     time.Duration
 	parsed        *chain.Submission
 	// credit is held from the verification until the entry is logged or refused.
 	credit admission.Credit
@@ -174,7 +175,7 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.Result) (receipt, error) {
 	if !s.isVerified {
 		s.priority = priorityDuplicate
-		if err := s.handler.admitSubmission(s.reservation, s.priority, s.client); err != nil {
+		if err := s.checkAdmission(); err != nil {
 			return receipt{}, err
 		}
 	}
