@@ -81,6 +81,13 @@ The default 500 seeds, and 2,500 more, passed. In a large sweep, about one seed 
 | A node is restored, and becomes ready outside the write set. It joins, but has accepted no further head when another member is restored and the power fails (four seeds). | The checks for more than f stale disks still counted it as a file copy, as emptied or as rolled back. The shard halted for good. | Storing the lock's head clears the mark of a copy. A head lists the members that have acknowledged nothing since they joined, and their tails prove no loss. |
 | A member promises a cutover's epoch, and misses its first head. The lock returns to the cutover's record, a second member is emptied, and the third is down (one seed). | The promise was no higher than the record, so the shard seemed not to exist. The empty member was ready, and the next restore lost the shard. | An import's first commit waits until every member has held its head at one time. |
 
+After those fixes, two of the next 200,000 seeds failed.
+
+| Schedule | Result | Fix |
+|---|---|---|
+| A pair grows to three. One of the pair fails after the first joint head is published, but before a later one is. | The new set committed further heads, but batches were released in order, so all waited for the pair's majority. Receipts stopped, also after that member had returned. | A published head releases the earlier batches. One published joint head already leads every reader to the new set. |
+| All members of a first write set are file copies, in a cluster with spare nodes. | The refusal said to empty the directory of "one node", which helps only on a member. | It names a member. |
+
 The import's rule took four attempts. The first passed that seed. Once the model knew the cutover's record, it refuted the first three within a second each.
 
 | Attempt | Counterexample |

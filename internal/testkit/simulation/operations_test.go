@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -213,10 +214,11 @@ func (o *operator) runWithinFaultModel(h *host, start func(*host, func(error))) 
 	}
 	err := o.runCommand(func(done func(error)) { start(h, done) })
 	o.tracef("command on %s: %v", h.name, err)
-	if err != nil && strings.Contains(err.Error(), "if this cluster has never served it") && o.checker.receiptCount == 0 {
-		o.restoreHost(h, backup{disks: map[*host]*vfs.MemFS{h: vfs.NewCrashableMem()}}) // As the refusal advises.
-		h.wasCopied = false
-		h.start()
+	if _, advice, found := strings.Cut(fmt.Sprint(err), "if this cluster has never served it, stop node "); found && o.checker.receiptCount == 0 {
+		member := h.resolveName(topology.NodeName(advice[:1]))
+		o.restoreHost(member, backup{disks: map[*host]*vfs.MemFS{member: vfs.NewCrashableMem()}})
+		member.wasCopied = false
+		member.start()
 	}
 	o.network.faultRate = faultRate
 }

@@ -162,3 +162,25 @@ func TestImportCountsNoAcknowledgementOfEmptiedMember(t *testing.T) {
 	s.expectRecovery()
 	s.requireNoViolation(t, 0)
 }
+
+// The last batches that name both sets are never published to B, which the pair needs.
+func TestSuccessorPublishesJointBatchesWithoutTheFormerMajority(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	c.crash()
+	w.expectWriteSet("A", "B")
+	c.start()
+	w.expect(w.runUntil(time.Minute, func() bool { return a.getReplica().Head().Membership.Next != nil }), "a joint head")
+	jointTimestamp := a.getReplica().Head().Timestamp
+	held := w.holdMessages(func(m message) bool { return m.to == b && m.request.GetPublish() != nil })
+	w.expect(w.runUntil(time.Second, func() bool { return a.getReplica().Checkpoint().Timestamp >= jointTimestamp }), "a joint checkpoint")
+	w.runFor(20 * time.Millisecond)
+	firstPublication := (*held)[len(*held)-1]
+	a.submitNew()
+	w.runFor(20 * time.Millisecond)
+	firstPublication.deliver()
+	w.runFor(20 * time.Millisecond)
+	a.submitNew()
+	w.expectWriteSet("A", "B", "C")
+	b.crash()
+	w.expect(w.obtainReceipts(1, time.Second), "a receipt from A and C")
+}

@@ -200,20 +200,17 @@ func (t *term) newPublication(f *follower) *protocolpb.Request {
 }
 
 // delegatePublications answers each request whose own member would complete the majority that
-// holds the checkpoint. The caller then publishes there, which saves a round trip. As in
-// releasePublishedBatches, that must also be a majority for every earlier batch.
+// holds the checkpoint. The caller then publishes there, which saves a round trip.
 func (t *term) delegatePublications() {
-	unpublished := t.batches[t.publishedCount:]
-	for i, b := range unpublished {
+	for _, b := range t.batches[t.publishedCount:] {
 		if b.head.Timestamp > t.checkpoint.Timestamp {
 			return
 		}
+		isHolder := t.holdsCheckpoint(b.head)
 		b.requests = slices.DeleteFunc(b.requests, func(r *request) bool {
 			f := t.findFollower(r.member)
-			if f == nil || f.acceptedTimestamp == 0 || slices.ContainsFunc(unpublished[:i+1], func(earlier *batch) bool {
-				isHolder := t.holdsCheckpoint(b.head)
-				return !earlier.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) })
-			}) {
+			if f == nil || f.acceptedTimestamp == 0 ||
+				!b.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) }) {
 				return false
 			}
 			r.done(Answer{Results: r.results, Publication: t.newPublication(f)}, nil)
@@ -225,10 +222,12 @@ func (t *term) delegatePublications() {
 // releasePublishedBatches answers the requests of the batches that every
 // checkpoint read now covers, and frees the batches that are no longer needed.
 func (t *term) releasePublishedBatches() {
-	for _, b := range t.batches[t.publishedCount:] {
-		if !b.head.Membership.HasMajority(t.holdsCheckpoint(b.head)) {
-			break
-		}
+	// A published head covers the earlier ones, whose former members may have failed. See selectMembership.
+	end := len(t.batches)
+	for end > t.publishedCount && !t.isPublished(t.batches[end-1].head) {
+		end--
+	}
+	for _, b := range t.batches[t.publishedCount:end] {
 		for _, r := range b.requests {
 			r.done(Answer{Results: r.results}, nil)
 		}
@@ -242,6 +241,10 @@ func (t *term) releasePublishedBatches() {
 		t.batches[0] = nil
 		t.batches, t.publishedCount = t.batches[1:], t.publishedCount-1
 	}
+}
+
+func (t *term) isPublished(head protocol.Head) bool {
+	return head.Membership.HasMajority(t.holdsCheckpoint(head))
 }
 
 func (m *Machine) sumRetainedBytes() (total int) {

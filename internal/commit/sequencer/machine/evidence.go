@@ -119,8 +119,8 @@ func (e Evidence) checkDirectories(reports protocol.Reports) error {
 	if e.HasMirror || slices.ContainsFunc(reports, func(report protocol.Report) bool { return !report.Suspect }) {
 		return nil
 	}
-	return errors.New("every member's data directory is a file copy, and no mirror shows that the shard is new; " +
-		"if this cluster has never served it, stop one node, delete the shard's directory under wal/, and start the node")
+	return fmt.Errorf("every member's data directory is a file copy, and no mirror shows that the shard is new; "+
+		"if this cluster has never served it, stop node %s, delete the shard's directory under wal/, and start the node", reports[0].Member)
 }
 
 func (t *term) fetchEvidence() (Evidence, error) {
