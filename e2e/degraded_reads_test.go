@@ -28,13 +28,13 @@ import (
 // readImmutableResources logs more than a tile of entries, and returns the tree size and
 // a resource of each kind by its path. They cover the last entry.
 func (cluster fixture) readImmutableResources() (treeSize int64, resources map[string][]byte) {
-	cluster.appendEntries(tileWidth + 10)
+	cluster.appendEntries(*inputScale*tileWidth + 10)
 	node, chain := cluster.Nodes[0], cluster.issueChain()
 	treeSize = cluster.logChain(node, chain) + 1
 	resources = cluster.readEdgeTiles(node, treeSize)
 	for _, path := range []string{
 		"tile/data/000", "tile/names/000", "log.v3.json", fmt.Sprintf("issuer/%x", sha256.Sum256(chain[1])),
-		fmt.Sprintf("ct/v1/get-entries?start=%d&end=%d", tileWidth, treeSize-1),
+		fmt.Sprintf("ct/v1/get-entries?start=%d&end=%d", treeSize-treeSize%tileWidth, treeSize-1),
 	} {
 		resources[path] = cluster.readPath(node, path)
 	}
@@ -69,15 +69,18 @@ func TestCommittedTilesAreServedAfterAPowerCutWithOneMachineAbsent(t *testing.T)
 	cluster.Partition(nodeList{absent}, nodeList{second, third})
 	cluster.startNodes(second, third)
 	cluster.requireResources(resources, second, third)
+	cluster.logStep("the tiles are served")
+	formatLastTile := func(size int64) string { return fmt.Sprintf("tile/data/%03d.p/%d", size/tileWidth, size%tileWidth) }
 	for _, node := range (nodeList{second, third}) {
-		cluster.requireStatusCode(http.StatusOK, http.MethodGet, node.GetShardURL(fmt.Sprintf("tile/data/001.p/%d", treeSize+1-tileWidth)))
-		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, node.GetShardURL(fmt.Sprintf("tile/data/001.p/%d", treeSize+2-tileWidth)))
+		cluster.requireStatusCode(http.StatusOK, http.MethodGet, node.GetShardURL(formatLastTile(treeSize+1)))
+		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, node.GetShardURL(formatLastTile(treeSize+2)))
 	}
 	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, second.GetShardURL("checkpoint"))
 	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodOptions, second.URL+"/health")
 	cluster.HealNetwork()
 	cluster.startNodes(absent)
 	cluster.requireService()
+	cluster.requirePeakMemoryBelowGibibyte()
 	cluster.waitUntil(func() error {
 		response, err := cluster.SendRequest(t.Context(), http.MethodOptions, second.URL+"/health", nil)
 		if err == nil && response.StatusCode != http.StatusOK {
@@ -149,6 +152,7 @@ func TestNodesWithFullDisksServeReads(t *testing.T) {
 	setDiskFault(inject.NoSpace, cluster.Nodes...)
 	waitForFullDisk(cluster.Nodes...)
 	cluster.requireResources(resources, cluster.Nodes...)
+	cluster.requirePeakMemoryBelowGibibyte()
 	setDiskFault("", cluster.Nodes...)
 	cluster.requireService()
 }

@@ -239,7 +239,7 @@ func TestImportAtTreeBoundaries(t *testing.T) {
 func TestImportKeepsIssuersOutOfTheLock(t *testing.T) {
 	const size, issuerBytes, maxLockBytes = segmentSize + 1000, 180_000, 32 << 20
 	cluster := startImportCluster(t)
-	issuers := make([][]byte, *walScale*400)
+	issuers := make([][]byte, *inputScale*400)
 	for index := range issuers {
 		issuers[index] = make([]byte, issuerBytes)
 		rand.Read(issuers[index])

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"flag"
 	"os"
 	"path/filepath"
 	"testing"
@@ -15,8 +14,6 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/load"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
-
-var walScale = flag.Int("wal-scale", 1, "factor for the issuer counts and the tail's length in large_wal_test.go and import_test.go")
 
 // appendSizedEntries adds exactly entryCount recorded precertificates to the first shard.
 func (cluster fixture) appendSizedEntries(entryCount, connectionCount int, sizes load.SizeOptions) {
@@ -47,7 +44,7 @@ func (cluster fixture) waitForCatchUp(node *harness.Node, action func()) {
 		if status, _ := node.ReadStatus(cluster.t.Context()); status.GetState(node) == "ready" {
 			break
 		}
-		require.Less(cluster.t, time.Since(startTime), time.Duration(*walScale)*harness.RecoveryTimeout, "%s is not ready", node)
+		require.Less(cluster.t, time.Since(startTime), time.Duration(*inputScale)*harness.RecoveryTimeout, "%s is not ready", node)
 		action()
 	}
 	cluster.logStep("%s has caught up in %v", node, time.Since(startTime))
@@ -81,7 +78,7 @@ func TestDistinctIssuersAreStoredOnceAndCopied(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{})
-			cluster.appendSizedEntries(*walScale*test.entryCount, test.connectionCount, test.sizes)
+			cluster.appendSizedEntries(*inputScale*test.entryCount, test.connectionCount, test.sizes)
 			cluster.waitForAdminText("/metrics", "\ntilelog_segments_unsealed 0\n", cluster.Nodes...)
 			sequencer, second, third := cluster.findRoles()
 			initialBytes := countWrittenBytes(second)
@@ -108,7 +105,7 @@ func TestDistinctIssuersAreStoredOnceAndCopied(t *testing.T) {
 func TestCatchUpResumesAfterEachTakeover(t *testing.T) {
 	const paddingBytes, maxFileBytes = 60_000, 80 << 20
 	cluster := startIdleCluster(t, harness.Options{})
-	entryCount := *walScale * 1280
+	entryCount := *inputScale * 1280
 	cluster.appendSizedEntries(entryCount, 16, load.SizeOptions{LargeLeafShare: 1, LeafPaddingBytes: paddingBytes})
 	sequencer, second, third := cluster.findRoles()
 	cluster.restartWithEmptyDisk(third)

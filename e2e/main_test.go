@@ -14,6 +14,8 @@ import (
 // binaries is read-only once the tests run.
 var binaries = harness.Binaries{}
 
+var inputScale = flag.Int("scale", 1, "factor for the sizes and durations in the tests of resource bounds, degraded reads and lock stalls")
+
 func TestMain(m *testing.M) {
 	binaries.AddFlags(flag.CommandLine)
 	flag.Parse()

@@ -181,13 +181,14 @@ func TestWritesResumeAfterRaftConnectionsStall(t *testing.T) {
 		require.NoError(t, err)
 		cluster.SetLinks(cluster.Exclude(node), nodeList{node}, network.Link{BlockedAddress: configuration.Advertise.Lock})
 	}
-	time.Sleep(15 * time.Second)
+	time.Sleep(time.Duration(*inputScale) * 15 * time.Second)
 	cluster.HealNetwork()
 	healTime := time.Now()
 	cluster.waitForWrites(cluster.Nodes...)
 	t.Log("writes resumed after", time.Since(healTime))
 	require.Less(t, time.Since(healTime), 4*time.Second)
 	cluster.waitForLogMessage("stepped down to follower since quorum is not active", cluster.Nodes...)
+	cluster.requirePeakMemoryBelowGibibyte()
 	cluster.requireService()
 }
 
@@ -203,6 +204,7 @@ func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) {
 	cluster.startNodes(clone)
 	cluster.waitForLogMessage("founded the lock", clone)
 	cluster.waitForStatus(nodeList{isolated, clone}, "the sequencer to be down", func(status harness.Status) bool { return status.GetState(sequencer) == "down" })
+	time.Sleep(time.Duration(*inputScale-1) * 25 * time.Second)
 	expectedCount := cluster.countLogMessages("standing by", sequencer)
 
 	// The sequencer's own connections recover one TCP retransmission later.
@@ -211,4 +213,5 @@ func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) {
 	time.Sleep(250 * time.Millisecond)
 	cluster.requireRecovery()
 	require.Equal(t, expectedCount, cluster.countLogMessages("standing by", sequencer), "%s was fenced", sequencer)
+	cluster.requirePeakMemoryBelowGibibyte()
 }

@@ -48,7 +48,7 @@ Staged entries are not replayed. The record with the head lists their extents in
 
 Three nodes on a 32-core machine that other jobs were using. One run each.
 
-`go test ./e2e -run 'DistinctIssuers|CatchUpResumes' -v -wal-scale N`:
+`go test ./e2e -run 'DistinctIssuers|CatchUpResumes' -v -scale N`:
 
 | Input | N | Before | An emptied member is ready after | Peak memory of a node |
 |---|---|---|---|---|
