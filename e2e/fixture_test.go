@@ -77,7 +77,9 @@ func startDev(t *testing.T, arguments ...string) (fixture, *harness.Dev) {
 // startLoad returns once the background load has added entries.
 func (cluster fixture) startLoad() {
 	initialSize := cluster.readCheckpoint(cluster.Nodes[0]).TreeSize
-	_, err := cluster.StartLoad(cluster.t.Context(), harness.NewLoadOptions(backgroundRate))
+	options := harness.NewLoadOptions(backgroundRate)
+	options.RetryTimeout *= time.Duration(*inputScale) // Retries must outlast a scaled outage.
+	_, err := cluster.StartLoad(cluster.t.Context(), options)
 	require.NoError(cluster.t, err)
 	cluster.waitForStatus(cluster.Nodes[:1], "the tree to grow", func(status harness.Status) bool { return status.Shards[0].TreeSize > initialSize+5 })
 }
