@@ -52,3 +52,12 @@ The simulation's readiness corresponds to `serving`. The disk verification that 
 | `TestConnectionLimitClosesLongestIdle` | The limiter was replaced. Four tests cover its eviction order and leaks. |
 | `TestOnlySignedProofHalts`, disk faults and bit flips in the simulation | Stricter: they have more cases and cover more files. |
 | All others | Only signatures, paths or format versions changed, or assertions were added. |
+
+## The README's cluster through a failover
+
+`tilelog dev` ran at 3,000/s for 40 s, with the load generator on the same 8 cores, and its sequencer was killed after 20 s. Both runs passed `verify-history`.
+
+| Machine | Receipts | Refusals | Longest write gap |
+|---|---|---|---|
+| Otherwise idle | 120,459 of 120,459 | 0 | 0.36 s |
+| Load average 32 to 48 | 119,730 of 119,730 | 1,188 | 0.91 s |
