@@ -67,3 +67,52 @@ The start did too, until the [survey fix](membership.md#200-processes).
 
 `tilelog dev` with 90 nodes did not start in 30 s, which looked like overload. The nodes were ready after 6 s. The supervisor
 read their statuses in series, and each takes 0.3 s before the shards exist.
+
+## A quarter of the first release's CPU time
+
+The goal for the reference workload is a quarter of the first release's CPU time, while idle, at 46/s and at 3,000/s. After the
+[shared rounds](rounds.md) it was about 0.65 and 0.7 at the two low loads. The profiles showed little of the cause, because most of
+it is in the kernel and in threads that have no goroutine. Context switches, from `/proc/PID/task/*/schedstat`, showed it.
+
+Each variant below is the build with all candidate changes, less one. Five nodes had 6 cores (7 at 3,000/s) of a quiet 32-core
+machine, three or four variants ran at once, and each cell has two runs. Cores vary by a tenth between runs; switches by 3%.
+
+| Variant | Idle: cores | Switches/s | 46/s: cores | Switches/s | 3,000/s: cores | Switches/s | Kept |
+|---|---|---|---|---|---|---|---|
+| The first release | 0.52, 0.60 | 11,700 | 1.38, 1.42 | 27,300 | | | |
+| None of the changes | 0.35, 0.38 | 7,780 | 1.00, 1.01 | 20,100 | 3.70, 3.95 | 45,600 | |
+| All | 0.16, 0.18 | 2,100 | 0.52, 0.58 | 6,100 | 2.57, 3.02 | 18,100 | |
+| Without a timer slack of 1 ms | 0.24, 0.25 | 4,850 | 0.73, 0.75 | 12,700 | 3.37, 3.72 | 39,800 | **Yes** |
+| Without a processor count that follows the load | 0.23, 0.24 | 3,710 | 0.72, 0.74 | 10,400 | 2.84, 2.90 | 27,300 | **Yes** |
+| With the ballast and the idle release | 0.19, 0.19 | 2,050 | 0.60, 0.62 | 6,340 | 2.56, 2.62 | 17,400 | Deleted |
+| Without fewer polls by standbys | 0.20, 0.20 | 2,340 | 0.57, 0.58 | 6,260 | | | No |
+| Without checkpoint reads that first ask only the fastest majority | 0.17, 0.20 | 2,110 | 0.58, 0.63 | 6,460 | 2.69, 2.74 | 18,400 | No |
+| Without slowness probes of only the nearest peer | 0.18, 0.19 | 2,100 | 0.58, 0.62 | 6,200 | | | No |
+| Without omitting the rewrite of recent lock records | 0.16, 0.21 | 2,070 | 0.57, 0.62 | 6,240 | | | No |
+| Without serializable reads in the polls of roots and repair | 0.19, 0.20 | 2,170 | 0.58, 0.61 | 6,190 | | | No |
+
+The rejected variants are in the parent of the commit "node: let the processor count follow the load, and remove the changes that gained
+nothing by themselves". An earlier attempt aligned the periodic tasks, so that they share a wakeup. It gained nothing, and its figures were lost.
+
+**Timer slack.** Whenever the process wakes, the runtime's monitor thread restarts its polling at 20 µs, and backs off only after 50 idle
+polls. The kernel's timer slack stretches those sleeps. The thread starts before `main`, so the node re-executes itself, which takes
+about 20 ms. A goroutine that blocks in a system call now keeps its processor for 1 to 2 ms; no latency figure showed that.
+
+**Processor count.** With an idle processor, the runtime wakes a thread for each goroutine that becomes runnable. The count is now the
+busiest 100 ms of the last 2 s, divided by a target utilization. A backlog of runnable goroutines restores all processors, since a starved
+process uses little CPU time. At 3,000/s, in two series on different machines:
+
+| Target utilization | Cores | p99 of the median second, ms | p99 of checkpoint reads, ms |
+|---|---|---|---|
+| All processors | 2.84, 2.90 | 32, 32 | 8, 8 |
+| One processor below a third of a core, otherwise all | 2.92, 2.93 | 34, 34 | 9, 21 |
+| 60% | 2.57, 3.02 | 35, 44 | 12, 14 |
+| 85% | 2.44, 2.47 | 41, 43 | 27, 36 |
+| Second series: all processors | 2.63, 2.64 | 31, 31 | 5, 8 |
+| **33%** | 2.45, 2.51 | 31, 31 | 7, 8 |
+| 50% | 2.27, 2.58 | 31, 33 | 8, 12 |
+
+A third is the highest target that cost no latency.
+
+**Garbage collection.** The ballast saved no measurable CPU time, and the idle release existed only to undo the ballast. Without both, the
+largest idle node has 72 MB instead of 94 MB, and 240 MB instead of 265 MB at 3,000/s. The soft memory limit remains.
