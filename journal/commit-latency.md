@@ -96,3 +96,8 @@ Three runs beside the first release, with the changes to the HTTP server include
 
 Separately, replaying four shards' WALs at a time opened 8 shards of 60,000 small entries in 163 to 194 ms, not 387 to 455 (in
 memory, on a shared machine).
+
+## The pacing of sealing, measured again after the shared rounds
+
+Three nodes on 4 cores took 3,000/s on one shard, in four runs of each variant. In the two seconds after the first segment filled, the p99 was 27 to 31 ms with
+`segment.Pacer`, and 31 to 44 ms without. With five nodes on 5 cores, two runs each showed no difference. It stays beside `admission.Pacer`, which limits bytes and does not know the rate of the log's growth.

@@ -116,3 +116,22 @@ A third is the highest target that cost no latency.
 
 **Garbage collection.** The ballast saved no measurable CPU time, and the idle release existed only to undo the ballast. Without both, the
 largest idle node has 72 MB instead of 94 MB, and 240 MB instead of 265 MB at 3,000/s. The soft memory limit remains.
+
+### What remains
+
+The goal is missed: the ratios are about 0.3 while idle and 0.4 at 46/s. The profile of idle nodes is flat. Polls of the write set take about
+40%, Raft 25%, and the scheduler 10%. At 46/s nearly every submission has a round of its own, with ten fsyncs and about 32 messages.
+Four further attempts ran four times each on idle nodes, on another machine. None left the range of the unchanged build.
+
+| Attempt | Cores | Switches/s |
+|---|---|---|
+| Unchanged | 0.187, 0.202, 0.214, 0.236 | 2,530 |
+| A standby polls the other members every 700 ms while all follow the sequencer | 0.177, 0.190, 0.206, 0.208 | 2,280 |
+| Raft heartbeats every 300 ms | 0.191, 0.195, 0.209, 0.232 | 2,310 |
+| Serializable reads for roots and repair | 0.185, 0.194, 0.210, 0.215 | 2,410 |
+| Fewer slowness probes and record rewrites | 0.187, 0.197, 0.209, 0.220 | 2,490 |
+
+With fewer polls, `TestStandbyReadsLockBeforeDetection` also failed, probably because the samples of the queueing delay were older.
+
+The rule on runnable goroutines has no measured gain yet. With 9,000/s offered to five nodes on 2 cores, they returned 1,528 and 1,588 receipts/s with it, and 1,704 and 1,759
+without. It stays because a thread that gets under a third of a core could otherwise never earn a second processor. The one test beside busy loops slowed no variant, so it decided nothing.

@@ -42,3 +42,18 @@ no vote split, and it was 1.77 and 1.83 s at a load average of 70. These runs pr
 
 After a kill of five nodes at 3,000/s, writes resumed 1.2 s after the launch, before this change: 0.2 s to start, 0.33 s to find each other and read the records, 0.16 s for the founder's election timeout, 0.15 s to join, and the rest for takeovers.
 The founder now campaigns at once. The page cache was warm, and the load had run for 25 s. Between sites 70 ms apart a cold start took 3.2 to 4.6 s, of which the joins took 1.5 to 2 s.
+
+## The election, measured again after the shared rounds
+
+`failover --nodes 5` at 3,000/s, with three clusters at once on 10 cores each. Cells give the median and worst write gap in seconds. No run lost issuance.
+
+| Faults of each kind | Variant | Crash | Freeze |
+|---|---|---|---|
+| 5 | The first release | 0.278 / 0.351 | 0.480 / 0.563 |
+| | **Probes** | 0.327 / 0.342 | 0.525 / 0.544 |
+| | Raft's own election only, after 400 to 800 ms | 0.546 / 0.669 | 0.527 / 0.561 |
+| 15 | The first release | 0.285 / 0.471 | 0.481 / 0.608 |
+| | **Probes** | 0.281 / 0.487 | 0.484 / 0.577 |
+| | Probes, and a standby reads the lock at its first failed poll instead of the next tick | 0.300 / 0.966 | 0.498 / 0.528 |
+
+The election still saves 0.2 s after a crash, so it stays. The first series suggested a regression of 45 ms, and the earlier read was built for that. The longer series shows neither the regression nor a gain.

@@ -97,3 +97,8 @@ With four of five nodes started and 200 submissions/s for 15 s, one node had 1,4
 
 Since 765f532 only the sequencer's client keeps the outage's state, so each submission takes its mutex. In six pairs of saturation runs on 4 cores, a receipt cost 307 to 372 µs, against 282 to 397 before.
 Whichever version ran second was slower, in three pairs each way.
+
+## The overlap, measured again after the shared rounds
+
+The alternative publishes all batches, and then takes over from itself. In the simulation at 50 ms per call, the longest interval between appends is 160 ms with the overlap and 323 ms without.
+On loopback at 3,000/s, no write gap in eight returns exceeded 50 ms with either. The overlap pays between distant sites, so it stays.
