@@ -20,6 +20,7 @@ one run: the seconds from the stall's end to the last failed request. **C** is a
 | **`alpn h2 proto h2`, checks over HTTP/1.1**, on the later commit path | **600 ms** | 2.9, 2.1, 0.3 | | | 2.0 |
 
 In the last row, the last request over 500 ms ended after 3.1, 3.2, 1.0 and 2.2 s. So the collapse is gone, but the goal of 2 s was met in one of those four runs, on cores that other programs used too.
+[Later runs](resource-bounds-check.md) on cores of their own met it after a stall of 2 s, but not always after a longer one.
 
 With `alpn` alone, HAProxy does not know the protocol until a handshake ends, which is probably why a long stall still collapsed. The connect timeout equals one attempt,
 so a silent node costs a new connection no more than an open one. Failover was not compared between the two configurations, nor was the nodes' CPU time under HTTP/2.

@@ -67,7 +67,7 @@ Three nodes on a 32-core machine that other jobs were using. One run each.
 | After | 0 | 266 ms | 540 MiB |
 | With the [shared journal](shared-journal.md), which stores issuers in the background, and later changes elsewhere | 0 | 98 ms | 336 MiB |
 
-`tilelog import` still holds the issuers of its source in its own memory and in the lock.
+[A later check](resource-bounds-check.md) completed the run with 530,000 issuers, and moved those of an import out of the lock.
 
 ## Fault runs
 
@@ -75,5 +75,12 @@ Before the shared journal, 16 disk faults at 200/s with 30% new issuers of 20 KB
 
 With it, `tilelog-harness faults --count 30 --shards 4 --rate 600 --new-issuer-share 0.1 --issuer-padding 20000 --large-leaf-share 0.02` **failed** in round 11: a
 replaced node was not ready within 30 s. It had about 0.8 GB to copy, by calculation, and only the first of the four shards had finished, after 14 s. The sequencer relays one chunk
-at a time, and the load average was about 30. On a quieter machine without traffic, the same code copies 292 MiB in 3.6 s. Overlapping the read and the write of
-consecutive chunks is the next thing to try.
+at a time, and the load average was about 30. On a quieter machine without traffic, the same code copies 292 MiB in 3.6 s.
+
+The sequencer now reads the next chunk while the member stores the previous one. Copying 720 MB of issuers then took 4.2 to 4.7 s instead of 5.3 to 8.0 s
+(nine copies each, alternating, on 32 cores; the quietest run without the change took 5.3 s each time). **Wrong guess:** reading ahead always seemed harmless, but it doubled
+the rate of a copy that slow commits should pace, which a simulation test caught. It now applies only to a long copy that is not paced.
+
+With that, the command passed all 30 rounds with `--fsck=false`, at a load average of 30. With `fsck` it passed round 11, at about 1.4 GB, but was stopped before its end:
+the check after each round reads all the data while the load adds 6 MB a second, so each round is longer than the last. A copy runs at about 160 MB/s on a quiet
+machine, so the harness's fixed limit of 30 s must fail from about 5 GB on.

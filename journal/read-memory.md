@@ -49,5 +49,5 @@ the 99% and 77% reported for a real link.
 
 ## What remains
 
-The peak of about 690 MiB is reached while the tile is sealed. Sealing, verification, transfers between holders and the mirror still hold
-whole tiles. A segment with many such tiles was not tested.
+The peak of about 690 MiB was reached while the tile was sealed. Sealing, verification, transfers between holders and the mirror have since been
+changed to work page by page too, and the [tenfold run](resource-bounds-check.md) peaked at 588 MiB. A segment with many such tiles was not tested.
