@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -112,6 +113,7 @@ type Index struct {
 	fileCache                           *keystore.FileCache
 	mergeLimiter                        *rate.Limiter
 	buildPacer, verifyPacer, scrubPacer admission.Pacer
+	hedgeDelay                          hedge.DelayEstimator
 	// verifySlot admits one store at a time to its first scrub.
 	verifySlot *semaphore.Weighted
 }

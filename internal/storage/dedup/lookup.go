@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// hedgeDelay is the wait for a replica before the next one is asked too.
-	hedgeDelay = 25 * time.Millisecond
+	// lookupTickInterval is the resolution of the hedge delay and of lookupTimeout.
+	lookupTickInterval = 25 * time.Millisecond
 	// lookupTimeout leaves a submission time for a second attempt.
 	lookupTimeout = 700 * time.Millisecond
 	maxLookupKeys = 1 << 16
@@ -65,11 +65,13 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 		index: x, logID: logID, shard: x.assignments.Get(logID), keys: keys, results: make([]Result, len(keys)),
 		knownSize: x.options.WriteSet.LatestCheckpoint(shard).Size, finished: make(chan *attempt),
 	}
-	hedges := time.NewTicker(hedgeDelay)
-	defer hedges.Stop()
+	ticker := time.NewTicker(lookupTickInterval)
+	defer ticker.Stop()
+	// A receipt waits for the lookup, so it hedges twice as early as a read.
+	ticksPerHedge := int(x.hedgeDelay.GetDelay() / 2 / lookupTickInterval)
 
 	// Counting ticks instead of time keeps a pause of this process from ending the lookup.
-	for remainingHedges := lookupTimeout / hedgeDelay; remainingHedges > 0; {
+	for tickCount := 0; tickCount < int(lookupTimeout/lookupTickInterval); {
 		unresolved := l.listUnresolved()
 		if unresolved == 0 {
 			l.demoteOvertaken()
@@ -82,9 +84,10 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 		select {
 		case finished := <-l.finished:
 			l.mergeAttempt(finished)
-		case <-hedges.C:
-			remainingHedges--
-			l.startAttempts(ctx, unresolved)
+		case <-ticker.C:
+			if tickCount++; tickCount%max(1, ticksPerHedge) == 0 {
+				l.startAttempts(ctx, unresolved)
+			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
@@ -186,7 +189,10 @@ func (l *lookup) startAttempts(ctx context.Context, partitions keystore.Partitio
 	for _, a := range started {
 		keys := slices.DeleteFunc(slices.Clone(l.keys), func(key ct.DedupKey) bool { return !a.partitions.Contains(keystore.PartitionOf(key)) })
 		go func() {
-			a.answer, a.err = a.source.lookup(ctx, keys)
+			startTime := time.Now()
+			if a.answer, a.err = a.source.lookup(ctx, keys); a.err == nil {
+				l.index.hedgeDelay.RecordLatency(time.Since(startTime))
+			}
 			select {
 			case l.finished <- a:
 			case <-ctx.Done():
