@@ -10,6 +10,7 @@ import (
 	"hash/maphash"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -56,8 +57,9 @@ type shard struct {
 	log *ct.Log
 	// local is nil on a node without the storage role.
 	local *replica.Replica
-	// sampleSeed is the same for all shards of a client.
-	sampleSeed maphash.Seed
+	// sampleSeed and queryingShardCount are the same for all shards of a client.
+	sampleSeed         maphash.Seed
+	queryingShardCount *atomic.Int64
 	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
 	dataTileDelay   hedge.DelayEstimator
 	settingsRefresh rate.Sometimes
@@ -76,9 +78,11 @@ type shard struct {
 func NewClient(options Options) *Client {
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
 	c.tiles = newTileServer(c.shards)
-	sampleSeed := maphash.MakeSeed()
+	sampleSeed, queryingShardCount := maphash.MakeSeed(), new(atomic.Int64)
 	for _, log := range options.Logs {
-		s := &shard{Options: &c.options, log: log, sampleSeed: sampleSeed, settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval}}
+		s := &shard{
+			Options: &c.options, log: log, sampleSeed: sampleSeed, queryingShardCount: queryingShardCount, settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval},
+		}
 		if replicas := options.Transport.Replicas; replicas != nil {
 			s.local = replicas.Get(log.Name)
 		}

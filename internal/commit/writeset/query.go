@@ -16,8 +16,9 @@ import (
 
 const (
 	queryTimeout = time.Second
-	// The interval between a node's queries bounds the load that all nodes put on the write set.
-	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 100 * time.Millisecond
+	// The interval between a shard's queries grows with the nodes, and with the shards that this node is querying.
+	// That bounds the load on the write set, which all shards share.
+	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 250 * time.Millisecond
 	// searchWidth storage nodes are asked for the write set when it is unknown, or has no majority.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
@@ -70,6 +71,8 @@ func (s *shard) awaitQuery(ctx context.Context) queryResult {
 }
 
 func (s *shard) runQueries(ctx context.Context) {
+	s.queryingShardCount.Add(1)
+	defer s.queryingShardCount.Add(-1)
 	for {
 		s.mutex.Lock()
 		current, previous := s.next, s.last
@@ -78,7 +81,8 @@ func (s *shard) runQueries(ctx context.Context) {
 		if current == nil {
 			return
 		}
-		pause := time.After(min(max(minQueryInterval, queryIntervalPerNode*time.Duration(len(s.Nodes()))), maxQueryInterval))
+		interval := queryIntervalPerNode * time.Duration(int64(len(s.Nodes()))*s.queryingShardCount.Load())
+		pause := time.After(min(max(minQueryInterval, interval), maxQueryInterval))
 		current.result = s.queryMembers(ctx, previous)
 		s.mutex.Lock()
 		s.last = current.result
