@@ -22,7 +22,7 @@ import (
 const maxLoggedRequestBytes = 1024
 
 // readOnlyMethods lists what is not logged, so that a new method is logged by default.
-var readOnlyMethods = regexp.MustCompile(`/((Read|List|Describe|Get)[A-Z]\w*|Range|Watch|Stat|Locate|Lookup|Probe|Verify|ComputeDigest)$`)
+var readOnlyMethods = regexp.MustCompile(`/((Read|List|Describe|Get)[A-Z]\w*|Range|Watch|Stat|Locate|Probe|Verify|ComputeDigest)$`)
 
 func isReadOnly(method string, request proto.Message) bool {
 	switch request := request.(type) {

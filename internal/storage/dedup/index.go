@@ -54,6 +54,7 @@ type Registry interface {
 // Pool is the part of *peer.Pool that an Index uses.
 type Pool interface {
 	Conn(topology.NodeName, peer.Class) grpc.ClientConnInterface
+	Link(topology.NodeName, peer.LinkService) *peer.Link
 }
 
 // WriteSet is the part of *writeset.Client that an Index uses.
@@ -87,7 +88,7 @@ type Options struct {
 	// Directory holds the stores of a storage node. It is empty on other nodes,
 	// which need none of the following fields.
 	Directory string
-	Server    grpc.ServiceRegistrar
+	Server    *peer.Server
 	Segments  Segments
 	// Congestion, if not nil, slows builds while new entries are delayed.
 	Congestion *admission.Congestion
@@ -153,7 +154,9 @@ func New(options Options) (*Index, error) {
 		x.replicas[log.ID].localSource = x.getSource(log.ID, options.Name)
 		registerReplicaMetrics(options.Registerer, x.replicas[log.ID])
 	}
-	deduppb.RegisterIndexServer(options.Server, &server{index: x})
+	s := &server{index: x, diskLookups: semaphore.NewWeighted(maxDiskLookups)}
+	deduppb.RegisterIndexServer(options.Server, s)
+	options.Server.RegisterLink(lookupLink, s.handleLookup)
 	return x, nil
 }
 

@@ -25,6 +25,8 @@ type laggingPool struct {
 
 func (p *laggingPool) Conn(topology.NodeName, peer.Class) grpc.ClientConnInterface { return p }
 
+func (*laggingPool) Link(topology.NodeName, peer.LinkService) *peer.Link { return nil }
+
 func (p *laggingPool) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
 	if time.Now().Before(p.catchUpTime) {
 		return status.Error(codes.FailedPrecondition, "watermark 0 is below tree_size 1")

@@ -126,15 +126,18 @@ func (r *replica) listCurrent() keystore.PartitionSet {
 
 func subtractMaxLag(size ct.TreeSize) ct.TreeSize { return size - min(size, maxLag) }
 
+// storeLookup is a method of keystore.Store.
+type storeLookup func(*keystore.Store, []ct.DedupKey) ([]keystore.Match, keystore.Watermarks, error)
+
 // lookup answers from the local store. Without one, every key is a miss at watermark 0.
-func (r *replica) lookup(keys []ct.DedupKey) (result answer, err error) {
+func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result answer, err error) {
 	if state, _ := r.getState(); state.hasCheckpoint && !state.isCreated {
 		wait.Signal(r.readRequested)
 	}
 	r.recordLookups(len(keys))
 	result.knownSize, result.formerHolders = r.getKnownSize(), r.listFormerHolders()
 	if store := r.store.Load(); store != nil {
-		result.matches, result.watermarks, err = store.Lookup(keys)
+		result.matches, result.watermarks, err = lookupInStore(store, keys)
 	} else {
 		result.matches = make([]keystore.Match, len(keys))
 	}

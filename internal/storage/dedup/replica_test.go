@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -166,8 +167,6 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	c.startNodes(c.nodes...)
 	node, ctx, logID := c.client.connect("n1", peer.Repair), t.Context(), testLog.ID[:]
 	errs := map[string]error{}
-	_, errs["partial key"] = node.Lookup(ctx, &deduppb.LookupRequest{LogId: logID, Keys: make([]byte, 33)})
-	_, errs["too many keys"] = node.Lookup(ctx, &deduppb.LookupRequest{LogId: logID, Keys: make([]byte, (maxLookupKeys+1)*keyLength)})
 	_, errs["empty key"] = node.CheckKey(ctx, &deduppb.CheckKeyRequest{LogId: logID})
 	_, errs["partial segment"] = node.Build(ctx, &deduppb.BuildRequest{LogId: logID, SealedSize: 1})
 	_, errs["unknown partition"] = node.ComputeDigest(ctx, &deduppb.DigestRequest{LogId: logID, Partition: keystore.PartitionCount})
@@ -176,6 +175,11 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		if status.Code(err) != codes.InvalidArgument {
 			t.Errorf("%s: got %v, expected InvalidArgument", name, err)
 		}
+	}
+	for _, length := range []int{keyLength + 1, (maxLookupKeys + 1) * keyLength} {
+		request := &deduppb.LookupRequest{LogId: logID, Keys: make([]byte, length)}
+		err := c.client.options.Pool.Link("n1", lookupLink).Invoke(ctx, request, &deduppb.LookupResponse{}, 0)
+		require.ErrorContains(t, err, fmt.Sprintf("keys has %d bytes", length))
 	}
 }
 

@@ -2,8 +2,8 @@ package dedup
 
 import (
 	"context"
-	"encoding/binary"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,7 +21,8 @@ const keyLength = len(ct.DedupKey{})
 // server implements the Index service of a storage node.
 type server struct {
 	deduppb.UnimplementedIndexServer
-	index *Index
+	index       *Index
+	diskLookups *semaphore.Weighted
 }
 
 func (s *server) findReplica(logID []byte) (*replica, error) {
@@ -29,29 +30,6 @@ func (s *server) findReplica(logID []byte) (*replica, error) {
 		return s.index.replicas[ct.LogID(logID)], nil
 	}
 	return nil, status.Errorf(codes.NotFound, "log %.32x is not configured", logID)
-}
-
-func (s *server) Lookup(_ context.Context, request *deduppb.LookupRequest) (*deduppb.LookupResponse, error) {
-	r, err := s.findReplica(request.GetLogId())
-	if err != nil {
-		return nil, err
-	}
-	encoded := request.GetKeys()
-	if len(encoded)%keyLength != 0 || len(encoded) > maxLookupKeys*keyLength {
-		return nil, status.Errorf(codes.InvalidArgument, "keys has %d bytes, expected at most %d keys of %d bytes", len(encoded), maxLookupKeys, keyLength)
-	}
-	keys := make([]ct.DedupKey, len(encoded)/keyLength)
-	for i := range keys {
-		keys[i] = ct.DedupKey(encoded[i*keyLength:])
-	}
-	result, err := r.lookup(keys)
-	if err != nil {
-		return nil, err
-	}
-	matches, err := binary.Append(nil, binary.BigEndian, result.matches)
-	return &deduppb.LookupResponse{
-		Matches: matches, Watermarks: encodeWatermarks(result.watermarks), KnownSize: uint64(result.knownSize), FormerHolders: result.formerHolders,
-	}, err
 }
 
 func (s *server) CheckKey(ctx context.Context, request *deduppb.CheckKeyRequest) (*deduppb.Empty, error) {

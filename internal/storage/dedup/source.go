@@ -38,7 +38,7 @@ type source struct {
 	sourceID
 	// local is nil unless the replica is on this node.
 	local      *replica
-	remote     deduppb.IndexClient
+	pool       Pool
 	demotedAt  atomic.Pointer[time.Time]
 	isChecking atomic.Bool
 }
@@ -49,7 +49,7 @@ func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
 	defer x.sourcesMutex.Unlock()
 	s := x.sources[id]
 	if s == nil {
-		s = &source{sourceID: id, remote: x.connect(name, peer.Submit)}
+		s = &source{sourceID: id, pool: x.options.Pool}
 		if name == x.options.Name {
 			s.local = x.replicas[logID]
 		}
@@ -70,14 +70,14 @@ func (s *source) getDemotion() time.Duration {
 
 func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error) {
 	if s.local != nil {
-		return s.local.lookup(keys)
+		return s.local.lookup(keys, (*keystore.Store).Lookup)
 	}
 	request := &deduppb.LookupRequest{LogId: s.logID[:], Keys: make([]byte, 0, len(keys)*keyLength)}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, key[:]...)
 	}
-	response, err := s.remote.Lookup(ctx, request)
-	if err != nil {
+	response := &deduppb.LookupResponse{}
+	if err := s.pool.Link(s.name, lookupLink).Invoke(ctx, request, response, 0); err != nil {
 		return answer{}, err
 	}
 	result := answer{
@@ -116,7 +116,7 @@ func (x *Index) ReportFalseHit(shard ct.ShardName, key ct.DedupKey, hit Result) 
 		if s.local != nil {
 			err = s.local.checkKey(ctx, key)
 		} else {
-			_, err = s.remote.CheckKey(ctx, &deduppb.CheckKeyRequest{LogId: s.logID[:], Key: key[:]})
+			_, err = x.connect(s.name, peer.Submit).CheckKey(ctx, &deduppb.CheckKeyRequest{LogId: s.logID[:], Key: key[:]})
 		}
 		if err != nil {
 			x.options.Logger.Warn("cannot check a deduplication hit that failed verification", "shard", shard, "node", s.name, "error", err)

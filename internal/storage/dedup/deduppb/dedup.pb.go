@@ -600,9 +600,8 @@ const file_internal_storage_dedup_deduppb_dedup_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\")\n" +
 	"\x10DeleteLogRequest\x12\x15\n" +
-	"\x06log_id\x18\x01 \x01(\fR\x05logId2\xbd\x03\n" +
-	"\x05Index\x12K\n" +
-	"\x06Lookup\x12\x1f.tilelog.dedup.v1.LookupRequest\x1a .tilelog.dedup.v1.LookupResponse\x12F\n" +
+	"\x06log_id\x18\x01 \x01(\fR\x05logId2\xf0\x02\n" +
+	"\x05Index\x12F\n" +
 	"\bCheckKey\x12!.tilelog.dedup.v1.CheckKeyRequest\x1a\x17.tilelog.dedup.v1.Empty\x12F\n" +
 	"\tGetStatus\x12\x1f.tilelog.dedup.v1.StatusRequest\x1a\x18.tilelog.dedup.v1.Status\x12A\n" +
 	"\x05Build\x12\x1e.tilelog.dedup.v1.BuildRequest\x1a\x18.tilelog.dedup.v1.Status\x12J\n" +
@@ -637,20 +636,18 @@ var file_internal_storage_dedup_deduppb_dedup_proto_goTypes = []any{
 }
 var file_internal_storage_dedup_deduppb_dedup_proto_depIdxs = []int32{
 	10, // 0: tilelog.dedup.v1.LookupResponse.former_holders:type_name -> tilelog.dedup.v1.LookupResponse.FormerHoldersEntry
-	1,  // 1: tilelog.dedup.v1.Index.Lookup:input_type -> tilelog.dedup.v1.LookupRequest
-	3,  // 2: tilelog.dedup.v1.Index.CheckKey:input_type -> tilelog.dedup.v1.CheckKeyRequest
-	4,  // 3: tilelog.dedup.v1.Index.GetStatus:input_type -> tilelog.dedup.v1.StatusRequest
-	6,  // 4: tilelog.dedup.v1.Index.Build:input_type -> tilelog.dedup.v1.BuildRequest
-	7,  // 5: tilelog.dedup.v1.Index.ComputeDigest:input_type -> tilelog.dedup.v1.DigestRequest
-	9,  // 6: tilelog.dedup.v1.Index.DeleteLog:input_type -> tilelog.dedup.v1.DeleteLogRequest
-	2,  // 7: tilelog.dedup.v1.Index.Lookup:output_type -> tilelog.dedup.v1.LookupResponse
-	0,  // 8: tilelog.dedup.v1.Index.CheckKey:output_type -> tilelog.dedup.v1.Empty
-	5,  // 9: tilelog.dedup.v1.Index.GetStatus:output_type -> tilelog.dedup.v1.Status
-	5,  // 10: tilelog.dedup.v1.Index.Build:output_type -> tilelog.dedup.v1.Status
-	8,  // 11: tilelog.dedup.v1.Index.ComputeDigest:output_type -> tilelog.dedup.v1.Digest
-	0,  // 12: tilelog.dedup.v1.Index.DeleteLog:output_type -> tilelog.dedup.v1.Empty
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
+	3,  // 1: tilelog.dedup.v1.Index.CheckKey:input_type -> tilelog.dedup.v1.CheckKeyRequest
+	4,  // 2: tilelog.dedup.v1.Index.GetStatus:input_type -> tilelog.dedup.v1.StatusRequest
+	6,  // 3: tilelog.dedup.v1.Index.Build:input_type -> tilelog.dedup.v1.BuildRequest
+	7,  // 4: tilelog.dedup.v1.Index.ComputeDigest:input_type -> tilelog.dedup.v1.DigestRequest
+	9,  // 5: tilelog.dedup.v1.Index.DeleteLog:input_type -> tilelog.dedup.v1.DeleteLogRequest
+	0,  // 6: tilelog.dedup.v1.Index.CheckKey:output_type -> tilelog.dedup.v1.Empty
+	5,  // 7: tilelog.dedup.v1.Index.GetStatus:output_type -> tilelog.dedup.v1.Status
+	5,  // 8: tilelog.dedup.v1.Index.Build:output_type -> tilelog.dedup.v1.Status
+	8,  // 9: tilelog.dedup.v1.Index.ComputeDigest:output_type -> tilelog.dedup.v1.Digest
+	0,  // 10: tilelog.dedup.v1.Index.DeleteLog:output_type -> tilelog.dedup.v1.Empty
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name

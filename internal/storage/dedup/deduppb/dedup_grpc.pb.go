@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Index_Lookup_FullMethodName        = "/tilelog.dedup.v1.Index/Lookup"
 	Index_CheckKey_FullMethodName      = "/tilelog.dedup.v1.Index/CheckKey"
 	Index_GetStatus_FullMethodName     = "/tilelog.dedup.v1.Index/GetStatus"
 	Index_Build_FullMethodName         = "/tilelog.dedup.v1.Index/Build"
@@ -33,7 +32,6 @@ const (
 //
 // Index is served by storage nodes. Partition sets are bit sets.
 type IndexClient interface {
-	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	// CheckKey compares a key's record with the log, and discards a store that differs.
 	CheckKey(ctx context.Context, in *CheckKeyRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Status, error)
@@ -51,16 +49,6 @@ type indexClient struct {
 
 func NewIndexClient(cc grpc.ClientConnInterface) IndexClient {
 	return &indexClient{cc}
-}
-
-func (c *indexClient) Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(LookupResponse)
-	err := c.cc.Invoke(ctx, Index_Lookup_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
 }
 
 func (c *indexClient) CheckKey(ctx context.Context, in *CheckKeyRequest, opts ...grpc.CallOption) (*Empty, error) {
@@ -119,7 +107,6 @@ func (c *indexClient) DeleteLog(ctx context.Context, in *DeleteLogRequest, opts 
 //
 // Index is served by storage nodes. Partition sets are bit sets.
 type IndexServer interface {
-	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	// CheckKey compares a key's record with the log, and discards a store that differs.
 	CheckKey(context.Context, *CheckKeyRequest) (*Empty, error)
 	GetStatus(context.Context, *StatusRequest) (*Status, error)
@@ -139,9 +126,6 @@ type IndexServer interface {
 // pointer dereference when methods are called.
 type UnimplementedIndexServer struct{}
 
-func (UnimplementedIndexServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
-}
 func (UnimplementedIndexServer) CheckKey(context.Context, *CheckKeyRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckKey not implemented")
 }
@@ -176,24 +160,6 @@ func RegisterIndexServer(s grpc.ServiceRegistrar, srv IndexServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Index_ServiceDesc, srv)
-}
-
-func _Index_Lookup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(LookupRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(IndexServer).Lookup(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Index_Lookup_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(IndexServer).Lookup(ctx, req.(*LookupRequest))
-	}
-	return interceptor(ctx, in, info, handler)
 }
 
 func _Index_CheckKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -293,10 +259,6 @@ var Index_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tilelog.dedup.v1.Index",
 	HandlerType: (*IndexServer)(nil),
 	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Lookup",
-			Handler:    _Index_Lookup_Handler,
-		},
 		{
 			MethodName: "CheckKey",
 			Handler:    _Index_CheckKey_Handler,
