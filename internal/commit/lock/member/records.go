@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -51,31 +52,39 @@ func (s recordSet) add(key string, value []byte) {
 // readRecords adds the records proposed in etcd's WAL files, which are
 // checksummed. It skips activeDirectory, in which etcd is running. It needs lifecycleMutex.
 func (m *Member) readRecords(records recordSet, activeDirectory string) {
+	var paths []string
 	for _, directory := range m.listOldDirectories(activeDirectory) {
 		walDirectory := datadir.ToWALDir(directory)
-		// Damage counts as a stale disk.
-		names, _ := descriptors.RetryOnShortage(func() ([]string, error) { return fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) })
+		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
 		for _, name := range names {
-			if err := m.readOldFile(filepath.Join(walDirectory, name), records); !errors.Is(err, io.EOF) {
-				m.options.Logger.Warn("ignoring the rest of a lock WAL file", "directory", walDirectory, "file", name, "error", err)
-			}
+			paths = append(paths, filepath.Join(walDirectory, name))
+		}
+	}
+	// A cold start waits for these reads.
+	for i, file := range parallel.Map(runtime.GOMAXPROCS(0), paths, m.readOldFile) {
+		if errors.Is(file.err, io.EOF) {
+			m.recordsByFile[paths[i]] = file.records
+		} else {
+			m.options.Logger.Warn("ignoring the rest of a lock WAL file", "file", paths[i], "error", file.err)
+		}
+		for key, value := range file.records {
+			records.add(key, value)
 		}
 	}
 }
 
-// readOldFile is readWALFile, but reads an intact file only once.
-func (m *Member) readOldFile(path string, records recordSet) error {
-	found, err := m.recordsByFile[path], io.EOF
-	if found == nil {
-		found = recordSet{}
-		if err = readWALFile(path, found); errors.Is(err, io.EOF) {
-			m.recordsByFile[path] = found
-		}
+// oldFile has the records of a WAL file up to err, which is io.EOF if the file is intact.
+type oldFile struct {
+	records recordSet
+	err     error
+}
+
+func (m *Member) readOldFile(_ int, path string) oldFile {
+	if records := m.recordsByFile[path]; records != nil {
+		return oldFile{records, io.EOF}
 	}
-	for key, value := range found {
-		records.add(key, value)
-	}
-	return err
+	records := recordSet{}
+	return oldFile{records, readWALFile(path, records)}
 }
 
 func readWALFile(path string, records recordSet) error {
