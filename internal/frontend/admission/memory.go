@@ -16,16 +16,11 @@ var (
 
 // Memory bounds the bytes that requests in flight retain.
 type Memory struct {
-	// OnBurstEnd, if set before the first reservation, runs in a new goroutine whenever
-	// a burst of requests has drained.
-	OnBurstEnd func()
-
 	capacity int
 
 	mutex        sync.Mutex
 	used         int
 	usedByClient [bucketCount]int
-	bursts       burstDetector
 }
 
 // NewMemory returns a budget of capacity bytes.
@@ -81,7 +76,4 @@ func (r *Reservation) addBytes(size int) {
 	r.size += size
 	m.used += size
 	m.usedByClient[r.bucket] += size
-	if m.OnBurstEnd != nil && m.bursts.observeUsage(m.used) {
-		go m.OnBurstEnd()
-	}
 }

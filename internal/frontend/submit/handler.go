@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -130,10 +129,6 @@ func NewHandler(options Options) *Handler {
 		processors:  newProcessorQueue(),
 		getSettings: options.GetSettings,
 	}
-	// The first collection after a burst shrinks the stack of every connection that is idle
-	// again, and delays commits by 100 ms or more. Left to the runtime, that would be a
-	// second latency spike, seconds after the burst. See journal/stall-recovery.md.
-	h.memory.OnBurstEnd = runtime.GC
 	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProbedProgress), options.DescribeShard
 	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
 	for _, shard := range options.Shards {
