@@ -145,3 +145,25 @@ That is 300,000 submissions/s at peak, 4,000 monitors, and 10^11 entries per sha
 
 The first limit is the write set, at roughly 10 times the peak on one shard. More machines do not move it; more shards for the same expiry
 range do.
+
+## Sixty nodes with every role on 8 cores
+
+The reference workload ran in steps of 8 s, once per variant, with the variants on separate cores at the same time.
+
+| Variant | Cores at 1,000/s | At 2,000/s | At 3,000/s | Lost issuance at 3,000/s, s |
+|---|---|---|---|---|
+| Before | 4.78 | 5.61 | 7.81 | 5.2 |
+| A hedge delay from recent lookups, and one bound on the queries of all shards | 4.60 | 5.64 | 7.69 | 5.9 |
+| **Those, and lookups over a link instead of gRPC** | 4.24 | 5.08 | 6.11 | 0 |
+
+After such steps, killing the sequencer lost no issuance in two runs, with write gaps of 0.46 and 0.67 s.
+
+**A jump to 3,000/s on new processes still collapses, before any fault.** From idle or from 300/s, 18 to 25 of 25 s were lost. In the profile, checkpoint
+queries take about a fifth, and HTTP requests a sixth. The probable start is that each node opens its connections and builds its verification tables at once.
+
+| Attempt | Lost issuance of 25 s | Kept |
+|---|---|---|
+| The bound on queries; without it | 18.4, 22.5; 24.5, 24.6. Write gaps of 4 and 13 s; 26 and 28 s | Yes |
+| The hedge delay from recent lookups; a fixed 25 ms | 18.4, 22.5; 20.0, 22.0 | Yes, without a gain of its own, as the one rule for hedge delays |
+| No extra processors for a backlog of goroutines | 0.7 from 300/s; 17.0, 24.7 from idle | No |
+| That, and a search for a successor only while the sequencer's node answers no shard | 13.6, 22.1, 25.0 from idle | No |

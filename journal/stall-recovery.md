@@ -92,3 +92,8 @@ at times, and a slow device does not. The cost is that **a disk with an occasion
 
 One `slow-node` run had exactly the four expected handovers, each about 2 s after its fault. Recovery took 0, 3 and 3 s for the disk of the follower, sequencer and lock leader, and 0, 3 and 10 s for their links.
 That miss is not late detection. With one node's links slow, p99 through the others stays at 40 to 48 ms against a healthy 26 to 30, so one noisy second exceeds twice the healthy value. Why it stays higher is open.
+
+## The collection after a burst was removed
+
+With flow control, a stall no longer leaves thousands of large stacks. After `stress lock-stall --duration 5s`, the worst p99 from the fourth second on was 33, 64 and 41 ms
+with the collection, and 33, 54 and 58 ms without. Peak memory was 193 to 199 MiB, and 190 to 209 MiB.
