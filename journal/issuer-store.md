@@ -81,6 +81,6 @@ The sequencer now reads the next chunk while the member stores the previous one.
 (nine copies each, alternating, on 32 cores; the quietest run without the change took 5.3 s each time). **Wrong guess:** reading ahead always seemed harmless, but it doubled
 the rate of a copy that slow commits should pace, which a simulation test caught. It now applies only to a long copy that is not paced.
 
-With that, the command passed all 30 rounds with `--fsck=false`, at a load average of 30. With `fsck` it passed round 11, at about 1.4 GB, but was stopped before its end:
+With that, the command passed all 30 rounds with `--fsck=false`, at a load average of 30. With `fsck` it passed 25 rounds, among them round 11 at about 1.4 GB, and was stopped after 20 minutes:
 the check after each round reads all the data while the load adds 6 MB a second, so each round is longer than the last. A copy runs at about 160 MB/s on a quiet
 machine, so the harness's fixed limit of 30 s must fail from about 5 GB on.
