@@ -48,7 +48,7 @@ negotiated field; gRPC's refusal of an unknown compressor gives the fallback for
 
 ## What this method left open
 
-On nine real machines, after a warm-up and with a write set of three, [the goal was met](../docs/performance.md#separate-machines).
+On nine real machines, after a warm-up and with a write set of three, [the goal was met](../docs/performance.md).
 
 The whole run's p99 is set by its first second (484 to 546 ms), in which the client opens thousands of connections and
 itself sends 100 ms late.

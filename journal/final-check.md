@@ -142,7 +142,7 @@ The node with the most shards had 2 or 3 in 99% of the samples, and never more t
 
 ## Resources
 
-![Memory, descriptors, goroutines, etcd's size, latency, write gaps, the live heap and the sequencers over the hour](../docs/plots/soak.png)
+![Memory, descriptors, goroutines, etcd's size, latency, write gaps, the live heap and the sequencers over the hour](soak-7625dee.png)
 
 Medians of n4, which was paused three times and never restarted:
 

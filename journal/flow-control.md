@@ -3,6 +3,8 @@
 **Problem.** [Admission](overload.md) saw only the local verification queue. If another node's processor or a link was the limit, every request
 was verified and forwarded, and then timed out. Twice the capacity yielded almost no receipts.
 
+The first two sections describe the first window. [The last](#retry-storms) has the present design.
+
 **Decision.** Each node limits a shard's new entries in flight by a window. A request takes a credit before its verification, and waits
 for it in a queue by priority. Once that queue has a backlog, further requests are refused before their body is parsed.
 
@@ -48,3 +50,45 @@ about 40% of the time. The three versions ran at once on separate cores, twice.
 | **A fixed target of 750 ms** | 514, 525 | 0, 0 | 2.9, 2.9 |
 
 Variants B to D were not kept.
+
+## Retry storms
+
+That window still gave 32 to 41 receipts/s when clients offered three to five times a capacity of 3,085/s. Unless stated, five nodes share 2 cores, there are
+8 shards, and clients retry for 3 s. The machines' speed varied by two times between runs, and the client's load probably slows the nodes through shared physical cores.
+Compare only within a row.
+
+**The window** is now 8 plus the commits of the last 750 ms. It needs no idle size, so a flood no longer starts with ten seconds of admitted work.
+By itself, it gave 15 to 35% of the capacity at 2 to 4 times the load in one series, and under 10% in another.
+
+**The cause of the rest** was the runtime's poller. Each of a commit's ten or so messages waited behind thousands of ready client connections. A refusal costs
+55 to 110 µs, mostly in system calls, so 20,000 attempts a second take more than one of the two cores. Answering every attempt therefore leaves at most about half of the capacity.
+
+| Attempt | Receipts/s without, and with it | Kept |
+|---|---|---|
+| A gate that passes a few requests per poll, newest first | 9 to 82 with it: timeouts became reconnections | No |
+| The gate, oldest first, without a limit on accepting | 527 and 148; 750 and 371; 1,004 and 1,217; 617 and 413 | No |
+| **The gate, with accepting paused and stale connections dropped** | 1,089 and 1,254; 396 and 844; 486 and 1,107; 289 and 519 | Yes |
+| The same, three nodes on one core | 2, 164, 98, 18; and 470, 481, 795, 1,154 | |
+| The same, three machines with 12 busy loops each | 47 and 1,887, of a capacity of 2,325 | |
+| A listen backlog of 32 during congestion (parent of 349a601) | Better in 6 of 8 pairs, but the geometric mean of the ratios was 1.03 | No |
+| A target of 350 ms instead of 750 | 1,089 and 1,004; 396 and 527; 486 and 750; 289 and 617 | No: it would throttle sites 100 ms apart |
+| `GOMAXPROCS=1` | 1,121 and 2,976; 586 and 1,503; 1,887 and 2,805; 506 and 1,012 | No: a node cannot tell competing nodes from other programs, against which more threads obtain more CPU time |
+| A longer `Retry-After` | Not tried; the log's policy fixes it at 1 | |
+
+A complete pause would let open connections exclude everyone else, so a congested node replaces 100 connections a second. That part has no measurement of its own.
+
+**The gate removed the priorities.** With 8 requests per poll, no backlog reached the queues that shed by priority. In `stress overload`, 33 to 37% of the
+precertificates were served, like the certificates. Refusing the lower priorities by the gate's delay restored 95 to 99.6%.
+
+**Distant sites.** A window that starts at 8 doubles too slowly at 250 ms per commit: a jump to 3,000/s had 1,629 refusals.
+
+| Attempt | Result |
+|---|---|
+| A minimum of 32 or 64 | 540 or 226 refusals, but 40 windows of that size exceed a small cluster's capacity |
+| A minimum that grows with the least latency | I expected it to be harmless on loopback. Under overload, 977 to 1,197 receipts/s fell to 58 to 354 on two machines. |
+| **A commit near the least latency earns a credit per 10 ms** | Nothing is earned under overload. The unit test's jump from 46/s has no refusal; a new cluster's jump from 0 has 450 to 750. |
+
+**Links of 50 Mbit/s.** The sequencer's own traffic raised its least round trip, so the straggler detector moved the shards in a circle: 16 shard takeovers in one run.
+A node that stops being slow by handing over now tells its peers, which ignore their round trips for a minute. The next six runs logged no handover among the lines that were read, but three had
+a takeover for missing heartbeats, with 30% of the bytes retransmitted. On three machines the retries alone exceed the links, and throughput falls to a few receipts
+a second. No admission rule in the node can prevent that, because a request's body arrives before the node sees it.

@@ -105,3 +105,8 @@ Exempting a joining member from the mark too would have needed no change to the 
 - Above nine storage nodes, a sample decides that a shard is not created. Nodes learn of a creation within seconds, so a lock
   that is wiped in those seconds can still let an empty member be ready.
 - The simulation repeats the order of `RecoveryWatcher`'s calls, since the watcher uses goroutines. Only the end-to-end tests run the watcher itself.
+
+## A million seeds
+
+With all of those fixes (dbfb4fa), seeds 1,000,000 to 1,999,999 of `TestRandomOperations` passed, in 500 runs of 2,000 seeds on 400 cores and about 12 minutes.
+They include the two that had failed. Half of their submissions [complete the publication on the caller's member](delegated-publication.md).
