@@ -36,7 +36,7 @@ func TestMonitorIsDownOnlyBetweenCreationAndRetirement(t *testing.T) {
 				file.Status = metadata.Inactive
 			}
 			_ = json.NewEncoder(response).Encode(file)
-		case isCreated.Load():
+		case isCreated.Load() || path.Base(request.URL.Path) != "checkpoint":
 			log.ServeHTTP(response, request)
 		default:
 			checkpointRequestCount.Add(1)
