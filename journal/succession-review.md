@@ -61,3 +61,26 @@ The simulation's readiness corresponds to `serving`. The disk verification that 
 |---|---|---|---|
 | Otherwise idle | 120,459 of 120,459 | 0 | 0.36 s |
 | Load average 32 to 48 | 119,730 of 119,730 | 1,188 | 0.91 s |
+
+## Second review: publication, imports and interrupted generations
+
+No schedule forked the log or lost a receipt. These are in `internal/testkit/simulation/publication_test.go`, and pass.
+
+| Rule | Schedule |
+|---|---|
+| The successor releases joint batches | All three members are replaced, and one misses the joint heads. A reader that knows only the former write set returns nothing until it reaches a majority of the successor. |
+| The same, with delegated publications | Appends and publications are delayed per member during a change. Receipts start reads from the first and from the latest head (100 seeds). |
+| Delegated publication | The sequencer or the caller is restored at each step, while the third member reads. |
+| An import's first commit, interrupted generations | With delayed claims, the power fails at a random step of a cutover, one member is emptied, and the lock is restored (100 seeds). |
+
+The first two fail if a reader ignores later heads, and the second also if a publication is delegated without a majority.
+The rule for a node that was ready before it joined was only read, and got no new schedule.
+
+One schedule found a fault that is older than these rules: a checkpoint read can return less than an earlier one.
+
+1. A answers a read with the write set A, B, C. The write set then changes to A, C, D.
+2. B misses those heads, but is the only member to receive a checkpoint of size 7. It answers the read with that checkpoint and its old head.
+3. The read writes the checkpoint back to A, whose acknowledgement has no head, and returns size 7.
+4. A later read from C and D returns size 5.
+
+The proposed fix is that the acknowledgement carries the member's head, and that the read follows it. The schedule passed with that change.
