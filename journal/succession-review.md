@@ -83,4 +83,5 @@ One schedule found a fault that is older than these rules: a checkpoint read can
 3. The read writes the checkpoint back to A, whose acknowledgement has no head, and returns size 7.
 4. A later read from C and D returns size 5.
 
-The proposed fix is that the acknowledgement carries the member's head, and that the read follows it. The schedule passed with that change.
+The acknowledgement now carries the member's head, and the read follows it. The schedule is `TestReadThatSpansWriteSetChangeIsNotFollowedByOlderCheckpoint`.
+A million random seeds had not found it.

@@ -41,7 +41,11 @@ func (c *CheckpointRead) HandleResponse(call Call, response *protocolpb.Response
 		if response.Refusal == protocolpb.Refusal_REFUSAL_NONE && bytes.Equal(note, c.Verified.Note) {
 			c.acknowledged = append(c.acknowledged, call.Member)
 		}
-		return nil
+		// The member's first report may precede the write set change that the checkpoint follows.
+		if report, err := ParseReport(call.Member, response, 0); err == nil {
+			c.Head = Reports{report}.FindLatestHead(c.Head)
+		}
+		return c.planCalls()
 	}
 	report, err := ParseReport(call.Member, response, 0)
 	if err != nil {

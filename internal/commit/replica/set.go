@@ -103,6 +103,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		var checkpoint ct.Checkpoint
 		if checkpoint, err = replica.log.VerifyCheckpoint(operation.WriteBackNote); err == nil {
 			replica.publish(checkpoint)
+			addReport((*state).encodeProgress)
 		}
 	case *protocolpb.Request_ReadIssuerFingerprint:
 		// The report comes first: the issuers then cover at least its head.
