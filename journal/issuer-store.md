@@ -84,3 +84,8 @@ the rate of a copy that slow commits should pace, which a simulation test caught
 With that, the command passed all 30 rounds with `--fsck=false`, at a load average of 30. With `fsck` it passed 25 rounds, among them round 11 at about 1.4 GB, and was stopped after 20 minutes:
 the check after each round reads all the data while the load adds 6 MB a second, so each round is longer than the last. A copy runs at about 160 MB/s on a quiet
 machine, so the harness's fixed limit of 30 s must fail from about 5 GB on.
+
+## Damage that only the first flush found
+
+One of 15,000 further seeds of `TestRandomFaults` (3013649) failed: a member did not start. Its replay read no damaged issuer, but the flush in its first snapshot
+rebuilt the index and met one. Only errors of the replay led to replacing the directory. The replay now ends with that flush.

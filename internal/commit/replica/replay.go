@@ -83,6 +83,10 @@ func (r *Replica) restoreState(suspect bool) error {
 	if damage != nil {
 		r.options.Logger.Warn("discarding the WAL after a damaged record", "shard", r.log.Name, "error", damage)
 	}
+	// A flush may find the issuer file damaged. In the first snapshot, that would prevent the start.
+	if _, err := r.issuers.Flush(); err != nil {
+		return err
+	}
 	r.staged, r.state.suspect = nil, r.state.suspect || suspect || damage != nil
 	if _, err := r.options.FS.Stat(r.joinPath(verificationFileName)); err != nil && damage == nil {
 		return nil
