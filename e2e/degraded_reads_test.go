@@ -159,21 +159,13 @@ func TestNodesWithFullDisksServeReads(t *testing.T) {
 
 func TestDescriptorShortageRestartsNoNode(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
-	var previous uint64
-	var err error
-	for _, node := range cluster.Nodes {
-		previous, err = node.Process().LimitDescriptors(3)
-		require.NoError(t, err)
-	}
+	restore := cluster.exhaustDescriptors()
 	// Each port fails to accept this connection, and each node creates a file every second.
 	for _, node := range cluster.Nodes {
 		cluster.openIdleConnections(node, 1)
 	}
-	time.Sleep(2500 * time.Millisecond)
-	for _, node := range cluster.Nodes {
-		_, err = node.Process().LimitDescriptors(previous)
-		require.NoError(t, err)
-	}
+	time.Sleep(time.Duration(*inputScale) * 2500 * time.Millisecond)
+	restore()
 	require.NotContains(t, cluster.FormatLogs(1000), "disk fault")
 	for _, node := range cluster.Nodes {
 		for _, address := range listInternalAddresses(node) {
@@ -181,6 +173,36 @@ func TestDescriptorShortageRestartsNoNode(t *testing.T) {
 		}
 	}
 	cluster.requireService()
+}
+
+// etcd lists its files every 30 s, and a failure is fatal to it. The lock's cold start then begins within the shortage.
+func TestDescriptorShortageInEtcdRestartsNoNode(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{})
+	cluster.appendEntries(10)
+	restore := cluster.exhaustDescriptors()
+	time.Sleep(20 * time.Second)
+	for _, node := range cluster.Nodes {
+		cluster.waitForLogMessage("etcd found no free file descriptor", node)
+	}
+	time.Sleep(time.Duration(*inputScale) * time.Second)
+	restore()
+	cluster.requireService()
+	require.Equal(t, 1, cluster.countLogMessages("record_count=0", cluster.Nodes...), "only the first lock may be founded without records")
+	require.NotContains(t, cluster.FormatLogs(1000), "disk fault")
+}
+
+// exhaustDescriptors makes every open of all nodes fail until restore is called.
+func (cluster fixture) exhaustDescriptors() (restore func()) {
+	setLimits := func(limit uint64) (previous uint64) {
+		for _, node := range cluster.Nodes {
+			var err error
+			previous, err = node.Process().LimitDescriptors(limit)
+			require.NoError(cluster.t, err)
+		}
+		return previous
+	}
+	previous := setLimits(3)
+	return func() { setLimits(previous) }
 }
 
 func TestIdleConnectionsToInternalPortsLeaveDescriptorsFree(t *testing.T) {

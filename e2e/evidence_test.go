@@ -320,3 +320,23 @@ func TestSourcesFollowRollingRestartsUnderLoad(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestReturnedSequencerServesNoCosignaturesOfItsFormerTerm(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	witness, server := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
+	cluster.restartWithMirror(witness)
+	sequencer, other, _ := cluster.findRoles()
+	cluster.waitForCurrentTree(other.GetShardURL("checkpoint.witnessed"), witness)
+	require.NoError(t, server.Pause())
+	for _, successor := range []*harness.Node{other, sequencer} {
+		cluster.waitUntil(func() error {
+			_, err := cluster.RunCommand(t.Context(), "shard", "move", cluster.Target.Logs[0].Name, successor.Name,
+				"--operator", cluster.GetBundles().OperatorDirectory())
+			return err
+		})
+		cluster.appendEntries(1)
+	}
+	response, err := cluster.SendRequest(t.Context(), http.MethodGet, other.GetShardURL("checkpoint.witnessed"), nil)
+	require.NoError(t, err)
+	require.Contains(t, string(response.Body), "no witness has answered the current sequencer yet")
+}

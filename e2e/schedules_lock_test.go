@@ -193,7 +193,15 @@ func TestWritesResumeAfterRaftConnectionsStall(t *testing.T) {
 }
 
 // The clone's side has a majority of the node names, so it founds a lock, but it has no takeover quorum.
-func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) {
+func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) { checkHealingBesideClone(t, 0) }
+
+// A clone exits once it reaches its original, which usually ends a takeover that it has begun.
+func TestCloneThatOutlivesThePartitionStartsNoTakeover(t *testing.T) {
+	checkHealingBesideClone(t, 3*time.Second)
+}
+
+// checkHealingBesideClone reconnects the clone's side to the sequencer, and originalDelay later to the original.
+func checkHealingBesideClone(t *testing.T, originalDelay time.Duration) {
 	cluster := startCluster(t, harness.Options{})
 	// The clone is the first standby, which takes over without a delay.
 	original, sequencer, isolated := cluster.findRoles()
@@ -205,13 +213,17 @@ func TestSecondLockOfCloneDoesNotFenceSequencer(t *testing.T) {
 	cluster.waitForLogMessage("founded the lock", clone)
 	cluster.waitForStatus(nodeList{isolated, clone}, "the sequencer to be down", func(status harness.Status) bool { return status.GetState(sequencer) == "down" })
 	time.Sleep(time.Duration(*inputScale-1) * 25 * time.Second)
-	expectedCount := cluster.countLogMessages("standing by", sequencer)
+	expectedCount, expectedAttemptCount := cluster.countLogMessages("standing by", sequencer), cluster.countLogMessages("standing by", isolated, clone)
 
 	// The sequencer's own connections recover one TCP retransmission later.
 	cluster.SetLinks(nodeList{sequencer}, nodeList{isolated, clone}, network.Link{BlockConnections: true})
 	cluster.SetLinks(nodeList{isolated, clone}, nodeList{sequencer}, network.Link{})
 	time.Sleep(250 * time.Millisecond)
+	cluster.Reconnect(nodeList{sequencer}, nodeList{isolated, clone})
+	time.Sleep(originalDelay)
 	cluster.requireRecovery()
 	require.Equal(t, expectedCount, cluster.countLogMessages("standing by", sequencer), "%s was fenced", sequencer)
+	// Whether an attempt fences the sequencer is a race with the end of the second lock.
+	require.Equal(t, expectedAttemptCount, cluster.countLogMessages("standing by", isolated, clone), "a standby attempted a takeover")
 	cluster.requirePeakMemoryBelowGibibyte()
 }

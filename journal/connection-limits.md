@@ -42,6 +42,6 @@ Public connections get half of the limit. The WAL and the index wait for a descr
 
 ## What remains
 
-- etcd still treats a failed open as fatal. Only the reserve protects it, and the [other ports are now limited too](resource-bounds-check.md).
+- etcd treats a failed open as fatal. The node now [replaces the member, and limits the other ports too](resource-bounds-check.md).
 - The budgets of connections, streams, submissions, responses and caches add up to more than 1 GiB. `stress combined` fills them together, within 1 GiB.
 - Shares are per address, so a reader with several addresses can make others get 503.

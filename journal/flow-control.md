@@ -3,7 +3,8 @@
 **Problem.** [Admission](overload.md) saw only the local verification queue. If another node's processor or a link was the limit, every request
 was verified and forwarded, and then timed out. Twice the capacity yielded almost no receipts.
 
-The first two sections describe the first window. [The last](#retry-storms) has the present design.
+The first two sections describe the first window, and [the last](#retry-storms) the second. [The connection throttle](connection-throttle.md) later replaced
+the gate and the pause of accepting, and changed the window's target and its credits for distance.
 
 **Decision.** Each node limits a shard's new entries in flight by a window. A request takes a credit before its verification, and waits
 for it in a queue by priority. Once that queue has a backlog, further requests are refused before their body is parsed.

@@ -119,6 +119,8 @@ largest idle node has 72 MB instead of 94 MB, and 240 MB instead of 265 MB at 3,
 
 ### What remains
 
+[Later measurements](reference-cpu.md) reversed several of these rejections.
+
 The goal is missed: the ratios are about 0.3 while idle and 0.4 at 46/s. The profile of idle nodes is flat. Polls of the write set take about
 40%, Raft 25%, and the scheduler 10%. At 46/s nearly every submission has a round of its own, with ten fsyncs and about 32 messages.
 Four further attempts ran four times each on idle nodes, on another machine. None left the range of the unchanged build.

@@ -67,3 +67,13 @@ Both had failed on a busy machine. They passed 12 of 12 runs at a load average o
   A delay of 11 s before that start failed with "node copied a segment that it never lost". The timeout is now an option, which this test and one like it set to a day. The assertions are unchanged.
 
 On that one core, tests also exceeded the catalog's 2 s timeout and their own limit of two minutes. Those were left as they are.
+
+## A refusal named the wrong cause
+
+`TestSchedule10ForgedIndexHitGivesNoSignature` once got `index_unavailable` instead of `duplicate_unverified`. Nothing was signed. A request repeats its steps until
+its deadline, and reported whichever step the deadline interrupted. It now reports the previous attempt's error. Accepting both causes in the test would have left the metric misleading.
+
+## Open: a transfer of the lock's leadership after a start
+
+`TestMetricsAndLogs` once failed because the sequencer's node received the lock's leadership 4 s after its start, and logged the election. The test permits no log line then.
+The lock's leader follows the sequencer by design, so the two probably began on different nodes. Why they did, and how often they do, is unknown. The test is unchanged.

@@ -158,7 +158,7 @@ The reference workload ran in steps of 8 s, once per variant, with the variants 
 
 After such steps, killing the sequencer lost no issuance in two runs, with write gaps of 0.46 and 0.67 s.
 
-**A jump to 3,000/s on new processes still collapses, before any fault.** From idle or from 300/s, 18 to 25 of 25 s were lost. In the profile, checkpoint
+**A jump to 3,000/s on new processes still collapsed, before any fault;** [sixty-nodes.md](sixty-nodes.md) has the causes. From idle or from 300/s, 18 to 25 of 25 s were lost. In the profile, checkpoint
 queries take about a fifth, and HTTP requests a sixth. The probable start is that each node opens its connections and builds its verification tables at once.
 
 | Attempt | Lost issuance of 25 s | Kept |

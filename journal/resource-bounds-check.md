@@ -74,3 +74,39 @@ Of the 16 s after a power cut, 10 s are the starting nodes' check for a clone. T
 | `fsck` asked each member for one issuer at a time. | | It asks concurrently. Not measured. |
 
 The budgets still add up to more than 1 GiB on paper. `combined` fills those of the public port, but not the sequencer's queues and the WAL's at the same time.
+
+## The remaining runs
+
+These ran at 83405f7, and supersede the corresponding rows above. [outage-recovery.md](outage-recovery.md) has the longer stalls.
+
+| Input | First release | Now |
+|---|---|---|
+| `get-entries`, with `stress saturated-link --megabits 100` | 117 of 241 responses aborted | None of 162 |
+| `TestCloneThatOutlivesThePartitionStartsNoTakeover` | Fails in 4 of 5 runs: three fences and one attempt | Passes in 5 of 5 |
+| `TestMetricNamesTheAbsentNodeAfterAPowerCut` | No metric within 30 s | Passes |
+| A tail of 15 GB on three 3-core machines, a wiped node and 24 requested moves | Not run | Ready in 288 s and 109 MiB. It wrote the tail once, in files of at most 18 MB. |
+| `stress combined --scale 10` | Not run | **Fails in 3 of 3 runs** |
+
+**`get-entries`.** Loopback was only half of the reason for the earlier pass. The first release converted only 31 MB/s, so it never filled 1 Gbit/s. The readers now have receive buffers of 8 KiB, and the run needs both changes.
+
+**The clone** exited as soon as it reached its original, usually within the takeover that it had begun. The new test reconnects the original 3 s later, and also counts attempts. It is still a race.
+
+**The large tail** had 39,521 precertificates of 190 KB. The sequencer reached 429 MiB, and one member fell 5.7 GB behind while the log was filled. At least two `shard move` commands timed out, which was not investigated.
+A restart with that tail, and the verification of its receipts, were not run.
+
+**`combined` at ten times** has 18,000 HTTP/2 connections, 7,040 readers, 3,000 stalled uploads and 200 large chains a second, all on the nodes' 8 cores. In two runs a node exceeded `RLIMIT_DATA` and exited.
+The two runs that gave figures had 860 MiB resident, and lost 11.2 and 8.9 s of issuance, with a client that lagged by 5.2 and 1.4 s; one aborted two responses. In the run without an exit, the runtime had mapped 932 MiB,
+and stacks took 110 MiB. The soft limit of 832 MiB therefore leaves too little for fragmentation under this cap, which also counts returned pages. A cap on resident memory was not tried.
+
+### A shortage of descriptors in etcd
+
+**Wrong guess.** Restarting only etcd was thought impossible, because resuming would acknowledge the failed write. The fatal hook now stops Raft and drops its messages before it returns. etcd then stops normally, and the member joins again.
+etcd also lists its files every 30 s, and a failure of that was fatal too, so any shortage of that length restarted the process. `TestDescriptorShortageInEtcdRestartsNoNode` covers that case and the lock's cold start after it,
+and `TestShortageAtWALRotationNeedsNoProcessRestart` covers the WAL. The process still restarts if a shortage begins just as etcd opens its database, at its start or for a received snapshot.
+
+The cold start's fix was incomplete: it retried opening a WAL file, but not listing the directory. `TestColdStartReadsEveryRecordDuringIntermittentShortage` covers both.
+
+### The silent peer timeout in two storage tests
+
+Two tests set `SilentPeerTimeout` to 24 h. That is stricter: a node can now become ready only through its late peer's report, where the timeout of 10 s could hide a fault.
+They no longer covered the default, which `TestNodePresumesLossOnceDefaultSilentPeerTimeoutHasPassed` now does.

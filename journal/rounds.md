@@ -19,7 +19,7 @@ they add 0.15 to 0.3 cores. A submission from another node waits for four round 
 |---|---|---|
 | Rounds | The machine only aligns the cuts of its shards. The environment merges whatever one event sends, and the answers return as one event. The protocol and the simulation stay per shard. | A round in the protocol would couple the shards' failures. Not built. |
 | Placement | One node sequences all shards. Load estimates, reservations, the starvation rule and their timers are deleted. | Spreading is the parent of the commit "sequencer: commit all shards in shared, pipelined rounds over persistent links". Five sequencer nodes would each pay for rounds. |
-| Transport | Length-prefixed frames on TLS, selected by ALPN on the peer port. The caller's goroutine writes without blocking, and the reader's goroutine runs the machine under a mutex. | gRPC streams need two more goroutine handoffs per message, by reading. Not built, so this is unmeasured. |
+| Transport | Length-prefixed frames on TLS, selected by ALPN on the peer port. The caller's goroutine writes without blocking, and the reader's goroutine runs the machine under a mutex. | gRPC streams need two more goroutine handoffs per message, by reading. They were [measured later](#grpc-streams-and-spread-shards-measured). |
 | Swaps | Up to three are in flight. Each expects the last confirmed record or any that the term has sent since. | With one expected value, a reordered swap fails all later ones, which then need a round trip each. |
 | Round interval | 14 ms, or a sixth of the commit latency. | It replaces the jitter rule. Neither value was tuned. |
 | Detection | Timeouts grow by about 8 times the least queueing delay toward any peer. | The median would count a failed peer among three nodes. Distance is subtracted, so far sites do not slow a failover. |
@@ -72,3 +72,29 @@ Two of the current version's runs took 33 s and 48 s to finish the 22 s phase, w
 66,200 submissions without a receipt, its load generator fell behind, and it reached the run's 80 s timeout without a result from `verify-history`. The
 other two runs passed `verify-history`. The first release passed in its undisturbed run, and exceeded the 1.5 s write gap in the other two (5.7 s and 2.7 s).
 
+
+## gRPC streams and spread shards, measured
+
+Both are in the parent of the commit "peer, sequencer: remove gRPC streams and spread shards, which gained nothing". With `TILELOG_GRPC_STREAMS`, each link is a gRPC stream on its
+own connection, and each flush is one message of the same frames. `TILELOG_SHARD_GROUPS` rotates the order of the nodes for each group of shards, which then prefers other standbys and another write set.
+The [method and machines](reference-cpu.md#method) are those of the other CPU measurements.
+
+| Cores of five nodes | **Links** | gRPC streams |
+|---|---|---|
+| Idle, machine A | 0.551, 0.522 | 0.585, 0.586 |
+| 46/s, machine A | 1.26, 1.32 | 1.45, 1.50 |
+| 3,000/s, machine B | 2.92, 2.76, 2.96 | 3.25, 3.14, 3.28 |
+
+gRPC costs about a tenth more, and makes 14% more writes at 3,000/s.
+
+**The first measurement of spreading was wrong.** It showed no difference, because every shard was still created on the first node, and stayed there. The next series moved
+the shards to five nodes with `tilelog shard move`. The runs alternated on 6 cores of a heavily contended host, and were verified.
+
+| | **One sequencer node** | Five |
+|---|---|---|
+| Cores while idle | 0.33, 0.37, 0.31 | 0.37, 0.49, 0.46 |
+| Cores at 3,000/s | 3.48, 3.49, 3.46 | 4.56, 3.90, 4.11 |
+| Thousand writes/s at 3,000/s | 9.2, 9.3, 9.3 | 19.0, 13.9, 15.4 |
+| p99 at 3,000/s, ms | 250, 250, 122 | 119, 752, 603 |
+
+One node stays the default. An operator who prefers that a failure stalls fewer shards can move them.

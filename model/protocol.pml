@@ -4,7 +4,8 @@
  * Each sequencer takes over once and appends one entry of its own. The lock is
  * adversarial: it hands out any epoch counter, repeated ones included, and lets
  * every compare-and-swap succeed. That includes every behavior of a correct lock
- * and of one that is rolled back at any time. A call to a member is one atomic step
+ * and of one that is rolled back at any time, and a takeover that fences and appends
+ * before its claim has succeeded. A call to a member is one atomic step
  * that may be postponed for ever, which covers lost and delayed messages.
  *
  * Bounds: SEQUENCERS, RESTARTS, and MEMBERS (4 enables the change from {0,1,2} to

@@ -102,10 +102,12 @@ func newStressCommand(space *workspace) *cobra.Command {
 	saturated.Flags().IntVar(&link.ReaderCount, "readers", 640, "concurrent readers")
 	saturated.Flags().IntVar(&link.MegabitsPerSecond, "megabits", 1000, "bandwidth in Mbit/s that the readers share")
 
-	addScenario("combined", "unread-streams, large-tile, saturated-link and large issuers at once, under a memory cap", runLimited,
+	var scale int
+	combined := addScenario("combined", "unread-streams, large-tile, saturated-link and large issuers at once, under a memory cap", runLimited,
 		func(ctx context.Context) error {
-			return benchmark.MeasureCombinedInputs(ctx, connectionCount, large, link)
+			return benchmark.MeasureCombinedInputs(ctx, scale, connectionCount, large, link)
 		})
+	combined.Flags().IntVar(&scale, "scale", 1, "factor for the number of clients of each kind")
 	return parent
 }
 

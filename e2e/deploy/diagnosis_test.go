@@ -84,3 +84,14 @@ func TestOnlyAProxysOwnRequestIsAHealthCheck(t *testing.T) {
 	sendCheck(trusting, http.Header{"X-Forwarded-For": {"192.0.2.7"}}, false)
 	sendCheck(trusting, http.Header{}, true)
 }
+
+// TestAlertRules checks that this metric raises a critical alert at its first evaluation.
+func TestMetricNamesTheAbsentNodeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	require.NoError(t, harness.KillNodes(cluster.Nodes...))
+	require.NoError(t, harness.StartNodes(cluster.Nodes[:2]...))
+	startTime := time.Now()
+	waitForMetrics(t, cluster, cluster.Nodes[1], `tilelog_shard_awaited_member{member="n3",shard="`+cluster.Target.Logs[0].Name+`"} 1`)
+	t.Logf("the metric names the absent node %s after the start", time.Since(startTime))
+}

@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
 	"navarretrust.example/tilelog/internal/cluster/peer"
@@ -32,21 +35,41 @@ func (r *Registry) Admit(ctx context.Context) error {
 	if err := r.checkNoOtherBoot(ctx, self.Name, self.Address, r.bootID); err != nil {
 		return err
 	}
-	// The first result suffices, so one frozen peer delays no restart.
-	recipients := r.ListRecipients()
-	results := make(chan error, len(recipients))
-	for _, name := range recipients {
-		go func() { results <- r.announceTo(ctx, name) }()
-	}
-	for range recipients {
-		if err := <-results; err == nil || status.Code(err) == codes.AlreadyExists {
-			return toCloneError(err)
-		}
+	if isAnswered, err := r.announceStart(ctx); isAnswered {
+		return err
 	}
 	if previous := r.getRow(self.Name).Address; previous != self.Address {
 		return r.checkNoOtherBoot(ctx, self.Name, previous, r.bootID)
 	}
 	return nil
+}
+
+// announceStart returns the first answer, so one frozen peer does not block a restart.
+func (r *Registry) announceStart(ctx context.Context) (isAnswered bool, cloneErr error) {
+	recipients, delay := r.ListRecipients(), 2*r.getProbeInterval()
+	rand.Shuffle(len(recipients), reflect.Swapper(recipients))
+	calls := map[topology.NodeName]func() error{}
+	for _, name := range recipients {
+		calls[name] = sync.OnceValue(func() error { return r.announceTo(ctx, name) })
+		if !r.mayBeOneOfMany() {
+			delay = 0
+			go calls[name]() //nolint:errcheck // The hedged read gets the same result.
+		}
+	}
+	cloneErr, err := hedge.Read(ctx, recipients, delay, func(_ context.Context, name topology.NodeName) (cloneErr, err error) {
+		if err = calls[name](); status.Code(err) == codes.AlreadyExists {
+			return toCloneError(err), nil
+		}
+		return nil, err
+	})
+	return err == nil, cloneErr
+}
+
+// mayBeOneOfMany is true for an ordinary node of a cluster that is large, or whose size it does not know.
+// Thousands of those must not each call every lock node while the lock is starting.
+func (r *Registry) mayBeOneOfMany() bool {
+	nodes := r.Nodes()
+	return !r.isSeedOrLockNode(r.options.Self) && (len(nodes) > maxBroadcastSize || !r.Synced() && len(nodes) <= len(r.options.Seeds)+1)
 }
 
 // toCloneError returns nil unless err is a refusal by Announce.
@@ -67,10 +90,14 @@ func (r *Registry) keepAnnounced(ctx context.Context) error {
 		delay, maxDelay = 2*r.getProbeInterval(), 6*r.getProbeInterval()
 	}
 	for ; wait.Sleep(ctx, delay-rand.N(delay/2)); delay = min(2*delay, maxDelay) {
-		if r.Synced() && r.isFollowing.Load() {
+		if r.Synced() && r.isFollowing.Load() || r.isQueued.Load() {
 			continue
 		}
-		for _, name := range r.ListRecipients() {
+		recipients := r.ListRecipients()
+		if r.mayBeOneOfMany() && len(recipients) > 0 {
+			recipients = []topology.NodeName{recipients[rand.N(len(recipients))]}
+		}
+		for _, name := range recipients {
 			group.Go(func() error {
 				// Once registered, a node yields only to the lock's record.
 				if err := r.announceTo(ctx, name); !r.Synced() {

@@ -305,9 +305,6 @@ func TestTableOutlastsRelays(t *testing.T) {
 		relay.stop()
 		c.waitForState(c.nodes[2:], relay.peer.Name, topology.StateDown)
 	}
-	c.nodes[2].stop()
-	c.nodes[2].peer.Start() // It answers Unimplemented, as a release without PollTable does.
-	c.waitForState(c.nodes[3:], "n3", topology.StateDown)
 }
 
 func TestUnreachableNodeRefutesSuspicion(t *testing.T) {

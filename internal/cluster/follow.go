@@ -8,8 +8,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
@@ -38,8 +36,7 @@ func (r *Registry) followTable(ctx context.Context) error {
 		var err error
 		if source != "" {
 			err = r.followRelay(ctx, source)
-		}
-		if source == "" || status.Code(err) == codes.Unimplemented { // as during a rolling upgrade
+		} else {
 			err = r.followEtcd(ctx)
 		}
 		if errors.Is(err, errNewerFormat) {
@@ -99,6 +96,7 @@ func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable b
 	if isWholeTable || hasOwnRecord {
 		r.publishSnapshot()
 		r.isFollowing.Store(true)
+		r.firstTable.Do(func() { close(r.tableReceived) })
 		r.signalOwnChange()
 	} else if len(records) > 0 {
 		r.schedulePublish()

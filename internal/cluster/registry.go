@@ -42,8 +42,10 @@ type BootID string
 // Options configures a Registry.
 type Options struct {
 	// Self is this node. Its State and Draining fields are ignored.
-	Self  topology.Node
-	Seeds []topology.Node
+	Self topology.Node
+	// IsStandby, unless nil, names the nodes that a relay answers before all others.
+	IsStandby func(topology.NodeName) bool
+	Seeds     []topology.Node
 	// CacheFile keeps the last known table across restarts.
 	CacheFile string
 	// Pool is told every node's current address.
@@ -62,6 +64,10 @@ type Options struct {
 
 // Registry is one node's view of the membership table. It is safe for concurrent use.
 type Registry struct {
+	pacer         tablePacer
+	tableReceived chan struct{}
+	firstTable    sync.Once
+
 	options  Options
 	bootID   BootID
 	snapshot atomic.Pointer[snapshot]
@@ -70,6 +76,7 @@ type Registry struct {
 
 	isRegistered       atomic.Bool // the lock has held this boot's record
 	isFollowing        atomic.Bool // the last attempt to read the lock succeeded
+	isQueued           atomic.Bool // a relay can read the lock, but serves other nodes first
 	isPublishScheduled atomic.Bool
 
 	relay relay
@@ -91,14 +98,15 @@ func New(options Options) (*Registry, error) {
 	options.DownAfter = cmp.Or(options.DownAfter, defaultDownAfter)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r := &Registry{
-		options:   options,
-		bootID:    BootID(rand.Text()[:16]),
-		ownChange: make(chan struct{}, 1),
-		self:      options.Self,
-		table:     table{},
-		removals:  removalHistory{},
-		relay:     relay{changed: make(chan struct{})},
+		tableReceived: make(chan struct{}),
+		options:       options,
+		bootID:        BootID(rand.Text()[:16]),
+		ownChange:     make(chan struct{}, 1),
+		self:          options.Self,
+		table:         table{},
+		removals:      removalHistory{},
 	}
+	r.pacer = newTablePacer(func() { _, _ = r.readSequence(context.Background()) })
 	r.self.State = topology.StateRecovering
 	known, err := r.loadKnownNodes()
 	if err != nil {

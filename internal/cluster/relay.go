@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -34,7 +33,7 @@ type relay struct {
 	generation string // "" until etcd has been read
 	revision   int64
 	records    map[string]*clusterpb.StoredRecord
-	changed    chan struct{} // closed and replaced with each change
+	changes    wait.Broadcast
 }
 
 // storeRecords takes changes in the order of their revisions, or the whole table.
@@ -48,22 +47,29 @@ func (r *relay) storeRecords(records []*clusterpb.StoredRecord, isWholeTable boo
 		r.records[string(stored.Key)] = stored
 		r.revision = max(r.revision, stored.Revision)
 	}
-	close(r.changed)
-	r.changed = make(chan struct{})
+	r.changes.WakeAll()
 }
 
 // waitForChange returns when the records differ from those at cursor, or after timeout.
 func (r *relay) waitForChange(ctx context.Context, cursor *clusterpb.Cursor, timeout time.Duration) {
 	r.mutex.Lock()
-	isCurrent, changed := cursor.GetGeneration() == r.generation && cursor.GetRevision() == r.revision, r.changed
+	isCurrent, changed := cursor.GetGeneration() == r.generation && cursor.GetRevision() == r.revision, r.changes.GetChannel()
 	r.mutex.Unlock()
 	if isCurrent {
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		case <-time.After(timeout):
-		}
+		wait.SleepOrWake(ctx, timeout, changed)
 	}
+}
+
+func (r *relay) hasGeneration(cursor *clusterpb.Cursor) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return cursor.GetGeneration() == r.generation
+}
+
+func (r *relay) hasChanged(name topology.NodeName, cursor *clusterpb.Cursor) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.records[tablePrefix+string(name)].GetRevision() > cursor.GetRevision()
 }
 
 // encodeChanges returns the latest value of each record that changed after cursor.
@@ -91,13 +97,19 @@ func (r *relay) encodeChanges(ctx context.Context, cursor *clusterpb.Cursor) (*c
 func (s *service) PollTable(ctx context.Context, request *clusterpb.PollTableRequest) (*clusterpb.PollTableResponse, error) {
 	r := s.registry
 	r.relay.waitForChange(ctx, request.GetCursor(), r.getCheckInterval())
-	// The delay coalesces changes, and keeps a burst of responses from delaying a commit.
-	wait.Sleep(ctx, rand.N(r.getSpread()))
+	if r.relay.hasGeneration(request.GetCursor()) {
+		r.delayPoll(ctx, peer.CallerName(ctx), request.GetCursor())
+	}
 	if !r.isFollowing.Load() { // A short interruption must not send every caller to another relay.
 		wait.Sleep(ctx, r.getProbeInterval())
 	}
 	if ctx.Err() != nil || !r.isFollowing.Load() {
 		return nil, status.Errorf(codes.Unavailable, "node %s cannot read the lock", r.options.Self.Name)
+	}
+	if !r.relay.hasGeneration(request.GetCursor()) && (r.options.IsStandby == nil || !r.options.IsStandby(peer.CallerName(ctx))) {
+		if err := r.pacer.waitForTurn(ctx, peer.RequireRole(ctx, topology.RoleSubmit, topology.RoleSequencer) == nil, r.getCheckInterval()); err != nil {
+			return nil, err
+		}
 	}
 	return r.relay.encodeChanges(ctx, request.GetCursor())
 }
@@ -107,9 +119,12 @@ func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) er
 	client := clusterpb.NewMembershipClient(r.options.Pool.Conn(source, peer.Commit))
 	var cursor *clusterpb.Cursor
 	for {
-		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+2*r.getSpread())
+		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+r.getMaxPollDelay())
 		response, err := client.PollTable(callContext, &clusterpb.PollTableRequest{Cursor: cursor})
 		cancel()
+		if r.isQueued.Store(status.Code(err) == status.Code(errRelayBusy)); r.isQueued.Load() && wait.Sleep(ctx, retryInterval) {
+			continue // Another relay would be as busy, and cost a handshake.
+		}
 		if err != nil {
 			return err
 		}

@@ -54,7 +54,7 @@ func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
 // or seed list cannot restore a removed node. It replaces only superseded records. Those
 // of nodes that joined again are written first, which blocks a stale cache's tombstones.
 func (r *Registry) restoreRemovals(ctx context.Context) {
-	for includesTombstones := false; wait.Sleep(ctx, r.options.DownAfter/4); includesTombstones = true {
+	for includesTombstones := false; wait.SleepPeriod(ctx, r.options.DownAfter/4); includesTombstones = true {
 		isComplete := true
 		for name, state := range r.copyRemovals() {
 			known := r.getRow(name)

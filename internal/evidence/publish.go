@@ -73,6 +73,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // NotifyTakeover makes a new sequencer publish at once. It does not block.
 func (s *Service) NotifyTakeover(name ct.ShardName) {
+	s.shards[name].collector.Clear() // publishShard may have missed the end of the former term.
 	select {
 	case s.shards[name].takeovers <- struct{}{}:
 	default:
@@ -84,6 +85,7 @@ func (s *Service) NotifyTakeover(name ct.ShardName) {
 func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head protocol.Head) {
 	var attempts sync.WaitGroup
 	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
+	defer s.shards[name].collector.Clear() // The next sequencer serves later checkpoints.
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

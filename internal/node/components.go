@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
@@ -96,7 +97,10 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	c := &components{
 		pool:       peer.NewPool(n.credentials),
 		peerServer: peer.NewServer(n.credentials, operatorserver.NewAuditOptions(slog.Default())...),
-		tasks:      map[string]func(context.Context) error{"processor count": adaptProcessorCount},
+		tasks:      map[string]func(context.Context) error{},
+	}
+	c.tasks["processor count"] = func(ctx context.Context) error {
+		return adaptProcessorCount(ctx, func() bool { return n.isOnCommitPath(c) })
 	}
 	if !n.makesCommitCalls() {
 		c.pool.RedialInterval = peer.SlowRedialInterval
@@ -120,11 +124,15 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 
 func (n *node) openMembership(ctx context.Context, c *components) (err error) {
 	c.registry, err = cluster.New(cluster.Options{
-		Self:        n.config.AsSeed().AsNode(),
-		Seeds:       n.config.SeedNodes(),
-		CacheFile:   n.joinDataPath(membershipFile),
-		Pool:        c.pool,
-		Server:      c.peerServer,
+		Self:      n.config.AsSeed().AsNode(),
+		Seeds:     n.config.SeedNodes(),
+		CacheFile: n.joinDataPath(membershipFile),
+		Pool:      c.pool,
+		Server:    c.peerServer,
+		IsStandby: func(name topology.NodeName) bool {
+			standbys, _ := policy.ListStandbys(c.registry.Nodes())
+			return slices.Contains(standbys, name)
+		},
 		GetEtcd:     func() *clientv3.Client { return c.lock.Etcd() },
 		SelectRelay: func(failed topology.NodeName) topology.NodeName { return c.lock.SelectMember(failed) },
 	})
@@ -316,13 +324,17 @@ func (n *node) openPublicAPI(c *components) error {
 		})
 	}
 	if n.config.HasRole(topology.RoleSubmit) {
+		sequencers := sequencer.NewClient(sequencer.ClientOptions{
+			Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
+		})
+		c.tasks["open links"] = func(ctx context.Context) error { return c.keepLinksOpen(ctx, sequencers) }
 		c.submissions = submit.NewHandler(submit.Options{
-			Shards: n.listSubmitShards(),
-			Roots:  c.roots.Store(),
-			Index:  c.index,
-			Sequencer: sequencer.NewClient(sequencer.ClientOptions{
-				Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
-			}),
+			GetNodeCount:  sequencers.CountSubmitNodes,
+			GetDistance:   c.pool.GetDistance,
+			Shards:        n.listSubmitShards(),
+			Roots:         c.roots.Store(),
+			Index:         c.index,
+			Sequencer:     sequencers,
 			DescribeShard: c.writeSets.Describe,
 			GetSettings:   c.writeSets.GetSettings,
 			Tiles:         c.tiles,

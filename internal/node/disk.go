@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	diskProbeInterval = 250 * time.Millisecond
+	diskProbeInterval = 300 * time.Millisecond
 	diskProbeBytes    = 64 << 10
 	// minFreeBytes covers the two 64 MB log files that etcd allocates at start.
 	minFreeBytes = 160 << 20
@@ -76,7 +76,7 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 				slog.Warn("cannot serve reads without a working disk", "error", err)
 			}
 		}
-		if !wait.Sleep(ctx, diskProbeInterval) {
+		if !wait.SleepPeriod(ctx, diskProbeInterval) {
 			return nil, ctx.Err()
 		}
 	}

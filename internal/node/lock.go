@@ -41,6 +41,9 @@ func (n *node) openLock(c *components) error {
 		policy = lock.FastRetries
 	}
 	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, policy)
+	if local == nil {
+		c.lock.HoldCallsUntil(c.registry.TableReceived())
+	}
 	return nil
 }
 

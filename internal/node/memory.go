@@ -25,7 +25,7 @@ func limitMemory(ctx context.Context) {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	for previousLimit := int64(0); wait.Sleep(ctx, memoryLimitInterval); {
+	for previousLimit := int64(0); wait.SleepPeriod(ctx, memoryLimitInterval); {
 		metrics.Read(samples)
 		if limit := computeMemoryLimit(samples[0].Value.Uint64() + samples[1].Value.Uint64()); limit != previousLimit {
 			debug.SetMemoryLimit(limit)

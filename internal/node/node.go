@@ -156,10 +156,12 @@ func (c *components) handOver(ctx context.Context) {
 
 // startListener binds address, the value of the configuration's field, and serves it in the background.
 func (n *node) startListener(field, address string, serve func(net.Listener) error) error {
-	listener, err := net.Listen("tcp", address)
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false) // It lacks socket options that the servers use.
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
 	for deadline := time.Now().Add(bindTimeout); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
-		listener, err = net.Listen("tcp", address)
+		listener, err = listenConfig.Listen(context.Background(), "tcp", address)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", field, err)

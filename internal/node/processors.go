@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 const (
@@ -47,19 +48,25 @@ func (h loadHistory) recordSample(cpuTime time.Duration, runnableCount uint64) i
 // adaptProcessorCount makes runtime.GOMAXPROCS follow the load, unless the environment sets it. With an idle
 // processor, the runtime wakes a thread for each goroutine that becomes runnable. See journal/idle-cost.md.
 // It must start after the components have derived their limits from runtime.GOMAXPROCS.
-func adaptProcessorCount(ctx context.Context) error {
+// A backlog counts only while isOnCommitPath: nodes that share a machine get CPU time by their number of
+// threads, and those that commits wait for must get the most. See journal/sixty-nodes.md.
+func adaptProcessorCount(ctx context.Context, isOnCommitPath func() bool) error {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	history, defaultCount := newLoadHistory(), runtime.GOMAXPROCS(0)
 	var previous, current unix.Timespec
-	for runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}; wait.Sleep(ctx, loadSampleInterval); previous = current {
+	for runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}; wait.SleepPeriod(ctx, loadSampleInterval); previous = current {
 		if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &current); err != nil {
 			return err
 		}
 		metrics.Read(runnable)
-		if count := history.recordSample(time.Duration(current.Nano()-previous.Nano()), runnable[0].Value.Uint64()); count < defaultCount {
+		runnableCount := runnable[0].Value.Uint64()
+		if runnableCount > maxRunnableCount && !isOnCommitPath() {
+			runnableCount = 0
+		}
+		if count := history.recordSample(time.Duration(current.Nano()-previous.Nano()), runnableCount); count < defaultCount {
 			runtime.GOMAXPROCS(count)
 		} else if runtime.GOMAXPROCS(0) < defaultCount {
 			runtime.SetDefaultGOMAXPROCS() // The default follows changes of the CPU affinity and the cgroup's limit.
@@ -67,4 +74,12 @@ func adaptProcessorCount(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isOnCommitPath reports whether this node is a lock node, a write set member, a standby or the sequencer.
+func (n *node) isOnCommitPath(c *components) bool {
+	isMember := func(shard ct.ShardName) bool {
+		return c.replicas != nil && c.replicas.Get(shard) != nil && c.replicas.Get(shard).IsFollowing()
+	}
+	return c.lockMember != nil || slices.ContainsFunc(n.config.ShardNames(), isMember) || c.isStandby() || c.isLeading()
 }

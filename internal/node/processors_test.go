@@ -32,7 +32,7 @@ func TestIdleProcessUsesOneProcessorUnlessTheEnvironmentSetsACount(t *testing.T)
 		t.Setenv("GOMAXPROCS", variable)
 		runtime.GOMAXPROCS(initialCount)
 		synctest.Test(t, func(t *testing.T) {
-			go func() { _ = adaptProcessorCount(t.Context()) }()
+			go func() { _ = adaptProcessorCount(t.Context(), func() bool { return true }) }()
 			time.Sleep(time.Minute)
 			require.Equal(t, expectedCount, runtime.GOMAXPROCS(0))
 		})

@@ -73,7 +73,7 @@ func (n *node) reportState(ctx context.Context, c *components) {
 			slog.Warn("node is recovering", "waiting", waiting)
 			warningDelay, loggedState = elapsed+waitWarningInterval, state
 		}
-		if !wait.Sleep(ctx, interval) {
+		if !wait.SleepPeriod(ctx, interval) {
 			return
 		}
 	}

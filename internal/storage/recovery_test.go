@@ -110,6 +110,23 @@ func TestColdStartWaitsForPeersBeforePresumingLoss(t *testing.T) {
 	}
 }
 
+func TestNodePresumesLossOnceDefaultSilentPeerTimeoutHasPassed(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.configure = disableRepair
+	writeCopies(0, cluster.nodes[1:]...)
+	cluster.nodes[1].start()
+	first, startTime := cluster.nodes[0], time.Now()
+	first.start()
+	first.waitUntilReady()
+	if elapsed := time.Since(startTime); elapsed < 10*time.Second {
+		t.Fatalf("node waited %v for its silent peers, expected at least 10s", elapsed)
+	}
+	if !first.holds(0) {
+		t.Fatal("node is ready while the segment has a single known copy")
+	}
+}
+
 func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 20)

@@ -3,14 +3,18 @@
 package descriptors
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 const retryDelay = 10 * time.Millisecond
@@ -60,4 +64,26 @@ func RetryOnShortage[Result any](open func() (Result, error)) (Result, error) {
 		warnings.Do(func() { slog.Warn("waiting for a free file descriptor", "error", err) })
 		time.Sleep(retryDelay)
 	}
+}
+
+// WaitUntilFree returns once the process could open count further files, for a caller that cannot retry.
+func WaitUntilFree(ctx context.Context, count int) error {
+	for {
+		if err := openTemporarily(count); !IsShortage(err) {
+			return nil
+		} else if !wait.Sleep(ctx, retryDelay) {
+			return fmt.Errorf("waiting for %d free file descriptors: %w", count, err)
+		}
+	}
+}
+
+func openTemporarily(count int) error {
+	for range count {
+		file, err := os.Open(os.DevNull)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	return nil
 }

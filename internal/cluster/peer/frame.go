@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/minio/minlz"
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,8 @@ const (
 	maxRetainedBytes = 1 << 20
 )
 
+var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func appendFrame(output []byte, id callID, kind frameKind, payload []byte) []byte {
 	output = binary.BigEndian.AppendUint32(output, uint32(len(payload)))
 	return append(append(binary.BigEndian.AppendUint64(output, uint64(id)), byte(kind)), payload...)
@@ -49,8 +52,11 @@ func appendMessage(output []byte, id callID, message proto.Message, mayCompress 
 		return output, fmt.Errorf("message has %d bytes, expected at most %d", len(payload), MaxMessageBytes)
 	}
 	if mayCompress && len(payload) >= minCompressedBytes {
+		scratch := compressionBuffers.Get().(*[]byte)
+		defer compressionBuffers.Put(scratch)
 		// A payload above minlz.MaxBlockSize stays uncompressed.
-		if compressed, err := minlz.Encode(nil, payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
+		if compressed, err := minlz.Encode(*scratch, payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
+			*scratch = recycleBuffer(compressed)
 			return appendFrame(extended[:start], id, compressedFrame, compressed), nil
 		}
 	}
@@ -74,8 +80,8 @@ type frame struct {
 
 type frameReader struct {
 	*bufio.Reader
-	header [frameHeaderBytes]byte
-	buffer []byte
+	header               [frameHeaderBytes]byte
+	buffer, decompressed []byte
 }
 
 func newFrameReader(input io.Reader) *frameReader {
@@ -84,7 +90,7 @@ func newFrameReader(input io.Reader) *frameReader {
 }
 
 func (r *frameReader) readFrame() (frame, error) {
-	r.buffer = recycleBuffer(r.buffer)
+	r.buffer, r.decompressed = recycleBuffer(r.buffer), recycleBuffer(r.decompressed)
 	if _, err := io.ReadFull(r, r.header[:]); err != nil {
 		return frame{}, err
 	}
@@ -101,6 +107,7 @@ func (r *frameReader) readFrame() (frame, error) {
 	if err != nil || length > MaxMessageBytes {
 		return frame{}, fmt.Errorf("compressed frame is malformed or exceeds %d bytes", MaxMessageBytes)
 	}
-	result.payload, err = minlz.Decode(nil, r.buffer)
+	r.decompressed, err = minlz.Decode(r.decompressed, r.buffer)
+	result.payload = r.decompressed
 	return result, err
 }

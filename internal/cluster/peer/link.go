@@ -56,6 +56,9 @@ type linkSession struct {
 	expiryTime time.Time
 	// receiveTime is that of the last response, or of the session's start.
 	receiveTime time.Time
+	// dialDuration is about one round trip. isWarm means that KeepWarm has sent its padding.
+	dialDuration time.Duration
+	isWarm       bool
 }
 
 type pendingCall struct {
@@ -95,12 +98,22 @@ func (l *Link) Queue(request proto.Message, timeout time.Duration, callback func
 	}
 }
 
-func (l *Link) queueCall(request proto.Message, call pendingCall) (err error) {
-	if l.session == nil {
-		if l.address == "" || time.Now().Before(l.redialTime) {
-			return l.failure
-		}
+// Connect starts a connection if there is none, which saves a later call two round trips.
+func (l *Link) Connect() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startSessionIfDue()
+}
+
+func (l *Link) startSessionIfDue() {
+	if l.session == nil && l.address != "" && !time.Now().Before(l.redialTime) {
 		l.startSession()
+	}
+}
+
+func (l *Link) queueCall(request proto.Message, call pendingCall) (err error) {
+	if l.startSessionIfDue(); l.session == nil {
+		return l.failure
 	}
 	s := l.session
 	if s.isBacklogged() {
@@ -174,10 +187,12 @@ func (l *Link) startSession() {
 
 // runSession connects, and delivers responses until an error.
 func (l *Link) runSession(ctx context.Context, s *linkSession, address string) error {
+	startTime := time.Now()
 	raw, err := dialStaggered(ctx, address, l.pool.RedialInterval)
 	if err != nil {
 		return err
 	}
+	dialDuration := time.Since(startTime)
 	context.AfterFunc(ctx, func() { raw.Close() })
 	buffered, configuration := &socket{Conn: raw}, l.pool.identity.ClientTLSConfig(pki.NodeDNSName(l.name))
 	configuration.NextProtos = []string{l.service.getProtocol()}
@@ -193,7 +208,7 @@ func (l *Link) runSession(ctx context.Context, s *linkSession, address string) e
 		return err
 	}
 	l.mutex.Lock()
-	s.connection, s.socket = connection, buffered
+	s.connection, s.socket, s.dialDuration = connection, buffered, dialDuration
 	s.flush()
 	l.mutex.Unlock()
 	for reader := newFrameReader(connection); ; {

@@ -76,9 +76,38 @@ func TestLinkReportsTimeoutsAndLimitsAndReconnects(t *testing.T) {
 	testutil.WaitUntil(t, 20*time.Second, "the link reconnects", func() bool { return callLink(t.Context(), link, nil) == nil })
 }
 
+func TestWarmLinkIsPaddedOnce(t *testing.T) {
+	t.Parallel()
+	requests := make(chan []byte, 2)
+	_, link := startLink(t, func(request []byte, responder peer.Responder) {
+		requests <- bytes.Clone(request)
+		echoRequest(request, responder)
+	})
+	testutil.WaitUntil(t, time.Minute, "two calls arrive", func() bool { link.KeepWarm(); return len(requests) == 2 })
+	padded, parsed := <-requests, &wrapperspb.BytesValue{}
+	require.NotEmpty(t, padded)
+	require.NoError(t, proto.Unmarshal(padded, parsed))
+	require.Empty(t, parsed.Value)
+	require.Empty(t, <-requests)
+}
+
 func TestLinkChecksTheServersRole(t *testing.T) {
 	cluster := peertest.New(t, 1)
 	cluster.Add("reader", topology.RoleRead).Server.RegisterLink(echoService, echoRequest)
 	cluster.Start()
 	require.ErrorContains(t, callLink(t.Context(), cluster.Peers[0].Pool.Link("reader", echoService), nil), "lacks the storage role")
+}
+
+func TestDistanceOmitsThePeersDelay(t *testing.T) {
+	const handlerDelay = 200 * time.Millisecond
+	cluster := peertest.New(t, 2)
+	cluster.Peers[0].Server.RegisterLink(echoService, func(request []byte, responder peer.Responder) {
+		time.Sleep(handlerDelay)
+		echoRequest(request, responder)
+	})
+	cluster.Start()
+	require.NoError(t, callLink(t.Context(), cluster.Peers[1].Pool.Link("n1", echoService), nil))
+	require.Zero(t, cluster.Peers[0].Pool.GetDistance(), "a node without links")
+	require.Positive(t, cluster.Peers[1].Pool.GetDistance())
+	require.Less(t, cluster.Peers[1].Pool.GetDistance(), handlerDelay)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -44,6 +46,10 @@ type Pool struct {
 
 	identity *Credentials
 
+	// distance is in nanoseconds.
+	distance        atomic.Int64
+	distanceRefresh rate.Sometimes
+
 	mutex   sync.RWMutex
 	targets map[topology.NodeName]target // nil after Close
 }
@@ -68,7 +74,10 @@ func (t target) closeConnections() {
 
 // NewPool returns a pool that knows no addresses yet.
 func NewPool(identity *Credentials) *Pool {
-	return &Pool{RedialInterval: defaultRedialInterval, identity: identity, targets: map[topology.NodeName]target{}}
+	return &Pool{
+		RedialInterval: defaultRedialInterval, identity: identity, targets: map[topology.NodeName]target{},
+		distanceRefresh: rate.Sometimes{Interval: distanceInterval},
+	}
 }
 
 // SetAddress records the host:port of a node. Calls in flight to another address fail.

@@ -5,8 +5,6 @@ package straggler
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -30,8 +28,6 @@ const (
 	requiredRounds = 6
 	// Each round after the first takes a sample every sampleInterval for roundDuration.
 	sampleInterval, roundDuration = 10 * time.Millisecond, 200 * time.Millisecond
-	// overloadDuration is how long a report of overload prevents handovers for a slow link.
-	overloadDuration = time.Minute
 )
 
 // Options configures a Detector.
@@ -58,8 +54,6 @@ type Detector struct {
 	options Options
 	// syncs keeps writes to a stalled disk from accumulating.
 	syncs singleflight.Group
-	// overloadTime is that of the last report of overload, or nil.
-	overloadTime atomic.Pointer[time.Time]
 }
 
 // New registers the detector's service.
@@ -71,45 +65,19 @@ func New(options Options) *Detector {
 
 // Run compares the node with its peers until ctx ends.
 func (d *Detector) Run(ctx context.Context) error {
-	for hasTransferred := false; wait.Sleep(ctx, healthyInterval); {
-		if !hasTransferred && !d.options.IsStandby() && !d.options.IsLeading() {
+	for wait.SleepPeriod(ctx, healthyInterval) {
+		if !d.options.IsStandby() && !d.options.IsLeading() {
 			continue
 		}
-		latency, peerLatency, isSlow := compareLatencies(ctx, d.measureOwnSample, d.measurePeerLatency)
-		if hasTransferred && !isSlow {
-			d.reportOverload(ctx)
-		}
+		latency, peerLatency, isSlow := compareLatencies(ctx, d.measureSample, d.measurePeerLatency)
 		if isSlow && d.options.IsStandby() {
 			d.options.MarkSlow()
 		}
-		if hasTransferred = isSlow && d.options.IsLeading(); hasTransferred {
+		if isSlow && d.options.IsLeading() {
 			d.options.TransferLeadership(ctx, latency, peerLatency)
 		}
 	}
 	return nil
-}
-
-// reportOverload tells the peers that this node was slow only while it had the leading roles. Their
-// traffic then saturates its link or its processors, and would saturate a successor's too.
-func (d *Detector) reportOverload(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, healthyInterval)
-	defer cancel()
-	d.overloadTime.Store(new(time.Now()))
-	var calls sync.WaitGroup
-	for _, name := range d.options.ListPeers() {
-		// A peer that misses the report hands over once more.
-		calls.Go(func() { _, _ = d.probePeer(ctx, name, &stragglerpb.ProbeRequest{ReportsOverload: true}) })
-	}
-	calls.Wait()
-}
-
-// measureOwnSample omits the round trip during an overload.
-func (d *Detector) measureOwnSample(ctx context.Context) sample {
-	own := d.measureSample(ctx)
-	if overloadTime := d.overloadTime.Load(); overloadTime != nil && time.Since(*overloadTime) < overloadDuration {
-		own.roundTrip = 0
-	}
-	return own
 }
 
 // sample times the two operations that a commit repeats.
@@ -117,24 +85,33 @@ type sample struct{ fsync, roundTrip time.Duration }
 
 func (s sample) getLatency() time.Duration { return s.fsync + s.roundTrip }
 
-// compareLatencies uses the minimum of each operation over all samples. A slow device
-// raises the minimum. Queueing behind the node's own work does not, and would move
-// to the successor along with that work. See journal/stall-recovery.md.
+// estimateLatency uses the minimum of each operation. A slow device raises the minimum. Queueing behind the
+// node's own work would move to the successor along with that work, and must not count. A saturated
+// link's queue rarely drains, but it varies, so the round trips' mean excess is subtracted too.
+// See journal/slow-node-detection.md.
+func estimateLatency(samples []sample) time.Duration {
+	least, roundTripSum := samples[0], time.Duration(0)
+	for _, s := range samples {
+		least, roundTripSum = sample{min(least.fsync, s.fsync), min(least.roundTrip, s.roundTrip)}, roundTripSum+s.roundTrip
+	}
+	meanExcess := roundTripSum/time.Duration(len(samples)) - least.roundTrip
+	return least.fsync + max(0, least.roundTrip-meanExcess)
+}
+
 func compareLatencies(ctx context.Context, measureSample func(context.Context) sample,
 	measurePeerLatency func(context.Context) (time.Duration, error),
 ) (latency, peerLatency time.Duration, isSlow bool) {
-	least := measureSample(ctx)
-	for round := 1; least.getLatency() >= minLatency; round++ {
+	samples := []sample{measureSample(ctx)}
+	for round := 1; estimateLatency(samples) >= minLatency; round++ {
 		peerLatency, err := measurePeerLatency(ctx)
-		if err != nil || least.getLatency() <= minRatio*peerLatency {
+		if err != nil || estimateLatency(samples) <= minRatio*peerLatency {
 			break
 		}
 		if round == requiredRounds {
-			return least.getLatency(), peerLatency, true
+			return estimateLatency(samples), peerLatency, true
 		}
 		for end := time.Now().Add(roundDuration); time.Now().Before(end) && wait.Sleep(ctx, sampleInterval); {
-			next := measureSample(ctx)
-			least = sample{min(least.fsync, next.fsync), min(least.roundTrip, next.roundTrip)}
+			samples = append(samples, measureSample(ctx))
 		}
 	}
 	return 0, 0, false
@@ -143,11 +120,12 @@ func compareLatencies(ctx context.Context, measureSample func(context.Context) s
 func (d *Detector) measurePeerLatency(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*measurementTimeout)
 	defer cancel()
-	response, err := d.probeFastestPeer(ctx, &stragglerpb.ProbeRequest{Measure: true})
+	response, err := hedge.Read(ctx, d.options.ListPeers(), 0, func(ctx context.Context, name topology.NodeName) (*stragglerpb.ProbeResponse, error) {
+		return d.probePeer(ctx, name, &stragglerpb.ProbeRequest{Measure: true})
+	})
 	return time.Duration(response.GetLatencyNanoseconds()), err
 }
 
-// measureSample times one fsync and a round trip to the nearest peer.
 func (d *Detector) measureSample(ctx context.Context) sample {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
@@ -157,16 +135,30 @@ func (d *Detector) measureSample(ctx context.Context) sample {
 	case <-ctx.Done():
 	}
 	fsync := time.Since(startTime)
-	if _, err := d.probeFastestPeer(ctx, &stragglerpb.ProbeRequest{}); err != nil {
+	if !d.probeMajority(ctx) {
 		return sample{fsync, max(0, measurementTimeout-fsync)}
 	}
 	return sample{fsync, time.Since(startTime) - fsync}
 }
 
-func (d *Detector) probeFastestPeer(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
-	return hedge.Read(ctx, d.options.ListPeers(), 0, func(ctx context.Context, name topology.NodeName) (*stragglerpb.ProbeResponse, error) {
-		return d.probePeer(ctx, name, request)
-	})
+// probeMajority reports whether the peers that answer form a majority with
+// this node. Like a commit, it is no faster for a neighbor in the same site, unless that site has the majority.
+func (d *Detector) probeMajority(ctx context.Context) bool {
+	peers := d.options.ListPeers()
+	errs := make(chan error, len(peers))
+	for _, name := range peers {
+		go func() {
+			_, err := d.probePeer(ctx, name, &stragglerpb.ProbeRequest{})
+			errs <- err
+		}()
+	}
+	missingCount := (len(peers) + 1) / 2
+	for pendingCount := len(peers); missingCount > 0 && pendingCount > 0; pendingCount-- {
+		if <-errs == nil {
+			missingCount--
+		}
+	}
+	return missingCount == 0
 }
 
 func (d *Detector) probePeer(ctx context.Context, name topology.NodeName, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
@@ -175,9 +167,6 @@ func (d *Detector) probePeer(ctx context.Context, name topology.NodeName, reques
 
 // Probe implements stragglerpb.StragglerServer.
 func (d *Detector) Probe(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
-	if request.ReportsOverload {
-		d.overloadTime.Store(new(time.Now()))
-	}
 	if !request.Measure {
 		return &stragglerpb.ProbeResponse{}, nil
 	}

@@ -3,32 +3,62 @@ package straggler
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/straggler/stragglerpb"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 // startDetectors returns two detectors. A slow disk times out.
 func startDetectors(t *testing.T, isSlow [2]bool, transferLeadership func()) []*Detector {
-	cluster := peertest.New(t, 2)
-	var detectors []*Detector
+	detectors := startLinkedDetectors(t, 2, func(int, int) time.Duration { return 0 })
+	for i, detector := range detectors {
+		detector.options.TransferLeadership = func(context.Context, time.Duration, time.Duration) { transferLeadership() }
+		if isSlow[i] {
+			detector.options.SyncDisk = func() error { <-t.Context().Done(); return nil }
+		}
+	}
+	return detectors
+}
+
+// delayedServer delays a Detector's probes, as a link would.
+type delayedServer struct {
+	*Detector
+	registrar    grpc.ServiceRegistrar
+	computeDelay func(caller topology.NodeName) time.Duration
+}
+
+func (s delayedServer) RegisterService(description *grpc.ServiceDesc, detector any) {
+	s.Detector = detector.(*Detector)
+	s.registrar.RegisterService(description, s)
+}
+
+func (s delayedServer) Probe(ctx context.Context, request *stragglerpb.ProbeRequest) (*stragglerpb.ProbeResponse, error) {
+	wait.Sleep(ctx, s.computeDelay(peer.CallerName(ctx)))
+	return s.Detector.Probe(ctx, request)
+}
+
+// startLinkedDetectors delays each probe by computeDelay of the sender's and the receiver's index.
+func startLinkedDetectors(t *testing.T, count int, computeDelay func(from, to int) time.Duration) (detectors []*Detector) {
+	cluster := peertest.New(t, count)
+	var names []topology.NodeName
 	for i, p := range cluster.Peers {
+		names = append(names, p.Name)
+		server := delayedServer{registrar: p.Server, computeDelay: func(caller topology.NodeName) time.Duration {
+			return computeDelay(slices.Index(names, caller), i)
+		}}
 		detectors = append(detectors, New(Options{
-			Pool: p.Pool, Server: p.Server, IsLeading: func() bool { return true }, IsStandby: func() bool { return false },
-			ListPeers:          func() []topology.NodeName { return []topology.NodeName{cluster.Peers[1-i].Name} },
-			TransferLeadership: func(context.Context, time.Duration, time.Duration) { transferLeadership() },
-			SyncDisk: func() error {
-				if isSlow[i] {
-					<-t.Context().Done()
-				}
-				return nil
-			},
+			Pool: p.Pool, Server: server, IsLeading: func() bool { return true }, IsStandby: func() bool { return false },
+			ListPeers: func() []topology.NodeName { return slices.Delete(slices.Clone(names), i, i+1) },
+			SyncDisk:  func() error { return nil },
 		}))
 	}
 	cluster.Start()
@@ -64,24 +94,28 @@ func TestNodeThatIsAsSlowAsItsPeerStays(t *testing.T) {
 	}
 }
 
-func TestSlownessThatEndsWithAHandoverStopsFurtherHandoversForLinks(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	transferred := make(chan struct{})
-	detectors := startDetectors(t, [2]bool{}, sync.OnceFunc(func() { close(transferred) }))
-	first, successor := detectors[0], detectors[1]
-	first.options.SyncDisk = func() error {
-		<-transferred
-		return nil
+func TestOnlyANodeOutsideTheSiteOfAMajorityIsSlow(t *testing.T) {
+	// Each character is the site of one node.
+	for sites, expectsSlow := range map[string]bool{"abbcc": false, "abbbc": true} {
+		t.Run(sites, func(t *testing.T) {
+			t.Parallel()
+			detector := startLinkedDetectors(t, len(sites), func(from, to int) time.Duration {
+				if sites[from] == sites[to] {
+					return 0
+				}
+				return 200 * time.Millisecond
+			})[0]
+			isSlow := func() bool {
+				_, _, isSlow := compareLatencies(t.Context(), detector.measureSample, detector.measurePeerLatency)
+				return isSlow
+			}
+			if expectsSlow {
+				require.Eventually(t, isSlow, time.Minute, time.Millisecond)
+			} else {
+				require.False(t, isSlow())
+			}
+		})
 	}
-	require.Positive(t, successor.measureOwnSample(ctx).roundTrip)
-	go func() { _ = first.Run(ctx) }()
-	require.Eventually(t, func() bool { return successor.measureOwnSample(ctx).roundTrip == 0 }, time.Minute, 50*time.Millisecond)
-	require.Positive(t, successor.measureOwnSample(ctx).fsync)
-
-	cancel()
-	successor.overloadTime.Store(new(time.Now().Add(-overloadDuration)))
-	require.Positive(t, successor.measureOwnSample(t.Context()).roundTrip)
 }
 
 func TestOnlyAHighMinimumIsSlow(t *testing.T) {
@@ -95,6 +129,7 @@ func TestOnlyAHighMinimumIsSlow(t *testing.T) {
 		"slow disk":                {[]sample{{130 * time.Millisecond, healthy}}, true},
 		"slow link":                {[]sample{{healthy, 50 * time.Millisecond}}, true},
 		"slow link on a busy node": {[]sample{{queued, 90 * time.Millisecond}, {healthy, 50 * time.Millisecond}}, true},
+		"saturated link":           {[]sample{{healthy, queued}, {healthy, 3 * queued}, {healthy, 2 * queued}}, false},
 		"alternating queues":       {[]sample{{queued, healthy}, {healthy, queued}}, false},
 		"queues that rarely drain": {append(slices.Repeat([]sample{{queued, queued}}, 10), sample{healthy, healthy}), false},
 	} {

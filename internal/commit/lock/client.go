@@ -84,6 +84,10 @@ func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local L
 	return c
 }
 
+// HoldCallsUntil makes the calls of an embedded client wait until start is closed, unless they
+// are hedged. It must precede the first call.
+func (c *Client) HoldCallsUntil(start <-chan struct{}) { c.router.start = start }
+
 // WithHedging returns a client for a sequencer, whose transactions do not wait for a silent
 // embedded member. Thousands of other clients must not multiply the load of a slow lock.
 func (c *Client) WithHedging() *Client {

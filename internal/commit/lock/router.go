@@ -36,10 +36,15 @@ type router struct {
 	getConnection func(index int) grpc.ClientConnInterface
 	policy        RetryPolicy
 	index         atomic.Int64
+	// start, unless nil, is closed once calls may be sent.
+	start <-chan struct{}
 }
 
 // Invoke retries until ctx ends.
 func (r *router) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if r.start != nil && !wait.Receive(ctx, r.start) {
+		return status.FromContextError(ctx.Err()).Err()
+	}
 	for timeout, delay := r.policy.firstTimeout, r.policy.firstDelay; ; delay = min(2*delay, r.policy.maxDelay) {
 		index := r.index.Load()
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)

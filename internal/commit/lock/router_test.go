@@ -67,3 +67,17 @@ func TestHedgedTransactionSkipsTwoSilentMembers(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldCallsReachNoMemberBeforeTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var member fakeMember
+		r, start := &router{policy: FastRetries, getConnection: func(int) grpc.ClientConnInterface { return &member }}, make(chan struct{})
+		(&Client{router: r}).HoldCallsUntil(start)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Equal(t, codes.DeadlineExceeded, status.Code(r.Invoke(ctx, "", nil, nil)))
+		require.Zero(t, member.callCount)
+		time.AfterFunc(time.Second, func() { close(start) })
+		require.NoError(t, r.Invoke(t.Context(), "", nil, nil))
+	})
+}

@@ -70,7 +70,7 @@ func Run(ctx context.Context, directory string) error {
 		if err := Refresh(directory); err != nil && !descriptors.IsShortage(err) || isLast {
 			return err
 		}
-		wait.Sleep(ctx, refreshInterval)
+		wait.SleepPeriod(ctx, refreshInterval)
 	}
 }
 

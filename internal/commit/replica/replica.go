@@ -111,8 +111,10 @@ func (r *Replica) getState() state {
 func (r *Replica) updateState(update func(*state)) {
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
-	s := &r.state
-	update(s)
+	s, promised := &r.state, r.state.promised
+	if update(s); s.promised != promised {
+		r.set.promiseChanges.WakeAll()
+	}
 	for _, signed := range []ct.TreeHead{s.checkpoint.TreeHead, s.unmatched} {
 		if signed.Size > s.published && s.tail.contains(signed.Size) && s.tail.computeFrontier(signed.Size).Root() == signed.Root {
 			s.published = signed.Size

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -52,6 +53,8 @@ type Set struct {
 	ordered    []*Replica
 	journal    *wal.Journal
 	isVerified atomic.Bool
+	// promiseChanges announces a new promised epoch of any shard.
+	promiseChanges wait.Broadcast
 
 	compactionRequests chan struct{}
 	// snapshotFile is the journal file that the snapshots of all shards have reached.

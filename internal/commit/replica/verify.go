@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -30,16 +31,18 @@ func (s *Set) Run(ctx context.Context) error {
 	}
 }
 
+// verifyReplicas overlaps the reads of several shards. Each is as small as a batch, so
+// after a reboot the disk's latency is the limit.
 func (s *Set) verifyReplicas(ctx context.Context) {
-	for _, r := range s.ordered {
-		if err := r.verifyFiles(ctx); err != nil {
-			if ctx.Err() == nil {
-				_ = r.reportDiskFault(err)
-			}
-			return
+	const workerCount = 8
+	err := parallel.Visit(ctx, workerCount, s.ordered, func(ctx context.Context, r *Replica) error {
+		err := r.verifyFiles(ctx)
+		if err != nil && ctx.Err() == nil {
+			return r.reportDiskFault(err)
 		}
-	}
-	s.isVerified.Store(true)
+		return err
+	})
+	s.isVerified.Store(err == nil)
 }
 
 // Unverified lists what keeps the node from being ready. Until then its disk counts as stale.

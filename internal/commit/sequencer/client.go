@@ -6,16 +6,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -39,11 +43,11 @@ const (
 )
 
 const (
-	// A node sends the submissions of all shards in at most one write per forwardInterval.
-	forwardInterval = 4 * time.Millisecond
-	// After answerTimeout without an answer, a node checks for a new sequencer once per successorQueryInterval.
+	// After answerTimeout without an answer, a node waits for a new sequencer. It renews that wait after
+	// successorWaitDuration, and probes an unreachable sequencer once per successorQueryInterval.
 	answerTimeout          = 100 * time.Millisecond
-	successorQueryInterval = 40 * time.Millisecond
+	successorWaitDuration  = time.Second
+	successorQueryInterval = 100 * time.Millisecond
 	probeTimeout           = 2 * time.Second
 	probeRetryDelay        = 20 * time.Millisecond
 	// A shard whose probes have failed for longer than maxFailoverDuration is in an outage.
@@ -90,6 +94,9 @@ type ClientOptions struct {
 type Client struct {
 	options                  ClientOptions
 	probes, successorQueries singleflight.Group
+	// successorConnections and countRefresh limit the searches of the membership table.
+	successorConnections, countRefresh rate.Sometimes
+	submitNodeCount                    atomic.Int64
 
 	mutex      sync.Mutex
 	sequencers map[ct.ShardName]topology.NodeName
@@ -101,7 +108,8 @@ type Client struct {
 // NewClient returns a client that knows no sequencer yet.
 func NewClient(options ClientOptions) *Client {
 	return &Client{
-		options: options, sequencers: map[ct.ShardName]topology.NodeName{},
+		options: options, successorConnections: rate.Sometimes{Interval: time.Second}, countRefresh: rate.Sometimes{Interval: time.Second},
+		sequencers:  map[ct.ShardName]topology.NodeName{},
 		answerTimes: map[ct.ShardName]time.Time{}, failures: map[ct.ShardName]probeFailures{},
 	}
 }
@@ -159,17 +167,26 @@ func (c *Client) probeSequencer(shard ct.ShardName) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	startTime := time.Now()
-	target, err := c.locateSequencer(ctx, shard)
+	target, err := c.selectProbeTarget(ctx, shard)
 	if err == nil {
 		_, err = c.submitTo(ctx, target, shard, nil)
 	}
 	if err != nil {
 		c.recordProbeFailure(shard, startTime)
-		time.Sleep(probeRetryDelay)
+		c.pauseProbes(shard, target, err)
 		return err
 	}
 	c.replaceSequencer(shard, "", target)
 	return nil
+}
+
+// pauseProbes returns early if another node takes over from target.
+func (c *Client) pauseProbes(shard ct.ShardName, target topology.NodeName, probeErr error) {
+	if target == "" || errors.Is(probeErr, errTakeover) {
+		time.Sleep(probeRetryDelay)
+		return
+	}
+	_ = c.querySuccessor(shard, target, successorQueryInterval)
 }
 
 func (c *Client) recordProbeFailure(shard ct.ShardName, startTime time.Time) {
@@ -217,20 +234,28 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 }
 
 func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
-	if local := c.options.Local; local != nil && local.options.Name == target {
+	if local := c.options.Local; c.isLocal(target) {
 		return callMachine(ctx, local, func(done func(*sequencerpb.SubmitResponse, error)) { local.submit(request, done) })
 	}
 	response := &sequencerpb.SubmitResponse{}
 	if c.options.Replicas != nil {
 		request.Member = string(c.options.Replicas.Name())
 	}
-	if err := c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, forwardInterval); err != nil {
+	if err := c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, policy.ComputeForwardInterval(c.CountSubmitNodes())); err != nil {
 		return nil, err
 	}
 	if response.Publication != nil {
 		return response, c.publishCheckpoint(response.Publication)
 	}
 	return response, nil
+}
+
+// CountSubmitNodes returns a count that is at most a second old.
+func (c *Client) CountSubmitNodes() int {
+	c.countRefresh.Do(func() {
+		c.submitNodeCount.Store(int64(len(topology.SelectByRole(c.options.Nodes(), topology.RoleSubmit))))
+	})
+	return int(c.submitNodeCount.Load())
 }
 
 // publishCheckpoint completes the majority that holds the checkpoint, with this node's member.
@@ -243,6 +268,14 @@ func (c *Client) publishCheckpoint(publication *protocolpb.Request) error {
 		return fmt.Errorf("the local member answered %s to a publication", refusal)
 	}
 	return err
+}
+
+// selectProbeTarget queries the write set only in an outage, when all members that this node knows may have been replaced.
+func (c *Client) selectProbeTarget(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
+	if c.IsInOutage(shard) {
+		return c.locateSequencer(ctx, shard)
+	}
+	return c.options.WriteSets.WaitForSequencer(ctx, shard, "")
 }
 
 func (c *Client) locateSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
@@ -271,22 +304,41 @@ func (c *Client) waitForSuccessor(ctx context.Context, shard ct.ShardName, targe
 			continue
 		}
 		// Hundreds of calls are pending during an outage. Queries of their own would starve the takeover.
-		_, err, _ := c.successorQueries.Do(string(shard)+"/"+string(target), func() (any, error) { return nil, c.querySuccessor(shard, target) })
+		_, err, _ := c.successorQueries.Do(string(shard)+"/"+string(target), func() (any, error) { return nil, c.querySuccessor(shard, target, successorWaitDuration) })
 		if err == nil {
 			return
 		}
 	}
 }
 
-// querySuccessor replaces target by its successor, or fails after successorQueryInterval.
-func (c *Client) querySuccessor(shard ct.ShardName, target topology.NodeName) error {
-	current, err := c.locateSequencer(context.Background(), shard)
-	if err != nil || current == target {
-		time.Sleep(successorQueryInterval)
-		return cmp.Or(err, errTakeover)
+// querySuccessor replaces target by its successor, unless timeout passes. A failure takes at least successorQueryInterval.
+func (c *Client) querySuccessor(shard ct.ShardName, target topology.NodeName, timeout time.Duration) error {
+	c.successorConnections.Do(func() { c.connectToSuccessor(target) })
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	current, err := c.options.WriteSets.WaitForSequencer(ctx, shard, target)
+	if err != nil {
+		time.Sleep(successorQueryInterval - time.Since(startTime))
+		return err
 	}
 	c.replaceSequencer(shard, target, current)
 	return nil
+}
+
+// OpenLink connects to the first standby, which is normally the sequencer. It does not block.
+func (c *Client) OpenLink() { c.connectToSuccessor("") }
+
+// connectToSuccessor opens the link to the standby that would normally take over from target.
+func (c *Client) connectToSuccessor(target topology.NodeName) {
+	standbys, _ := policy.ListStandbys(c.options.Nodes())
+	if index := slices.IndexFunc(standbys, func(name topology.NodeName) bool { return name != target }); index >= 0 && !c.isLocal(standbys[index]) {
+		c.options.Pool.Link(standbys[index], SubmitLink).Connect()
+	}
+}
+
+func (c *Client) isLocal(target topology.NodeName) bool {
+	return c.options.Local != nil && c.options.Local.options.Name == target
 }
 
 // getAnswerTime returns the zero time unless target is still the known sequencer.

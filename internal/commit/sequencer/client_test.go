@@ -28,7 +28,7 @@ func TestPendingCallsShareQueriesForSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const expectedQueryCount = 25
 		var lock countingLock
-		client := NewClient(ClientOptions{WriteSets: writeset.NewClient(writeset.Options{
+		client := NewClient(ClientOptions{Nodes: func() []topology.Node { return nil }, WriteSets: writeset.NewClient(writeset.Options{
 			Logs: []*ct.Log{{Name: "shard"}}, Lock: &lock, Nodes: func() []topology.Node { return nil },
 		})})
 		ctx, cancel := context.WithTimeout(t.Context(), expectedQueryCount*successorQueryInterval-time.Millisecond)
@@ -54,7 +54,7 @@ func (l failingLock) Get(context.Context, ct.LogID) ([]byte, error) {
 func TestSubmitWaitsOnlyDuringFailover(t *testing.T) {
 	for lockDelay, maxOutageWait := range map[time.Duration]time.Duration{0: probeRetryDelay, 900 * time.Millisecond: outageProbeTimeout} {
 		synctest.Test(t, func(t *testing.T) {
-			client := NewClient(ClientOptions{WriteSets: writeset.NewClient(writeset.Options{
+			client := NewClient(ClientOptions{Nodes: func() []topology.Node { return nil }, WriteSets: writeset.NewClient(writeset.Options{
 				Logs: []*ct.Log{{Name: "shard"}}, Lock: failingLock{lockDelay}, Nodes: func() []topology.Node { return nil },
 			})})
 			measureSubmit := func() (time.Duration, error) {

@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 )
 
 const (
@@ -108,11 +109,14 @@ func (s *Service) startTransaction(t *transaction) {
 }
 
 func (s *Service) sendRound(r *round) {
-	callbacks, transport := r.callbacks, s.options.Transport
+	callbacks, member, isControl, transport := r.callbacks, r.member, r.service == writeset.ControlLink, s.options.Transport
 	finishRound := func(results []replica.Result) {
 		s.runEvent(func() {
 			for i, callback := range callbacks {
 				callback(results[i].Response, results[i].Err)
+			}
+			if isControl && results[0].Err == nil && s.machine.IsRemoteMember(member) {
+				transport.Pool.Link(member, writeset.WriteLink).KeepWarm() // A standby that takes over must append a backlog.
 			}
 		})
 	}

@@ -76,7 +76,7 @@ func NewService(options Options) *Service {
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
-		Name: options.Name, Signers: options.Signers, Settings: options.Settings,
+		Name: options.Name, Signers: options.Signers, Settings: options.Settings, AlignPeriod: wait.AlignPeriod,
 		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
 	})
 	return s

@@ -47,9 +47,10 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	options Options
-	shards  map[ct.ShardName]*shard
-	tiles   *tileServer
+	options  Options
+	shards   map[ct.ShardName]*shard
+	tiles    *tileServer
+	promises promiseWatcher
 }
 
 type shard struct {
@@ -57,9 +58,11 @@ type shard struct {
 	log *ct.Log
 	// local is nil on a node without the storage role.
 	local *replica.Replica
-	// sampleSeed and queryingShardCount are the same for all shards of a client.
+	// sampleSeed, queryingShardCount and readDelay are the same for all shards of a client.
 	sampleSeed         maphash.Seed
 	queryingShardCount *atomic.Int64
+	// readDelay is the hedge delay of small reads.
+	readDelay *hedge.DelayEstimator
 	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
 	dataTileDelay   hedge.DelayEstimator
 	settingsRefresh rate.Sometimes
@@ -78,10 +81,12 @@ type shard struct {
 func NewClient(options Options) *Client {
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
 	c.tiles = newTileServer(c.shards)
-	sampleSeed, queryingShardCount := maphash.MakeSeed(), new(atomic.Int64)
+	c.promises = promiseWatcher{transport: options.Transport, watches: map[topology.NodeName]*promiseWatch{}}
+	sampleSeed, queryingShardCount, readDelay := maphash.MakeSeed(), new(atomic.Int64), new(hedge.DelayEstimator)
 	for _, log := range options.Logs {
 		s := &shard{
-			Options: &c.options, log: log, sampleSeed: sampleSeed, queryingShardCount: queryingShardCount, settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval},
+			Options: &c.options, log: log, sampleSeed: sampleSeed, queryingShardCount: queryingShardCount, readDelay: readDelay,
+			settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval},
 		}
 		if replicas := options.Transport.Replicas; replicas != nil {
 			s.local = replicas.Get(log.Name)
@@ -134,11 +139,8 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 		WriteSet: result.head.Membership.Current, NextWriteSet: result.head.Membership.Next,
 		Frozen: result.head.Lifecycle >= protocol.Frozen, Retired: result.head.Lifecycle == protocol.Retired,
 	}
-	for _, report := range result.reports {
-		if report.Promised.Counter > description.Epoch {
-			description.Sequencer, description.Epoch = report.Promised.Owner, report.Promised.Counter
-		}
-	}
+	highest := findHighestPromise(protocol.Epoch{}, result.reports)
+	description.Sequencer, description.Epoch = highest.Owner, highest.Counter
 	description.HeartbeatAge = math.MaxInt64
 	for _, report := range result.reports {
 		if report.Head.Epoch.Counter == description.Epoch {

@@ -19,6 +19,8 @@ const (
 	// The interval between a shard's queries grows with the nodes, and with the shards that this node is querying.
 	// That bounds the load on the write set, which all shards share.
 	minQueryInterval, queryIntervalPerNode, maxQueryInterval = 2 * time.Millisecond, 400 * time.Microsecond, 250 * time.Millisecond
+	// queryHedgeDelay is how long a query waits for the members that completed the previous one, before it asks the others.
+	queryHedgeDelay = 10 * time.Millisecond
 	// searchWidth storage nodes are asked for the write set when it is unknown, or has no majority.
 	searchWidth = 9
 	// searchDelay lets the lock name the write set first, so that a node of a large
@@ -34,8 +36,9 @@ type queryResult struct {
 	checkpoint ct.Checkpoint
 	head       protocol.Head
 	// reports are in order of arrival.
-	reports protocol.Reports
-	err     error
+	reports  protocol.Reports
+	duration time.Duration
+	err      error
 }
 
 type query struct {
@@ -104,10 +107,17 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 	if previous.err != nil || !previous.head.Exists() {
 		read.startWriteSetSearch(ctx)
 	}
-	read.startCalls(ctx, read.Start())
+	startTime := time.Now()
+	for _, call := range read.Start() {
+		if previous.err == nil && previous.duration < queryHedgeDelay && !previous.reports.Contains(call.Member) {
+			read.deferredCalls = append(read.deferredCalls, call)
+		} else {
+			read.startCalls(ctx, []protocol.Call{call})
+		}
+	}
 	read.runContinuations(ctx)
 
-	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports}
+	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports, duration: time.Since(startTime)}
 	switch {
 	case read.IsComplete():
 	case read.isAbsentFromLock && !read.Head.Exists():
@@ -126,6 +136,8 @@ type runningRead struct {
 	continuations    chan continuation
 	pendingCount     int
 	isAbsentFromLock bool
+	// deferredCalls start after queryHedgeDelay.
+	deferredCalls []protocol.Call
 }
 
 type continuation func()
@@ -140,12 +152,16 @@ func (r *runningRead) startOperation(ctx context.Context, operation func() conti
 	}()
 }
 
-// runContinuations returns once the read is complete, no operation is pending, or ctx ends.
+// runContinuations returns once the read is complete, no operation remains, or ctx ends.
 func (r *runningRead) runContinuations(ctx context.Context) {
-	for ; !r.IsComplete() && r.pendingCount > 0 && ctx.Err() == nil; r.pendingCount-- {
+	for hedgeTimeout := time.After(queryHedgeDelay); !r.IsComplete() && r.pendingCount+len(r.deferredCalls) > 0 && ctx.Err() == nil; {
 		select {
 		case resume := <-r.continuations:
+			r.pendingCount--
 			resume()
+		case <-hedgeTimeout:
+			r.startCalls(ctx, r.deferredCalls)
+			r.deferredCalls = nil
 		case <-ctx.Done():
 		}
 	}

@@ -61,12 +61,13 @@ func (w *RecoveryWatcher) Waiting() []string {
 // membershipStatus is unconfirmed.
 func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	// intervalPerNode bounds the load of a whole cluster that waits for one shard.
-	const unconfirmedInterval, confirmedInterval, intervalPerNode = 50 * time.Millisecond, 250 * time.Millisecond, time.Millisecond
+	const unconfirmedInterval, confirmedInterval, intervalPerNode = 50 * time.Millisecond, 250 * time.Millisecond, 2 * time.Millisecond
 	logs := w.client.options.Logs
 	statuses := make([]membershipStatus, len(logs))
-	for {
-		check, interval := &recoveryCheck{startTime: time.Now()}, confirmedInterval
-		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge
+	for interval := confirmedInterval; ; {
+		check := &recoveryCheck{startTime: time.Now()}
+		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge+max(0, interval-confirmedInterval)
+		interval = confirmedInterval
 		var dueIndexes []int
 		for index, log := range logs {
 			if wasPaused || !w.isStatusCurrent(log.Name, statuses[index]) {
@@ -80,7 +81,7 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 		for i, reason := range reasons {
 			if reason != "" {
 				check.reasons = append(check.reasons, fmt.Sprintf("shard %s: %s", logs[dueIndexes[i]].Name, reason))
-				interval = min(max(unconfirmedInterval, intervalPerNode*time.Duration(len(w.client.options.Nodes()))), 2*confirmedInterval)
+				interval = min(max(unconfirmedInterval, intervalPerNode*time.Duration(len(w.client.options.Nodes()))), maxCheckAge)
 			}
 		}
 		w.lastCheck.Store(check)

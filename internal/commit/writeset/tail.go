@@ -15,10 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	hedgeDelay  = 50 * time.Millisecond
-	readTimeout = 2 * time.Second
-)
+const readTimeout = 2 * time.Second
 
 // listReadOrder returns the members to read from: the local one if it follows the
 // log, then those that answered the last query, fastest first, then the rest.
@@ -86,12 +83,12 @@ func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint 
 	}
 	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
 	// Only absence needs a majority.
-	response, _ := s.readFromAnyMember(ctx, request, hedgeDelay, func(*protocolpb.Response) bool { return true })
+	response, _ := s.readFromAnyMember(ctx, request, s.readDelay.GetDelay(), func(*protocolpb.Response) bool { return true })
 	if content := response.GetContent(); len(content) > 0 && sha256.Sum256(content) == fingerprint {
 		return content, nil
 	}
 	current := s.awaitQuery(ctx)
-	response, err = s.readFromAnyMember(ctx, request, hedgeDelay, func(response *protocolpb.Response) bool {
+	response, err = s.readFromAnyMember(ctx, request, s.readDelay.GetDelay(), func(response *protocolpb.Response) bool {
 		if len(response.Content) > 0 {
 			return sha256.Sum256(response.Content) == fingerprint
 		}
@@ -118,7 +115,7 @@ func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start 
 	}
 	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true, OmittedPrefixes: uint32(filter)}
 	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
-	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, hedgeDelay
+	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, s.readDelay.GetDelay()
 	if !isKnownToExist {
 		delay += keyWaitTimeout
 	}

@@ -63,15 +63,15 @@ func (c *Client) readPage(ctx context.Context, request *writesetpb.PageRequest) 
 			return parsePage(page, nil)
 		}
 	}
-	delay := hedgeDelay
+	delay := s.readDelay
 	if request.AcceptsGzip {
-		delay = s.dataTileDelay.GetDelay()
+		delay = &s.dataTileDelay
 	}
-	return parsePage(hedgeMembers(ctx, s, delay, func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
+	return parsePage(hedgeMembers(ctx, s, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
 		startedAt := time.Now()
 		page, err := c.readMemberPage(ctx, member, request)
-		if request.AcceptsGzip && len(page.GetContent()) > 0 {
-			s.dataTileDelay.RecordLatency(time.Since(startedAt))
+		if len(page.GetContent()) > 0 {
+			delay.RecordLatency(time.Since(startedAt))
 		}
 		return page, err
 	}))

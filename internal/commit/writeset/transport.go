@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
@@ -18,7 +19,7 @@ import (
 // keyWaitTimeout bounds a member's wait for further keys.
 const keyWaitTimeout = time.Second
 
-// queryLink carries checkpoint reads, which a member answers from memory.
+// queryLink carries checkpoint reads and watches of promises, which a member answers from memory.
 var queryLink = peer.LinkService{Name: "query", ServerRole: topology.RoleStorage}
 
 // Transport delivers requests to write set members.
@@ -66,7 +67,7 @@ func handleRequest(ctx context.Context, replicas *replica.Set, request *protocol
 
 // RegisterServer serves the local replicas to other nodes.
 func (c *Client) RegisterServer(registrar *peer.Server) {
-	s := &server{replicas: c.options.Transport.Replicas}
+	s := &server{replicas: c.options.Transport.Replicas, watches: semaphore.NewWeighted(maxHeldWatches)}
 	registrar.RegisterLink(WriteLink, s.handleRound)
 	registrar.RegisterLink(ControlLink, s.handleRound)
 	registrar.RegisterLink(queryLink, s.handleQuery)
@@ -77,6 +78,7 @@ func (c *Client) RegisterServer(registrar *peer.Server) {
 type server struct {
 	protocolpb.UnimplementedReplicaServer
 	replicas *replica.Set
+	watches  *semaphore.Weighted
 }
 
 func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
@@ -94,9 +96,14 @@ func isCheckpointRead(request *protocolpb.Request) bool {
 
 func (s *server) handleQuery(encoded []byte, responder peer.Responder) {
 	var request protocolpb.Request
-	if err := proto.Unmarshal(encoded, &request); err != nil || !isCheckpointRead(&request) {
-		responder.Queue(nil, errors.Join(errors.New("the request is no checkpoint read"), err))
-		return
+	switch err := proto.Unmarshal(encoded, &request); {
+	case err != nil:
+		responder.Queue(nil, err)
+	case request.GetWatchPromises() != nil:
+		s.handleWatch(request.GetWatchPromises(), responder)
+	case isCheckpointRead(&request):
+		responder.Queue(s.replicas.Handle(&request))
+	default:
+		responder.Queue(nil, errors.New("the request is neither a checkpoint read nor a watch"))
 	}
-	responder.Queue(s.replicas.Handle(&request))
 }

@@ -1,8 +1,10 @@
 package writeset_test
 
 import (
+	"context"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -88,4 +90,31 @@ func TestOnlySequencersMayWrite(t *testing.T) {
 		_, err := client.Call(t.Context(), request, grpc.WaitForReady(true))
 		require.Equal(t, codes.PermissionDenied, status.Code(err), "%T", request.Operation)
 	}
+}
+
+func TestMembersAnnounceNewSequencer(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	client := cluster.AddClient("reader", topology.RoleRead).WriteSets
+	_, err := client.WaitForSequencer(t.Context(), shard, "")
+	require.ErrorIs(t, err, writeset.ErrNotCreated)
+
+	writer := cluster.CreateShard()
+	writer.SubmitEntry("first")
+	former := writer.DescribeShard().Sequencer
+	require.Equal(t, former, testutil.Must(client.WaitForSequencer(t.Context(), shard, "")))
+	checkpoint := client.LatestCheckpoint(shard)
+	writer.SubmitEntry("second")
+
+	waitForSuccessor := func(timeout time.Duration) (topology.NodeName, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return client.WaitForSequencer(ctx, shard, former)
+	}
+	_, err = waitForSuccessor(100 * time.Millisecond)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	cluster.StopNode(former)
+	require.NotContains(t, []topology.NodeName{"", former}, testutil.Must(waitForSuccessor(sequencertest.Timeout)))
+	require.Equal(t, checkpoint, client.LatestCheckpoint(shard), "waiting must cause no checkpoint query")
 }

@@ -38,6 +38,13 @@ func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string,
 	c.recent = append(c.recent, cosignedCheckpoint{checkpoint, map[string][]byte{witnessName: line}})
 }
 
+// Clear discards all cosignatures.
+func (c *Collector) Clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recent = nil
+}
+
 // BuildNote returns the newest of the recent checkpoints that have the most
 // cosignatures, or nil.
 func (c *Collector) BuildNote() []byte {

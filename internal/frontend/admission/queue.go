@@ -23,7 +23,7 @@ const (
 // HTTP/1.1 client open a further connection, which costs more than a refusal, so an overloaded
 // queue holds only enough waiters to keep its slots busy.
 const (
-	overloadDuration      = 500 * time.Millisecond
+	overloadDuration      = 2 * time.Second
 	defaultOverloadLength = 128
 )
 

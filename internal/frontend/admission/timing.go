@@ -13,6 +13,4 @@ type Timing struct {
 	HeaderTime time.Time
 	// Deadline is at most HoldTimeout after HeaderTime.
 	Deadline time.Time
-	// GateDelay is the result of Gate.GetOverloadDelay at the handler's call.
-	GateDelay time.Duration
 }

@@ -7,44 +7,49 @@ import (
 )
 
 const (
-	// targetLatency follows from the request's deadline, not from the path's best latency.
-	// A smaller window cannot shorten a delay that distance or other programs cause.
-	targetLatency = HoldTimeout / 2
+	// The target latency is targetDelay plus a commit's round trips, up to maxTargetLatency. It does not
+	// follow the least latency: a smaller window cannot shorten a delay that other programs cause.
+	targetDelay          = HoldTimeout / 4
+	maxTargetLatency     = HoldTimeout / 2
+	commitRoundTripCount = 4
 	// minWindowSize is small because all shards on all nodes admit that many at the start of a flood.
 	minWindowSize = 8
-	// Between distant sites, a window would double too slowly for a burst. A commit that has met no
-	// queue therefore earns a further credit for each latencyPerCredit that it took.
-	latencyPerCredit = 10 * time.Millisecond
-	// periodCount periods make up targetLatency.
+	// Many nodes divide sharedMinSize instead, down to largeClusterMinSize each. Their windows
+	// would otherwise hold more than an overloaded cluster commits before the requests expire.
+	sharedMinSize, largeClusterMinSize = 10 * minWindowSize, 2
+	// Between distant sites, a window would double too slowly for a burst. It therefore has a
+	// further credit for each distancePerCredit of a round trip.
+	distancePerCredit = 500 * time.Microsecond
+	// periodCount periods make up the target latency.
 	periodCount = 16
 	// An overloaded window has a waiter for every creditsPerWaiter credits.
-	creditsPerWaiter = 4
+	creditsPerWaiter = 2
 )
 
 // Window limits the new entries in flight to the number that the whole path has committed during the
-// last targetLatency, plus minWindowSize. By Little's law they then take about that long, whichever
+// last target latency, plus a minimum. By Little's law they then take about that long, whichever
 // processor, disk or link is the limit. While they take less, the size doubles with each commit. The
 // excess waits in the window's queue, where it has cost little and is shed by priority.
 type Window struct {
-	queue     *Queue
-	startTime time.Time
+	// GetNodeCount returns the number of submit nodes. It may be replaced before the first call.
+	GetNodeCount func() int
+
+	queue       *Queue
+	getDistance func() time.Duration
 
 	mutex sync.Mutex
-	// size is minWindowSize plus the sum of creditCounts.
-	size int
-	// creditCounts is a ring of the earned credits, whose newest element is for the period with index period.
-	creditCounts [periodCount]int
-	// minLatency is that of all commits so far, or targetLatency if it is lower.
-	minLatency time.Duration
-	period     int64
+	// size is the minimum plus commitCount, which is the sum of commitCounts.
+	size, commitCount int
+	// commitCounts is a ring. The element at periodIndex is for the period that began at periodTime.
+	commitCounts           [periodCount]int
+	periodIndex            int
+	periodTime, commitTime time.Time
 }
 
-// Credit is one admitted request.
-type Credit struct{ admissionTime time.Time }
-
-// NewWindow returns a window in which priority p waits for at most maxDelays[p].
-func NewWindow(maxDelays ...time.Duration) *Window {
-	return &Window{queue: NewQueue(minWindowSize, maxDelays...), startTime: time.Now(), size: minWindowSize, minLatency: targetLatency}
+// NewWindow returns a window in which priority p waits for at most maxDelays[p]. getDistance
+// returns the network's round trip between nodes, without any queueing.
+func NewWindow(getDistance func() time.Duration, maxDelays ...time.Duration) *Window {
+	return &Window{GetNodeCount: func() int { return 1 }, queue: NewQueue(0, maxDelays...), getDistance: getDistance}
 }
 
 // CheckBacklog returns the refusal that AcquireCredit would return without waiting.
@@ -53,42 +58,47 @@ func (w *Window) CheckBacklog(priority Priority, client Client) error {
 }
 
 // AcquireCredit takes a credit, which the caller must release, or returns a refusal.
-func (w *Window) AcquireCredit(ctx context.Context, priority Priority, client Client) (Credit, error) {
-	if err := w.queue.Acquire(ctx, priority, client); err != nil {
-		return Credit{}, err
-	}
-	return Credit{admissionTime: time.Now()}, nil
-}
-
-// ReleaseCredit ends a request. It ignores the zero Credit.
-func (w *Window) ReleaseCredit(credit Credit, isCommitted bool) {
-	if credit != (Credit{}) {
-		w.updateSize(credit, isCommitted)
-		w.queue.Release()
-	}
-}
-
-// updateSize runs only when a request ends, so the window keeps its size through a stall.
-func (w *Window) updateSize(credit Credit, isCommitted bool) {
+func (w *Window) AcquireCredit(ctx context.Context, priority Priority, client Client) error {
+	distance := w.getDistance()
 	w.mutex.Lock()
-	now, previousSize := time.Now(), w.size
-	period := int64(now.Sub(w.startTime) / (targetLatency / periodCount))
-	for w.period = max(w.period, period-periodCount); w.period < period; {
-		w.period++
-		w.size -= w.creditCounts[w.period%periodCount]
-		w.creditCounts[w.period%periodCount] = 0
-	}
-	if isCommitted {
-		latency, creditCount := now.Sub(credit.admissionTime), 1
-		if w.minLatency = min(w.minLatency, latency); latency <= w.minLatency*5/4 {
-			creditCount += int(w.minLatency / latencyPerCredit)
-		}
-		w.creditCounts[period%periodCount] += creditCount
-		w.size += creditCount
-	}
-	size := w.size
+	w.updateSize(distance)
 	w.mutex.Unlock()
-	if size != previousSize {
-		w.queue.resize(size-previousSize, size/creditsPerWaiter)
+	return w.queue.Acquire(ctx, priority, client)
+}
+
+// ReleaseCredit ends a request. Only then do commits expire, so the window keeps its size through a stall.
+func (w *Window) ReleaseCredit(isCommitted bool) {
+	distance := w.getDistance()
+	defer w.queue.Release()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now, period := time.Now(), min(targetDelay+commitRoundTripCount*distance, maxTargetLatency)/periodCount
+	elapsed := now.Sub(w.periodTime)
+	for range min(int64(elapsed/period), periodCount) {
+		w.periodIndex = (w.periodIndex + 1) % periodCount
+		w.commitCount -= w.commitCounts[w.periodIndex]
+		w.commitCounts[w.periodIndex] = 0
+	}
+	w.periodTime = now.Add(-elapsed % period)
+	if isCommitted {
+		w.commitCounts[w.periodIndex]++
+		w.commitCount, w.commitTime = w.commitCount+1, now
+	}
+	w.updateSize(distance)
+}
+
+// IsCommitting distinguishes a window that a flood has filled from one that a stall has filled.
+func (w *Window) IsCommitting() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.commitTime) < maxTargetLatency
+}
+
+// updateSize requires the mutex.
+func (w *Window) updateSize(distance time.Duration) {
+	minSize := min(max(largeClusterMinSize, sharedMinSize/max(1, w.GetNodeCount())), minWindowSize)
+	if size := minSize + int(distance/distancePerCredit) + w.commitCount; size != w.size {
+		w.queue.resize(size-w.size, size/creditsPerWaiter)
+		w.size = size
 	}
 }

@@ -34,9 +34,9 @@ func (b *bottleneck) offerLoad(t *testing.T, window *Window, rate int) int {
 	for range seconds * rate {
 		requests.Go(func() {
 			start := time.Now()
-			if credit, err := window.AcquireCredit(t.Context(), 0, Client{}); err == nil {
+			if err := window.AcquireCredit(t.Context(), 0, Client{}); err == nil {
 				b.serveRequest()
-				if window.ReleaseCredit(credit, true); time.Since(start) <= HoldTimeout {
+				if window.ReleaseCredit(true); time.Since(start) <= HoldTimeout {
 					servedCount.Add(1)
 				}
 			}
@@ -50,7 +50,7 @@ func (b *bottleneck) offerLoad(t *testing.T, window *Window, rate int) int {
 func TestWindowKeepsAnOverloadedPathAtCapacity(t *testing.T) {
 	for _, rate := range []int{1200, 3000} {
 		synctest.Test(t, func(t *testing.T) {
-			path, window := &bottleneck{serviceTime: time.Millisecond, roundTrip: 20 * time.Millisecond}, NewWindow(600*time.Millisecond)
+			path, window := &bottleneck{serviceTime: time.Millisecond, roundTrip: 20 * time.Millisecond}, newWindowAtDistance(0)
 			require.GreaterOrEqual(t, path.offerLoad(t, window, rate), 980)
 			require.Equal(t, 900, path.offerLoad(t, window, 900))
 		})
@@ -59,10 +59,30 @@ func TestWindowKeepsAnOverloadedPathAtCapacity(t *testing.T) {
 
 func TestWindowRefusesNothingOnADistantPathAfterAJumpOrAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path, window := &bottleneck{serviceTime: 100 * time.Microsecond, roundTrip: 300 * time.Millisecond}, NewWindow(600*time.Millisecond)
+		path, window := &bottleneck{serviceTime: 100 * time.Microsecond, roundTrip: 300 * time.Millisecond}, newWindowAtDistance(80*time.Millisecond)
+		require.Equal(t, 1000, path.offerLoad(t, window, 1000), "a jump before the first commit")
 		require.Equal(t, 46, path.offerLoad(t, window, 46))
 		require.Equal(t, 3000, path.offerLoad(t, window, 3000))
 		path.idleAt = time.Now().Add(time.Second)
 		require.Equal(t, 1000, path.offerLoad(t, window, 1000))
 	})
+}
+
+func newWindowAtDistance(distance time.Duration) *Window {
+	return NewWindow(func() time.Duration { return distance }, 1300*time.Millisecond)
+}
+
+func TestManyNodesShareTheMinimumSize(t *testing.T) {
+	for nodeCount, expectedSize := range map[int]int{0: minWindowSize, 9: minWindowSize, 20: 4, 1000: largeClusterMinSize} {
+		synctest.Test(t, func(t *testing.T) {
+			window, size := NewWindow(func() time.Duration { return 0 }, time.Second), 0
+			window.GetNodeCount = func() int { return nodeCount }
+			for window.AcquireCredit(t.Context(), 0, Client{}) == nil {
+				size++
+			}
+			if size != expectedSize {
+				t.Errorf("with %d nodes the size is %d, expected %d", nodeCount, size, expectedSize)
+			}
+		})
+	}
 }

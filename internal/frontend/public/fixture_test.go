@@ -166,7 +166,7 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 		Shards:      []submit.Shard{{Signer: f.Signer}},
 		GetSettings: getSettings,
 		Roots:       f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
-		Congestion: congestion, DescribeShard: f.describeShard,
+		Congestion: congestion, DescribeShard: f.describeShard, GetDistance: func() time.Duration { return 0 },
 	})
 	f.server = NewServer(refusals)
 	handlers := Handlers{
@@ -174,7 +174,9 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 		Read:   read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
 		Routes: routes,
 	}
-	listener := testutil.Must(new(net.ListenConfig).Listen(test.Context(), "tcp", "127.0.0.1:0"))
+	var listenConfig net.ListenConfig
+	listenConfig.SetMultipathTCP(false)
+	listener := testutil.Must(listenConfig.Listen(test.Context(), "tcp", "127.0.0.1:0"))
 	f.address = listener.Addr().String()
 	f.url = "http://" + f.address
 	if protocol != plainHTTP1 {

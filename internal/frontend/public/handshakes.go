@@ -1,94 +1,48 @@
 package public
 
 import (
-	"container/list"
-	"context"
-	"crypto/tls"
 	"net"
-	"runtime"
-	"sync"
+	"time"
 
-	"navarretrust.example/tilelog/internal/base/wait"
+	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
-// handshakeQueue admits the key exchange and the signature of TLS handshakes. It serves the
-// newest first: under overload, the oldest would complete just as their clients time out.
-// The connection limit bounds its length. See journal/handshake-admission.md.
-type handshakeQueue struct {
-	mutex sync.Mutex
-	// freeSlots > 0 implies that waiters is empty.
-	freeSlots int
-	// waiters lists a chan struct{} for each handshake, newest first. Closing it grants a slot.
-	waiters list.List
+const (
+	// acceptQueueLength connections take about 1 s at maxHandshakePause, which is half of a CA's timeout.
+	acceptQueueLength = 512
+	// handshakePauseFactor converts the scheduler's delay into the pause before a handshake.
+	handshakePauseFactor = 4
+	// minHandshakePause is the resolution of an idle runtime's timers.
+	minHandshakePause, maxHandshakePause = time.Millisecond, 2 * time.Millisecond
+)
+
+// pacedListener gives open connections precedence over TLS handshakes. While the processors are busy it accepts
+// slowly, and the kernel drops the SYNs that exceed a short queue. Those cost neither side a key exchange, and
+// a stall leaves few abandoned connections. See journal/handshake-admission.md.
+type pacedListener struct{ *net.TCPListener }
+
+func paceHandshakes(tcp *net.TCPListener) (net.Listener, error) {
+	raw, _ := tcp.SyscallConn() // It fails only for a nil listener.
+	return pacedListener{tcp}, controlSocket(raw, func(descriptor int) error { return unix.Listen(descriptor, acceptQueueLength) })
 }
 
-// limitHandshakes returns a copy of config, which may be nil, whose handshakes use at
-// most a quarter of the processors. It is for *socket connections.
-func limitHandshakes(config *tls.Config) *tls.Config {
-	if config == nil {
-		return nil
+// Accept skips the connections that their clients have closed.
+func (l pacedListener) Accept() (net.Conn, error) {
+	start := time.Now()
+	admission.YieldToNetwork()
+	if pause := handshakePauseFactor * time.Since(start); pause >= minHandshakePause {
+		time.Sleep(min(pause, maxHandshakePause))
 	}
-	queue, limited := &handshakeQueue{freeSlots: max(1, runtime.GOMAXPROCS(0)/4)}, config.Clone()
-	// From here to its next write, a handshake only computes, so a slow client holds no slot.
-	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		client := getSocket(hello.Conn)
-		ctx, cancel := context.WithDeadline(client.clientContext, client.getReadDeadline())
-		defer cancel()
-		client.startDisconnectPolling()
-		defer client.stopDisconnectPolling()
-		if err := queue.acquireSlot(ctx); err != nil {
+	for {
+		connection, err := l.AcceptTCP()
+		if err != nil {
 			return nil, err
 		}
-		if client.isDisconnected() {
-			queue.releaseSlot()
-			return nil, net.ErrClosed
+		if !(&socket{TCPConn: connection}).isDisconnected() {
+			return connection, nil
 		}
-		client.handshakeQueue.Store(queue)
-		return nil, nil
+		_ = connection.Close() // Nothing was written.
 	}
-	return limited
-}
-
-func (q *handshakeQueue) acquireSlot(ctx context.Context) error {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.freeSlots > 0 {
-		q.freeSlots--
-		return nil
-	}
-	granted := make(chan struct{})
-	position := q.waiters.PushFront(granted)
-	q.mutex.Unlock()
-	wait.Receive(ctx, granted)
-	q.mutex.Lock()
-	select {
-	case <-granted:
-		return nil
-	default:
-		q.waiters.Remove(position)
-		return ctx.Err()
-	}
-}
-
-func (q *handshakeQueue) releaseSlot() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if newest := q.waiters.Front(); newest != nil {
-		close(q.waiters.Remove(newest).(chan struct{}))
-	} else {
-		q.freeSlots++
-	}
-}
-
-// releaseHandshakeSlot is idempotent.
-func (s *socket) releaseHandshakeSlot() {
-	if queue := s.handshakeQueue.Swap(nil); queue != nil {
-		queue.releaseSlot()
-	}
-}
-
-// Write ends the computation of a handshake, which sends either its answer or an alert.
-func (s *socket) Write(content []byte) (int, error) {
-	s.releaseHandshakeSlot()
-	return s.TCPConn.Write(content)
 }

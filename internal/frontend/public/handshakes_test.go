@@ -6,34 +6,34 @@ import (
 	"net"
 	"runtime"
 	"testing"
-	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-func TestNewestHandshakeIsAdmittedFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var queue handshakeQueue
-		var admitted []int
-		abandoned, cancel := context.WithCancel(t.Context())
-		for index, ctx := range []context.Context{t.Context(), abandoned, t.Context()} {
-			go func() {
-				if queue.acquireSlot(ctx) == nil {
-					admitted = append(admitted, index)
-					queue.releaseSlot()
-				}
-			}()
-			synctest.Wait()
+func TestStallLeavesFewConnectionsAndAcceptSkipsAbandonedOnes(t *testing.T) {
+	tcp := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}}))
+	defer tcp.Close()
+	paced := testutil.Must(paceHandshakes(tcp))
+	var newest net.Conn
+	for count := 0; ; count++ {
+		connection, err := (&net.Dialer{Timeout: 500 * time.Millisecond}).DialContext(t.Context(), "tcp", tcp.Addr().String())
+		if err != nil && count >= acceptQueueLength {
+			break
 		}
-		cancel()
-		synctest.Wait()
-		queue.releaseSlot()
-		synctest.Wait()
-		require.Equal(t, []int{2, 0}, admitted)
-		require.Equal(t, 1, queue.freeSlots)
-	})
+		require.NoError(t, err)
+		require.LessOrEqual(t, count, acceptQueueLength)
+		if newest != nil {
+			require.NoError(t, newest.Close())
+		}
+		newest = connection
+	}
+	defer newest.Close()
+	accepted := testutil.Must(paced.Accept())
+	defer accepted.Close()
+	require.Equal(t, newest.LocalAddr().String(), accepted.RemoteAddr().String())
 }
 
 // writeOnlyConnection abandons a handshake once the server's answer begins, and stays open.
@@ -46,7 +46,7 @@ func (c writeOnlyConnection) Read(buffer []byte) (int, error) {
 	return 0, context.Canceled
 }
 
-func TestStalledAndFailedHandshakesHoldNoSlot(t *testing.T) {
+func TestStalledAndFailedHandshakesBlockNoOtherClient(t *testing.T) {
 	f := newProtocolFixture(t, tlsHTTP1, nil)
 	for range runtime.GOMAXPROCS(0) + 1 {
 		for _, protocol := range []string{tlsHTTP1, "unsupported"} {

@@ -36,11 +36,11 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 			switch client := getSocket(connection); state {
 			case fasthttp.StateNew:
 				client.acquireSlot(s.limiter)
+				s.throttle.RecordConnection(client.peer, client.isTrustedProxy)
 			case fasthttp.StateIdle:
 				client.slot.unprotect()
 			case fasthttp.StateClosed, fasthttp.StateHijacked:
 			case fasthttp.StateActive:
-				s.router.intake.gate.Pass()
 				// Only one byte has arrived, so the connection stays evictable. fasthttp renews
 				// the deadline too late for 100 Continue. If this fails, so does the next read.
 				_ = connection.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -107,9 +107,9 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	if hops != nil {
 		request.Header = http.Header{fasthttp.HeaderXForwardedFor: hops}
 	}
-	s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
+	shedding := s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()
-	if s.router.intake.takeSurplus() {
+	if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, shedding) {
 		exchange.SetConnectionClose()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
 )
 
@@ -113,7 +114,11 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	// A waiting stream retains only what the handlers read.
 	request.Header = http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
 	writer := &http2Response{response, stream, request.Body}
-	s.router.serveRequest(writer, request, stream)
+	deadline, client := time.Now().Add(admission.HoldTimeout), connection.client
+	if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, s.router.serveRequest(writer, request, stream)) {
+		// Closing the connection would cost the peer all its streams. A late refusal costs it one.
+		wait.Sleep(request.Context(), time.Until(deadline))
+	}
 	// net/http would otherwise wait for the client after the slot has been released.
 	writer.startResponse()
 	_ = http.NewResponseController(response).Flush() // An error means that the client has gone.

@@ -21,7 +21,6 @@ type listener struct {
 	net.Listener
 	tlsConfig *tls.Config
 	clients   admission.Identifier
-	intake    *intake
 }
 
 // Accept retries errors such as EMFILE, on which fasthttp would stop serving.
@@ -30,11 +29,8 @@ func (l listener) Accept() (net.Conn, error) {
 		connection, err := l.Listener.Accept()
 		if err == nil {
 			accepted := newSocket(connection.(*net.TCPConn))
-			if !l.intake.admitConnection(l.intake.gate.GetOverloadDelay(), accepted.getInputAge) {
-				accepted.abort()
-				continue
-			}
-			accepted.mayHaveProxyHeader = l.clients.IsTrustedProxy(accepted.remoteAddress)
+			accepted.isTrustedProxy = l.clients.IsTrustedProxy(accepted.remoteAddress)
+			accepted.mayHaveProxyHeader = accepted.isTrustedProxy
 			connection = accepted
 			if l.tlsConfig != nil {
 				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}

@@ -65,10 +65,11 @@ type Server struct {
 	// Clients, if set before Serve, names the peers that may send a PROXY protocol header.
 	Clients admission.Identifier
 
-	router  router
-	limiter *limiter
-	http1   *fasthttp.Server
-	http2   *http.Server
+	router   router
+	limiter  *limiter
+	throttle admission.Throttle
+	http1    *fasthttp.Server
+	http2    *http.Server
 }
 
 // NewServer returns a server that is not yet listening. It may serve before SetHandlers.
@@ -82,15 +83,22 @@ func NewServer(refusals *refusal.Writer) *Server {
 }
 
 // Serve accepts TCP connections until Shutdown, and then returns nil. They use at most
-// half of the process's file descriptors; commits need the rest.
+// half of the process's file descriptors; commits need the rest. tcp must not use Multipath TCP.
 func (s *Server) Serve(tcp net.Listener) error {
 	connectionLimit := uint64(maxPlainConnections)
 	if s.TLSConfig != nil {
 		connectionLimit = maxTLSConnections
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
+	s.throttle.SetPassShares = (&synFilter{listener: tcp}).setPassShares
 	s.http1.NextProto("h2", s.serveHTTP2)
-	return s.http1.Serve(listener{tcp, limitHandshakes(s.TLSConfig), s.Clients, &s.router.intake})
+	if s.TLSConfig != nil {
+		var err error
+		if tcp, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
+			return err
+		}
+	}
+	return s.http1.Serve(listener{tcp, s.TLSConfig, s.Clients})
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.
@@ -107,7 +115,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // router replaces http.ServeMux, which redirects non-canonical paths. Some
 // monitors refuse redirects.
 type router struct {
-	intake intake
 	Handlers
 	refusals *refusal.Writer
 	prefixes Prefixes
@@ -118,7 +125,7 @@ type router struct {
 	submissionRefusal atomic.Pointer[error]
 }
 
-func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot) {
+func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot) admission.Shedding {
 	allowAnyOrigin(response)
 	fullPath := r.prefixes.ResolvePath(request.Host, request.URL.Path)
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
@@ -130,17 +137,16 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		occupied.protect(submissionRequest)
 	case !occupied.protect(readRequest):
 		r.refusals.Write(response, refusal.OtherEndpoint, errReadLimit)
-		return
+		return admission.NotShed
 	}
 	if reason := r.submissionRefusal.Load(); reason != nil && isSubmission {
 		r.refusals.Write(response, refusal.OtherEndpoint, *reason)
-		return
+		return admission.NotShed
 	}
 	timing, err := r.awaitHandlers(getHeaderTime(response))
-	timing.GateDelay = r.intake.gate.GetOverloadDelay()
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
-		return
+		return admission.NotShed
 	}
 	switch {
 	// OPTIONS is the default method of HAProxy's checks.
@@ -159,10 +165,11 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 	case fullPath == "/health/tiles":
 		r.serveHealth(response, request, func(context.Context) error { return nil })
 	case isSubmission:
-		r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
+		return r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
 		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
+	return admission.NotShed
 }
 
 // submissionBody protects its slot only once all of it has arrived, so that clients

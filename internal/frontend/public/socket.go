@@ -30,11 +30,12 @@ var processStart = time.Now()
 type socket struct {
 	*net.TCPConn
 	remoteAddress string
+	// peer is the other end of the TCP connection, even after a PROXY protocol header.
+	peer           admission.Client
+	isTrustedProxy bool
 	proxyState
 	// slot is nil if the connection was refused.
 	slot *slot
-	// handshakeQueue is set while the connection holds one of its slots.
-	handshakeQueue atomic.Pointer[handshakeQueue]
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
 	readDeadline atomic.Int64
 	// hasUnreadInput delays Close, whose reset could destroy the last response.
@@ -50,6 +51,7 @@ type socket struct {
 func newSocket(connection *net.TCPConn) *socket {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &socket{TCPConn: connection, remoteAddress: connection.RemoteAddr().String(), clientContext: ctx, cancel: cancel}
+	s.peer = admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
 	s.disconnectTimer = time.AfterFunc(disconnectPollInterval, func() {
 		switch {
 		case !s.isWatched.Load():
@@ -71,8 +73,7 @@ func getSocket(connection net.Conn) *socket {
 
 // acquireSlot closes the connection if no slot is available.
 func (s *socket) acquireSlot(slots *limiter) {
-	peer := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
-	if s.slot = slots.addConnection(peer, s.abort); s.slot == nil {
+	if s.slot = slots.addConnection(s.peer, s.abort); s.slot == nil {
 		s.abort()
 		return
 	}
@@ -99,7 +100,6 @@ func (s *socket) ObserveProgress() {
 }
 
 func (s *socket) Close() error {
-	s.releaseHandshakeSlot()
 	s.cancel()
 	if s.slot != nil {
 		defer s.slot.release()
@@ -141,16 +141,4 @@ func (s *socket) isDisconnected() bool {
 		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
 	})
 	return err != nil || readyCount > 0
-}
-
-// getInputAge returns the time since the kernel last received data, or since the handshake.
-func (s *socket) getInputAge() (age time.Duration) {
-	raw, _ := s.SyscallConn() // It fails only for a nil connection.
-	// These fail only for a closed connection.
-	_ = raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			age = time.Duration(info.Last_data_recv) * time.Millisecond
-		}
-	})
-	return age
 }

@@ -230,3 +230,15 @@ func TestIncompleteAndOversizedRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadlineDuringARetryKeepsTheEarlierCause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.setLookup(func(ctx context.Context) (dedup.Result, error) {
+		if f.lookupCalls.Load() > 1 {
+			<-ctx.Done()
+		}
+		return dedup.Result{Found: true}, ctx.Err()
+	})
+	f.expectRefusal(http.MethodPost, addPreChainPath, newPrecertificateBody(), refusal.DuplicateUnverified)
+}

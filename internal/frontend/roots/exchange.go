@@ -30,6 +30,13 @@ const (
 // pollLock is exchangeRecords, except that a node that defers writes publishes with a
 // probability that starts at 4^-maxDeferralCount and quadruples with each poll.
 func (m *Manager) pollLock(ctx context.Context) error {
+	// A serializable read costs no Raft round, and a later poll finds what it misses. After an error, the read is repeated below.
+	if m.hasExchanged.Load() {
+		if isCurrent, _ := m.matchesLockDigest(ctx, clientv3.WithSerializable()); isCurrent {
+			m.deferralCount = 0
+			return nil
+		}
+	}
 	puts, err := m.mergePublished(ctx)
 	if len(puts) > 0 && m.options.DefersWrites && rand.IntN(1<<(2*(maxDeferralCount-m.deferralCount))) > 0 {
 		m.deferralCount++
@@ -80,10 +87,10 @@ func (m *Manager) commitPuts(ctx context.Context, puts []clientv3.Op) error {
 	return nil
 }
 
-func (m *Manager) matchesLockDigest(ctx context.Context) (bool, error) {
+func (m *Manager) matchesLockDigest(ctx context.Context, options ...clientv3.OpOption) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	response, err := m.options.Lock.Get(ctx, lockDigestKey)
+	response, err := m.options.Lock.Get(ctx, lockDigestKey, options...)
 	_, digest := m.getRecords()
 	return err == nil && len(response.Kvs) == 1 && string(response.Kvs[0].Value) == digest, err
 }

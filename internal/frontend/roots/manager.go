@@ -148,9 +148,10 @@ func (m *Manager) Run(ctx context.Context) error {
 }
 
 func runPeriodically(ctx context.Context, interval time.Duration, operation func()) {
-	for ticks := time.Tick(interval); ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		startTime := time.Now()
 		operation()
-		wait.Receive(ctx, ticks)
+		wait.SleepPeriod(ctx, interval-time.Since(startTime))
 	}
 }
 

@@ -26,9 +26,9 @@ const (
 	tierCount
 )
 
-// minUseCounts are the use counts at which a key qualifies for each tier. Building
-// its table costs about 10 ordinary verifications, and up to 180.
-var minUseCounts = [tierCount]int{narrowTier: 8, wideTier: 256}
+// minUseCounts are the use counts at which a key qualifies for each tier. A narrow table costs about 10 ordinary
+// verifications, and saves most of each. A wide one costs up to 180, and saves little more.
+var minUseCounts = [tierCount]int{narrowTier: 2, wideTier: 2048}
 
 // keyState is zero for a key without a table.
 type keyState struct {

@@ -67,6 +67,7 @@ func TestResultsDoNotDependOnTables(t *testing.T) {
 
 func TestTablesFollowUseCounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const lowUseCount = decayInterval / 64
 		var verifier Verifier
 		useNewKey := func(useCount int, expectsTable bool) *ECDSAKey {
 			t.Helper()
@@ -81,16 +82,16 @@ func TestTablesFollowUseCounts(t *testing.T) {
 			return key
 		}
 		useNewKey(minUseCounts[narrowTier]-1, false)
-		leastUsed := useNewKey(minUseCount, true)
+		leastUsed := useNewKey(lowUseCount, true)
 		for range maxTableCount - 1 {
-			useNewKey(3*minUseCount, true)
+			useNewKey(3*lowUseCount, true)
 		}
-		useNewKey(2*minUseCount, false)
+		useNewKey(2*lowUseCount, false)
 		useNewKey(12*decayInterval, true)
 		if verifier.tables[leastUsed.encoded].verify != nil || len(verifier.useCounts) != 1 {
 			t.Fatalf("the least used key kept its table, or idle keys are among the %d tracked", len(verifier.useCounts))
 		}
-		useNewKey(minUseCount, true)
+		useNewKey(lowUseCount, true)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	// The intervals bound the rate of calls, each of which costs about as much CPU
 	// as a signature. See journal/submit-path.md.
-	lookupInterval = time.Millisecond
+	lookupInterval = 4 * time.Millisecond
 	submitInterval = 4 * time.Millisecond
 
 	// maxBatchBytes is below the sequencer's limit of 4 MiB.
@@ -54,20 +54,24 @@ type batch[Item, Result any] struct {
 // sendItem returns the result for item, which occupies size bytes. The end of ctx
 // does not cancel the call, which may then still be reading item.
 func (b *batcher[Item, Result]) sendItem(ctx context.Context, item Item, size int) (Result, error) {
-	var zero Result
 	joined, position := b.joinBatch(item, size)
-	if joined == nil {
+	return joined.waitForResult(ctx, position)
+}
+
+// waitForResult accepts the nil result of joinBatch.
+func (b *batch[Item, Result]) waitForResult(ctx context.Context, position int) (zero Result, _ error) {
+	if b == nil {
 		return zero, errTooManyBatches
 	}
 	select {
-	case <-joined.done:
+	case <-b.done:
 	case <-ctx.Done():
 		return zero, ctx.Err()
 	}
-	if joined.err != nil {
-		return zero, joined.err
+	if b.err != nil {
+		return zero, b.err
 	}
-	return joined.results[position], nil
+	return b.results[position], nil
 }
 
 // joinBatch returns nil at maxPendingBatches.

@@ -72,3 +72,26 @@ func TestSubmissionIsHeldUnlessShardIsInOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiredRequestKeepsItsCreditUntilItsBatchReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitDuration = time.Second
+		shard := &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, window: admission.NewWindow(func() time.Duration { return 0 }, time.Millisecond)}
+		shard.submissions.send = func(context.Context, ct.ShardName, []sequencer.Submission) ([]forwardResult, error) {
+			time.Sleep(commitDuration)
+			return nil, errTakeover
+		}
+		acquireCredit := func() bool { return shard.window.AcquireCredit(t.Context(), 0, admission.Client{}) == nil }
+		for isFree := true; isFree; {
+			isFree = acquireCredit()
+		}
+		pending := submission{handler: &Handler{sequencer: failingSequencer{}}, shard: shard, clientContext: t.Context(), isMiss: true, isVerified: true, hasCredit: true}
+		ctx, cancel := context.WithTimeout(t.Context(), commitDuration/10)
+		defer cancel()
+		_, err := pending.obtainReceipt(ctx)
+		require.Error(t, err)
+		require.False(t, acquireCredit())
+		time.Sleep(commitDuration)
+		require.True(t, acquireCredit())
+	})
+}

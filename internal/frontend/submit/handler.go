@@ -60,14 +60,18 @@ type Shard struct {
 
 // Options configures a Handler.
 type Options struct {
-	Shards    []Shard
-	Roots     *roots.Store
-	Index     Index
-	Sequencer Sequencer
+	// GetNodeCount, unless nil, returns the number of submit nodes.
+	GetNodeCount func() int
+	Shards       []Shard
+	Roots        *roots.Store
+	Index        Index
+	Sequencer    Sequencer
 	// DescribeShard queries a majority of a write set.
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
 	// GetSettings returns a shard's replicated settings, normally without I/O.
 	GetSettings func(context.Context, ct.ShardName) (protocol.Settings, error)
+	// GetDistance returns the network's round trip between nodes, without any queueing.
+	GetDistance func() time.Duration
 	Tiles       *tiles.Reader
 	Clients     admission.Identifier
 	ClientLimit traffic.Limit
@@ -98,6 +102,7 @@ type Handler struct {
 	processors *processorQueue
 	reputation admission.Reputation
 	congestion *admission.Congestion
+	duplicates duplicatePacer
 
 	rootsResponse atomic.Pointer[rootsResponse]
 	isDraining    atomic.Bool
@@ -135,9 +140,12 @@ func NewHandler(options Options) *Handler {
 		name := shard.Signer.Name
 		h.shards[name] = &shardState{
 			Shard:       shard,
-			window:      admission.NewWindow(maxCreditDelays[:]...),
+			window:      admission.NewWindow(options.GetDistance, maxCreditDelays[:]...),
 			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
 			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
+		}
+		if options.GetNodeCount != nil {
+			h.shards[name].window.GetNodeCount = options.GetNodeCount
 		}
 	}
 	return h
@@ -149,7 +157,7 @@ func IsEndpoint(path string) bool {
 }
 
 // ServeShard answers a request for path, which must satisfy IsEndpoint.
-func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) {
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) (shedding admission.Shedding) {
 	client := h.clients.IdentifyClient(request)
 	var err error
 	switch shard := h.shards[name]; {
@@ -158,7 +166,9 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	case path == getRootsPath:
 		err = h.serveRoots(response, request)
 	default:
-		err = h.serveSubmission(response, request, client, shard, path == addPreChainPath, timing)
+		pending := submission{handler: h, shard: shard, client: client, clientContext: request.Context()}
+		err = h.serveSubmission(response, request, &pending, path == addPreChainPath, timing)
+		shedding = pending.classifyShedding(err)
 	}
 	if invalid, ok := errors.AsType[*chain.Error](err); ok {
 		err = refusal.Kind{Status: http.StatusBadRequest, Cause: refusal.Cause(invalid.Reason)}.Wrap(err)
@@ -167,12 +177,14 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	if err != nil {
 		h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
 	}
+	return shedding
 }
 
 // ReportTraffic describes the recent requests.
 func (h *Handler) ReportTraffic() traffic.Report { return h.traffic.BuildReport(time.Now()) }
 
-func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, client admission.Client, shard *shardState, isPrecertificate bool, timing admission.Timing) error {
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, pending *submission, isPrecertificate bool, timing admission.Timing) error {
+	client, shard := pending.client, pending.shard
 	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
 		return err
 	}
@@ -185,8 +197,8 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	// The request cannot have a higher priority than this once it is parsed.
-	bestPriority := selectPriority(isPrecertificate, 0, false)
-	if err := cmp.Or(shard.window.CheckBacklog(bestPriority, client), h.checkBacklog(bestPriority, client, timing.GateDelay)); err != nil {
+	pending.priority = selectPriority(isPrecertificate, 0, false)
+	if err := cmp.Or(shard.window.CheckBacklog(pending.priority, client), h.processors.CheckBacklog(pending.priority, client)); err != nil {
 		return err
 	}
 	reservation := h.memory.NewReservation(client)
@@ -207,10 +219,8 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	pending := submission{
-		handler: h, shard: shard, client: client, clientContext: request.Context(), reservation: &reservation, parsed: parsed, gateDelay: timing.GateDelay,
-		priority: selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client)),
-	}
+	pending.reservation, pending.parsed = &reservation, parsed
+	pending.priority = selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client))
 	if err := pending.checkAdmission(); err != nil {
 		return err
 	}
@@ -221,6 +231,7 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	writeReceipt(response, shard.Signer.ID, receipt)
 	latency := time.Since(timing.HeaderTime)
 	if !receipt.isDuplicate {
+		h.duplicates.recordNewEntry()
 		h.congestion.RecordLatency(shard.Signer.Name, latency)
 	}
 	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, latency)

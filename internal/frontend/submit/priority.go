@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"math"
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
@@ -35,22 +34,13 @@ var (
 		priorityOld:            500 * time.Millisecond,
 		priorityDuplicate:      maxSigningDelay,
 	}
-	// maxCreditDelays leave an admitted request most of admission.HoldTimeout.
+	// A queue refuses at half of maxCreditDelays. With the window, it thus holds the requests of a failover of 1 s.
 	maxCreditDelays = [...]time.Duration{
-		priorityPrecertificate: 700 * time.Millisecond,
-		priorityCertificate:    600 * time.Millisecond,
+		priorityPrecertificate: 1300 * time.Millisecond,
+		priorityCertificate:    1200 * time.Millisecond,
 		priorityOld:            200 * time.Millisecond,
 		priorityDuplicate:      100 * time.Millisecond,
 	}
-	// maxGateDelays shed the lower priorities, whose refusals shorten the wait for precertificates.
-	maxGateDelays = [...]time.Duration{
-		priorityPrecertificate: math.MaxInt64,
-		priorityCertificate:    3 * admission.MinOverloadDelay,
-		priorityOld:            0,
-		priorityDuplicate:      0,
-	}
-	errGateDelay = refusal.QueueDelay.Errorf("requests arrive faster than this node can answer them")
-
 	memoryLimitPercents = [...]int{
 		priorityPrecertificate: 100,
 		priorityCertificate:    70,
@@ -72,18 +62,38 @@ func selectPriority(isPrecertificate bool, age time.Duration, isClientSuspect bo
 	return priorityCertificate
 }
 
-// checkBacklog returns the refusal that the node's load implies for a priority.
-func (h *Handler) checkBacklog(priority admission.Priority, client admission.Client, gateDelay time.Duration) error {
-	if gateDelay > maxGateDelays[priority] {
-		return errGateDelay
-	}
-	return h.processors.CheckBacklog(priority, client)
-}
-
 // checkAdmission sheds a parsed request before it costs a lookup or a signature.
 func (s *submission) checkAdmission() error {
 	if err := s.reservation.Grow(0, memoryLimitPercents[s.priority]); err != nil {
 		return err
 	}
-	return s.handler.checkBacklog(s.priority, s.client, s.gateDelay)
+	return s.handler.processors.CheckBacklog(s.priority, s.client)
+}
+
+// classifyShedding takes the request's result.
+func (s *submission) classifyShedding(err error) admission.Shedding {
+	switch kind := refusal.GetKind(err); {
+	// Retries that fill a link can prolong an outage forever. Their own bodies are then late.
+	case kind == refusal.RequestTimeout && !s.handler.isCommitting():
+		return admission.ShedAtSaturation
+	// The outage of one shard must not cost a client its connections to the others.
+	case kind == refusal.SequencerUnavailable && !s.handler.isCommitting():
+		return admission.ShedInStall
+	case kind != refusal.QueueDelay && kind != refusal.MemoryLimit && kind != refusal.ClientLimit:
+		return admission.NotShed
+	case s.priority > priorityPrecertificate:
+		return admission.ShedByPriority
+	case s.shard.window.IsCommitting():
+		return admission.ShedAtSaturation
+	}
+	return admission.ShedInStall
+}
+
+func (h *Handler) isCommitting() bool {
+	for _, shard := range h.shards {
+		if shard.window.IsCommitting() {
+			return true
+		}
+	}
+	return false
 }

@@ -3,9 +3,14 @@ package submit
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 func TestSheddingOrderAsMemoryFills(t *testing.T) {
@@ -30,15 +35,27 @@ func TestSheddingOrderAsMemoryFills(t *testing.T) {
 	}
 }
 
-func TestGateDelayShedsEverythingButPrecertificates(t *testing.T) {
-	h := &Handler{processors: newProcessorQueue()}
-	for gateDelay, lowestServed := range map[time.Duration]admission.Priority{
-		0: priorityDuplicate, admission.MinOverloadDelay: priorityCertificate, time.Minute: priorityPrecertificate,
-	} {
-		for priority := priorityPrecertificate; priority <= priorityDuplicate; priority++ {
-			if err := h.checkBacklog(priority, admission.Client{}, gateDelay); (err == nil) != (priority <= lowestServed) {
-				t.Errorf("priority %d at a gate delay of %v: error %v", priority, gateDelay, err)
-			}
+func TestSheddingDependsOnWhichShardsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Handler{shards: map[ct.ShardName]*shardState{"own": {}, "other": {}}}
+		for _, shard := range h.shards {
+			shard.window = admission.NewWindow(func() time.Duration { return 0 }, maxCreditDelays[:]...)
 		}
-	}
+		commitEntry := func(name ct.ShardName) {
+			require.NoError(t, h.shards[name].window.AcquireCredit(t.Context(), priorityPrecertificate, admission.Client{}))
+			h.shards[name].window.ReleaseCredit(true)
+		}
+		classifyRefusal := func(kind refusal.Kind, priority admission.Priority) admission.Shedding {
+			return (&submission{handler: h, shard: h.shards["own"], priority: priority}).classifyShedding(kind.Errorf("refused"))
+		}
+		require.Equal(t, admission.ShedInStall, classifyRefusal(refusal.QueueDelay, priorityPrecertificate))
+		require.Equal(t, admission.ShedInStall, classifyRefusal(refusal.SequencerUnavailable, priorityPrecertificate))
+		require.Equal(t, admission.ShedAtSaturation, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
+		commitEntry("other")
+		require.Equal(t, admission.NotShed, classifyRefusal(refusal.SequencerUnavailable, priorityPrecertificate))
+		require.Equal(t, admission.NotShed, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
+		commitEntry("own")
+		require.Equal(t, admission.ShedAtSaturation, classifyRefusal(refusal.QueueDelay, priorityPrecertificate))
+		require.Equal(t, admission.ShedByPriority, classifyRefusal(refusal.QueueDelay, priorityDuplicate))
+	})
 }

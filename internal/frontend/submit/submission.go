@@ -28,7 +28,7 @@ var (
 	errFrozen         = refusal.ShardFrozen.Errorf("the shard is read-only")
 )
 
-// submission is one request between parsing and signing.
+// submission is one add-chain or add-pre-chain request.
 type submission struct {
 	handler       *Handler
 	shard         *shardState
@@ -36,10 +36,12 @@ type submission struct {
 	clientContext context.Context
 	reservation   *admission.Reservation
 	priority      admission.Priority
-	gateDelay     time.Duration
 	parsed        *chain.Submission
-	// credit is held from the verification until the entry is logged or refused.
-	credit admission.Credit
+	// hasCredit holds from the verification until the entry is logged or refused.
+	hasCredit bool
+	// batch is the last one that forwarded the entry, or nil.
+	batch         *batch[sequencer.Submission, forwardResult]
+	batchPosition int
 
 	// miss is valid while isMiss, and forwarded once isVerified.
 	miss               dedup.Result
@@ -57,7 +59,11 @@ type receipt struct {
 
 func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	logged, err := s.logWithRetries(ctx)
-	s.shard.window.ReleaseCredit(s.credit, err == nil)
+	if err != nil && s.batch != nil {
+		go releaseCreditAfterBatch(s.shard.window, s.batch, s.batchPosition)
+	} else if s.hasCredit {
+		s.shard.window.ReleaseCredit(err == nil)
+	}
 	if err != nil || logged.signature != nil {
 		return logged, err
 	}
@@ -73,11 +79,24 @@ func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
 	return logged, err
 }
 
+// releaseCreditAfterBatch keeps the entry of an expired request in the window while it is in flight.
+// Otherwise the window would admit more entries the slower the commits become.
+func releaseCreditAfterBatch(window *admission.Window, pending *batch[sequencer.Submission, forwardResult], position int) {
+	result, err := pending.waitForResult(context.Background(), position)
+	window.ReleaseCredit(err == nil && result.Outcome == sequencer.Committed)
+}
+
 // logWithRetries holds the request across transient failures until ctx ends. During an
 // outage, held requests would only accumulate.
 func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
+	var previousErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		logged, err := s.logOnce(ctx)
+		// The step that the deadline interrupts is not the cause of the retries.
+		if previousErr != nil && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			return receipt{}, previousErr
+		}
+		previousErr = err
 		if err == nil || !isRetryable(err) || s.handler.sequencer.IsInOutage(s.shard.Signer.Name) {
 			return logged, err
 		}
@@ -124,10 +143,10 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 		}
 	}
 	if !s.isVerified {
-		var err error
-		if s.credit, err = s.shard.window.AcquireCredit(ctx, s.priority, s.client); err != nil {
+		if err := s.shard.window.AcquireCredit(ctx, s.priority, s.client); err != nil {
 			return receipt{}, err
 		}
+		s.hasCredit = true
 		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
 			return receipt{}, err
 		}
@@ -149,7 +168,8 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 	for _, issuer := range s.forwarded.Issuers {
 		size += len(issuer.DER)
 	}
-	result, err := s.shard.submissions.sendItem(ctx, s.forwarded, size)
+	s.batch, s.batchPosition = s.shard.submissions.joinBatch(s.forwarded, size)
+	result, err := s.batch.waitForResult(ctx, s.batchPosition)
 	if err != nil {
 		return receipt{}, refusal.SequencerUnavailable.Wrap(err)
 	}
@@ -178,6 +198,7 @@ func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.R
 		if err := s.checkAdmission(); err != nil {
 			return receipt{}, err
 		}
+		wait.Sleep(ctx, s.handler.duplicates.planDelay(s.handler.congestion.GetExcessLatency(), time.Since(hit.Timestamp.Time())))
 	}
 	logged, err := s.verifyDuplicate(ctx, s.parsed.Leaf(), hit.Index, hit.Timestamp)
 	if errors.Is(err, tiles.ErrNotIncluded) || errors.Is(err, tiles.ErrNotFound) {

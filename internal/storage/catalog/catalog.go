@@ -24,11 +24,11 @@ const requestTimeout = 2 * time.Second
 
 // ReadView returns all records of a log. Its cost grows with the cluster, so it
 // is for the log's coordinator and for operators, not for every node.
-func ReadView(ctx context.Context, etcd clientv3.KV, logID ct.LogID) (View, error) {
+func ReadView(ctx context.Context, etcd clientv3.KV, logID ct.LogID, options ...clientv3.OpOption) (View, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	prefix := formatKey(logID, "")
-	response, err := etcd.Get(ctx, prefix, clientv3.WithPrefix())
+	response, err := etcd.Get(ctx, prefix, append(options, clientv3.WithPrefix())...)
 	if err != nil {
 		return nil, fmt.Errorf("read segment catalog: %w", err)
 	}

@@ -29,11 +29,11 @@ type formerHolder struct {
 // other nodes only while this one has surplus or unrecovered partitions.
 func (r *replica) followAssignment(ctx context.Context) {
 	registry := r.index.options.Registry
-	for {
+	for catchUpStart := time.Now(); ; {
 		tableChanged := registry.Changed()
-		_, stateChanged := r.getState()
+		state, stateChanged := r.getState()
 		var retry <-chan time.Time
-		if registry.Synced() && !r.applyAssignment(ctx, r.index.assignments.Get(r.log.ID)) {
+		if registry.Synced() && !r.applyAssignment(ctx, r.index.assignments.Get(r.log.ID), state.hasCheckpoint && time.Since(catchUpStart) >= retryInterval) {
 			retry = time.After(retryInterval)
 		}
 		select {
@@ -45,11 +45,15 @@ func (r *replica) followAssignment(ctx context.Context) {
 		if !wait.Sleep(ctx, time.Duration(len(registry.Nodes()))*assignmentIntervalPerNode) {
 			return
 		}
+		if !state.hasCheckpoint {
+			catchUpStart = time.Now()
+		}
 	}
 }
 
-// applyAssignment reports whether nothing is left to ask other nodes.
-func (r *replica) applyAssignment(ctx context.Context, shard *assignment.Shard) (isSettled bool) {
+// applyAssignment reports whether nothing is left to ask other nodes. It asks about unrecovered partitions
+// only if isCatchUpSlow, or the nodes of a starting cluster would all connect to each other.
+func (r *replica) applyAssignment(ctx context.Context, shard *assignment.Shard, isCatchUpSlow bool) (isSettled bool) {
 	self := r.index.options.Name
 	assigned, indexed := shard.GroupByTarget(keystore.AllPartitions)[self], keystore.AllPartitions
 	if store := r.store.Load(); store != nil {
@@ -61,8 +65,8 @@ func (r *replica) applyAssignment(ctx context.Context, shard *assignment.Shard) 
 		state.released = (state.released | state.held&^indexed) &^ assigned
 	})
 	surplus, unrecovered := state.held&^assigned&^state.released, r.updateUnrecovered(0)
-	if surplus|unrecovered == 0 {
-		return true
+	if surplus == 0 && (unrecovered == 0 || !isCatchUpSlow) {
+		return unrecovered == 0
 	}
 
 	targets := shard.GroupByTarget(surplus | unrecovered)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,6 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
-	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -101,7 +101,11 @@ type Index struct {
 	options     Options
 	logIDs      map[ct.ShardName]ct.LogID
 	assignments *assignment.Cache
+	cover       cachedCover
 	metrics     *metrics
+
+	// hedgingLookup is the one lookup that may hedge without a demotion, or nil.
+	hedgingLookup atomic.Pointer[lookup]
 
 	sourcesMutex sync.Mutex
 	sources      map[sourceID]*source
@@ -114,7 +118,6 @@ type Index struct {
 	fileCache                           *keystore.FileCache
 	mergeLimiter                        *rate.Limiter
 	buildPacer, verifyPacer, scrubPacer admission.Pacer
-	hedgeDelay                          hedge.DelayEstimator
 	// verifySlot admits one store at a time to its first scrub.
 	verifySlot *semaphore.Weighted
 }

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// lookupTickInterval is the resolution of the hedge delay and of lookupTimeout.
+	// lookupTickInterval is the hedge delay of the local disk, and the resolution of the other delays.
 	lookupTickInterval = 25 * time.Millisecond
+	// remoteHedgeDelay is longer, since a hedge usually costs a TLS handshake.
+	remoteHedgeDelay = 200 * time.Millisecond
 	// lookupTimeout leaves a submission time for a second attempt.
 	lookupTimeout = 700 * time.Millisecond
 	maxLookupKeys = 1 << 16
@@ -23,11 +25,12 @@ const (
 
 // The costs of asking a replica, to which its remaining demotion is added.
 const (
-	costLocal time.Duration = iota
+	costLocal time.Duration = 2 * iota
 	costSameZone
 	costOtherZone
 	costFormerHolder
-	costDown = 2 * demotionDuration
+	costOutsideCover time.Duration = 1
+	costDown                       = 2 * demotionDuration
 )
 
 // ErrUnavailable reports that no replica answered. It is transient.
@@ -62,16 +65,14 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &lookup{
-		index: x, logID: logID, shard: x.assignments.Get(logID), keys: keys, results: make([]Result, len(keys)),
+		index: x, logID: logID, shard: x.assignments.Get(logID), cover: x.getCover(), keys: keys, results: make([]Result, len(keys)),
 		knownSize: x.options.WriteSet.LatestCheckpoint(shard).Size, finished: make(chan *attempt),
 	}
 	ticker := time.NewTicker(lookupTickInterval)
 	defer ticker.Stop()
-	// A receipt waits for the lookup, so it hedges twice as early as a read.
-	ticksPerHedge := int(x.hedgeDelay.GetDelay() / 2 / lookupTickInterval)
+	defer x.hedgingLookup.CompareAndSwap(l, nil)
 
-	// Counting ticks instead of time keeps a pause of this process from ending the lookup.
-	for tickCount := 0; tickCount < int(lookupTimeout/lookupTickInterval); {
+	for l.age < lookupTimeout {
 		unresolved := l.listUnresolved()
 		if unresolved == 0 {
 			l.demoteOvertaken()
@@ -85,9 +86,8 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 		case finished := <-l.finished:
 			l.mergeAttempt(finished)
 		case <-ticker.C:
-			if tickCount++; tickCount%max(1, ticksPerHedge) == 0 {
-				l.startAttempts(ctx, unresolved)
-			}
+			l.age += lookupTickInterval
+			l.startAttempts(ctx, unresolved&l.listHedgeable())
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
@@ -132,10 +132,13 @@ type lookup struct {
 	index   *Index
 	logID   ct.LogID
 	shard   *assignment.Shard
+	cover   assignment.Cover
 	keys    []ct.DedupKey
 	results []Result
 	// knownSize is the largest tree size that this node or a replica knows of.
 	knownSize ct.TreeSize
+	// age counts ticks, so that a pause of this process does not end the lookup.
+	age time.Duration
 	// attempts is in the order of starting.
 	attempts []*attempt
 	finished chan *attempt
@@ -147,6 +150,8 @@ type lookup struct {
 type attempt struct {
 	source     *source
 	partitions keystore.PartitionSet
+	// hedgeAge is the age of the lookup from which another replica may be asked too.
+	hedgeAge   time.Duration
 	isFinished bool
 	answer     answer
 	err        error
@@ -171,6 +176,22 @@ func (l *lookup) listPending() (partitions keystore.PartitionSet) {
 	return partitions
 }
 
+// listHedgeable returns the partitions that may get a further attempt. Only one lookup at a time tests whether
+// another replica is faster, and the others follow its demotions. When all replicas are slow, hedges so become rarer.
+func (l *lookup) listHedgeable() keystore.PartitionSet {
+	partitions := keystore.AllPartitions
+	for _, a := range l.attempts {
+		if !a.isFinished && (l.age < a.hedgeAge || a.source.getDemotion() == 0 && !l.claimHedge()) {
+			partitions &^= a.partitions
+		}
+	}
+	return partitions
+}
+
+func (l *lookup) claimHedge() bool {
+	return l.index.hedgingLookup.CompareAndSwap(nil, l) || l.index.hedgingLookup.Load() == l
+}
+
 // startAttempts asks the next replica of each of partitions, with one call per node.
 func (l *lookup) startAttempts(ctx context.Context, partitions keystore.PartitionSet) {
 	var started []*attempt
@@ -179,7 +200,7 @@ func (l *lookup) startAttempts(ctx context.Context, partitions keystore.Partitio
 		if i := slices.IndexFunc(started, func(a *attempt) bool { return a.source == next }); i >= 0 {
 			started[i].partitions |= partition.Set()
 		} else if next != nil {
-			started = append(started, &attempt{source: next, partitions: partition.Set()})
+			started = append(started, &attempt{source: next, partitions: partition.Set(), hedgeAge: l.age + next.getHedgeDelay()})
 		}
 	}
 	if len(l.attempts) > 0 {
@@ -189,10 +210,7 @@ func (l *lookup) startAttempts(ctx context.Context, partitions keystore.Partitio
 	for _, a := range started {
 		keys := slices.DeleteFunc(slices.Clone(l.keys), func(key ct.DedupKey) bool { return !a.partitions.Contains(keystore.PartitionOf(key)) })
 		go func() {
-			startTime := time.Now()
-			if a.answer, a.err = a.source.lookup(ctx, keys); a.err == nil {
-				l.index.hedgeDelay.RecordLatency(time.Since(startTime))
-			}
+			a.answer, a.err = a.source.lookup(ctx, keys)
 			select {
 			case l.finished <- a:
 			case <-ctx.Done():
@@ -205,6 +223,9 @@ func (l *lookup) startAttempts(ctx context.Context, partitions keystore.Partitio
 func (l *lookup) chooseSource(partition keystore.Partition) (best *source) {
 	var bestCost time.Duration
 	considerNode := func(name topology.NodeName, cost time.Duration) {
+		if !l.cover[name] {
+			cost += costOutsideCover
+		}
 		candidate := l.index.getSource(l.logID, name)
 		wasAsked := func(a *attempt) bool { return a.source == candidate && a.partitions.Contains(partition) }
 		if cost += candidate.getDemotion(); (best == nil || cost < bestCost) && !slices.ContainsFunc(l.attempts, wasAsked) {

@@ -3,6 +3,7 @@ package dedup
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -53,6 +54,19 @@ func TestLookupBypassesDeadAndSilentReplicas(t *testing.T) {
 	if _, err := c.client.Lookup(t.Context(), testShard, []ct.DedupKey{{}}); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("Lookup returned %v, expected ErrUnavailable", err)
 	}
+}
+
+func TestOneLookupAtATimeHedgesAnUndemotedReplica(t *testing.T) {
+	index, slow := &Index{}, &source{}
+	startLookup := func(age time.Duration) *lookup {
+		return &lookup{index: index, age: age, attempts: []*attempt{{source: slow, partitions: keystore.AllPartitions, hedgeAge: slow.getHedgeDelay()}}}
+	}
+	early, first, second := startLookup(lookupTickInterval), startLookup(remoteHedgeDelay), startLookup(remoteHedgeDelay)
+	require.Zero(t, early.listHedgeable())
+	require.Equal(t, keystore.AllPartitions, first.listHedgeable())
+	require.Zero(t, second.listHedgeable())
+	slow.demote()
+	require.Equal(t, keystore.AllPartitions, second.listHedgeable())
 }
 
 func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {

@@ -35,7 +35,7 @@ func TestWipedNodeWaitsForRequiredCopies(t *testing.T) {
 	wipeNode(c.nodes[0])
 	testutil.WaitUntil(t, waitTimeout, "two other copies suffice", func() bool { return len(c.nodes[0].Waiting()) == 0 })
 	wipeNode(c.nodes[1])
-	c.nodes[1].getReplica().applyAssignment(t.Context(), c.client.assignments.Get(testLog.ID))
+	c.nodes[1].getReplica().applyAssignment(t.Context(), c.client.assignments.Get(testLog.ID), true)
 	if len(c.nodes[1].Waiting()) == 0 {
 		t.Fatal("the node is not waiting although one copy is left")
 	}

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// A node sends the lookups of all shards to a peer in at most one write per lookupFlushInterval.
+	lookupFlushInterval = 2 * time.Millisecond
 	// demotionDuration is how long a slow, failed, stale or wrong replica is asked last.
 	demotionDuration = 2 * time.Second
 	checkTimeout     = 10 * time.Second
@@ -68,6 +70,13 @@ func (s *source) getDemotion() time.Duration {
 	return 0
 }
 
+func (s *source) getHedgeDelay() time.Duration {
+	if s.local != nil {
+		return lookupTickInterval
+	}
+	return remoteHedgeDelay
+}
+
 func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error) {
 	if s.local != nil {
 		return s.local.lookup(keys, (*keystore.Store).Lookup)
@@ -77,7 +86,7 @@ func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error)
 		request.Keys = append(request.Keys, key[:]...)
 	}
 	response := &deduppb.LookupResponse{}
-	if err := s.pool.Link(s.name, lookupLink).Invoke(ctx, request, response, 0); err != nil {
+	if err := s.pool.Link(s.name, lookupLink).Invoke(ctx, request, response, lookupFlushInterval); err != nil {
 		return answer{}, err
 	}
 	result := answer{

@@ -96,7 +96,7 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 	*lastReadTime = time.Now()
 	if len(entries) < maxTailKeys {
 		wait.Sleep(readContext, minTailInterval)
-		wait.SleepOrWake(readContext, min(interval, maxTailInterval)-minTailInterval, r.readRequested)
+		wait.SleepOrWake(readContext, wait.AlignPeriod(min(interval, maxTailInterval)-minTailInterval), r.readRequested)
 	}
 	return nil
 }

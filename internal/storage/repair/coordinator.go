@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -99,7 +100,7 @@ func (c *coordinator) run(ctx context.Context) {
 			c.latest.Store(nil)
 			c.downSince = nil
 		}
-		wait.Sleep(ctx, interval-time.Since(startedAt))
+		wait.SleepPeriod(ctx, interval-time.Since(startedAt))
 	}
 }
 
@@ -110,20 +111,22 @@ func (c *coordinator) createPlan(ctx context.Context, table placement.Table) []t
 	for len(c.outcomes) > 0 {
 		c.recordOutcome(<-c.outcomes)
 	}
-	view, err := catalog.ReadView(ctx, c.options.Etcd, c.log.ID)
-	if err != nil {
+	live, eligible := table.Filter(placement.IsLive), c.selectEligible(table)
+	previous, current := c.latest.Load(), &snapshot{live: live.Names(), eligible: eligible.Names(), createdAt: time.Now()}
+	var err error
+	if previous != nil && c.isSettled && time.Since(previous.createdAt) < replanInterval {
+		// A serializable read costs no Raft round. It only detects changes: no plan is made from it.
+		if current.view, err = catalog.ReadView(ctx, c.options.Etcd, c.log.ID, clientv3.WithSerializable()); err == nil && previous.hasSameInput(current) {
+			return nil
+		}
+	}
+	if current.view, err = catalog.ReadView(ctx, c.options.Etcd, c.log.ID); err != nil {
 		if ctx.Err() == nil {
 			c.logFailure(err)
 		}
 		return nil
 	}
-	live, eligible := table.Filter(placement.IsLive), c.selectEligible(table)
-	current := &snapshot{view: view, live: live.Names(), eligible: eligible.Names(), createdAt: time.Now()}
-	previous := c.latest.Load()
-	if previous != nil && c.isSettled && time.Since(previous.createdAt) < replanInterval && previous.hasSameInput(current) {
-		return nil
-	}
-	current.holders = view.ListHolders()
+	current.holders = current.view.ListHolders()
 	current.redundancy = MeasureRedundancy(current.holders, live)
 	c.latest.Store(current)
 

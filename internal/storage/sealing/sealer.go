@@ -110,7 +110,7 @@ func (s *Sealer) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	var running sync.Map
-	for wait.Sleep(ctx, pollInterval) {
+	for wait.SleepPeriod(ctx, pollInterval) {
 		for _, log := range s.options.Logs {
 			replica := s.options.GetReplica(log.Name)
 			first, limit := getPendingRange(replica)

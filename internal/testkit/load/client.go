@@ -1,10 +1,12 @@
 package load
 
 import (
+	"bufio"
+	"cmp"
 	"context"
-	"errors"
-	"net"
 	"net/http"
+	"net/url"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -17,48 +19,49 @@ const maxDetailBytes = 200
 // client makes HTTP/1.1 requests, one per connection at a time, and never
 // retries or follows a redirect by itself.
 type client struct {
-	start     time.Time
-	endpoints []*fasthttp.Client
+	start   time.Time
+	newPool func(target *url.URL) *pool
+	// pools maps an origin to its *pool.
+	pools sync.Map
 }
+
+type origin struct{ scheme, host string }
+
+var buffers = sync.Pool{New: func() any { return bufio.NewReadWriter(bufio.NewReader(nil), bufio.NewWriter(nil)) }}
 
 // newClient returns a client whose connections close when ctx ends.
 func (r *run) newClient(ctx context.Context) *client {
-	result := &client{start: r.start}
-	for range r.logs[0].Endpoints {
-		result.endpoints = append(result.endpoints, &fasthttp.Client{
-			Name:                      history.UserAgent,
-			TLSConfig:                 r.options.TLS,
-			MaxConnsPerHost:           2 * maxPendingSubmissions,
-			MaxIdemponentCallAttempts: 1,
-			MaxResponseBodySize:       history.MaxResponseBytes,
-			ConnPoolStrategy:          fasthttp.LIFO,
-			DisablePathNormalizing:    true,
-			DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-				connection, err := dialScoped(ctx, address, timeout)
-				if err != nil {
-					return nil, err
-				}
-				// The TLS handshake runs within the first write, before fasthttp sets a read deadline.
-				return connection, connection.SetReadDeadline(time.Now().Add(timeout))
-			},
-		})
-	}
-	return result
+	connectionLimit := computeConnectionLimit(len(r.logs[0].Endpoints))
+	return &client{start: r.start, newPool: func(target *url.URL) *pool {
+		return &pool{
+			slots: make(chan struct{}, connectionLimit),
+			dial:  func(deadline time.Time) (*connection, error) { return r.dialConnection(ctx, target, deadline) },
+		}
+	}}
 }
 
-// roundTrip sends request to event.Endpoint and fills in the event's times,
-// status and error detail. It reports whether the status is 200.
+func (c *client) getPool(target *fasthttp.URI) *pool {
+	key := origin{string(target.Scheme()), string(target.Host())}
+	found, isFound := c.pools.Load(key)
+	if !isFound {
+		found, _ = c.pools.LoadOrStore(key, c.newPool(&url.URL{Scheme: key.scheme, Host: key.host}))
+	}
+	return found.(*pool)
+}
+
+// roundTrip sends request and fills in the event's times, status and error detail. It reports whether the
+// status is 200. A wait for a slot precedes event.Start and timeout, and counts in a submission's latency.
 func (c *client) roundTrip(event *history.Event, request *fasthttp.Request, response *fasthttp.Response, timeout time.Duration) bool {
-	pool := c.endpoints[event.Endpoint]
+	request.Header.SetUserAgent(history.UserAgent)
+	request.URI().DisablePathNormalizing = true
+	connections := c.getPool(request.URI())
+	connections.slots <- struct{}{}
 	event.Start = time.Since(c.start)
-	err := pool.DoTimeout(request, response, timeout)
+	err := sendRequest(connections, request, response, time.Now().Add(timeout))
 	event.End = time.Since(c.start)
+	<-connections.slots
 	if err != nil {
 		event.Detail = truncateDetail([]byte(err.Error()))
-		if !errors.Is(err, fasthttp.ErrTimeout) {
-			// The pool does not notice that the server closed its idle connections.
-			pool.CloseIdleConnections()
-		}
 		return false
 	}
 	if event.Status = response.StatusCode(); event.Status != http.StatusOK {
@@ -68,23 +71,24 @@ func (c *client) roundTrip(event *history.Event, request *fasthttp.Request, resp
 	return event.Status == http.StatusOK
 }
 
-func truncateDetail(detail []byte) string { return string(detail[:min(len(detail), maxDetailBytes)]) }
-
-// scopedConnection closes when a context ends.
-type scopedConnection struct {
-	net.Conn
-	detach func() bool
-}
-
-func dialScoped(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+func sendRequest(connections *pool, request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) error {
+	acquired, err := connections.acquireConnection(deadline)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return scopedConnection{connection, context.AfterFunc(ctx, func() { _ = connection.Close() })}, nil
+	buffer := buffers.Get().(*bufio.ReadWriter)
+	defer buffers.Put(buffer)
+	buffer.Reader.Reset(acquired)
+	buffer.Writer.Reset(acquired)
+	if err = cmp.Or(acquired.SetDeadline(deadline), request.Write(buffer.Writer), buffer.Flush()); err == nil {
+		err = response.ReadLimitBody(buffer.Reader, history.MaxResponseBytes)
+	}
+	if err != nil || response.ConnectionClose() {
+		acquired.abort()
+	} else {
+		connections.releaseConnection(acquired)
+	}
+	return err
 }
 
-func (connection scopedConnection) Close() error {
-	connection.detach()
-	return connection.Conn.Close()
-}
+func truncateDetail(detail []byte) string { return string(detail[:min(len(detail), maxDetailBytes)]) }

@@ -1,12 +1,9 @@
 package load
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -52,16 +49,11 @@ func (r *run) stallConnection(ctx context.Context, endpoint history.Endpoint, pa
 	} else if pattern%2 == 1 {
 		request += "Content-Type: application/json\r\nContent-Length: 4000\r\n\r\n" + `{"chain":["`
 	}
-	connection, err := dialScoped(ctx, net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)), r.options.AttemptTimeout)
+	connection, err := r.dialConnection(ctx, target, time.Now().Add(r.options.AttemptTimeout))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = connection.Close() }()
-	if target.Scheme == "https" {
-		config := cmp.Or(r.options.TLS, new(tls.Config)).Clone()
-		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
-		connection = tls.Client(connection, config)
-	}
+	defer connection.abort()
 	if _, err := io.WriteString(connection, request); err != nil {
 		return err
 	}

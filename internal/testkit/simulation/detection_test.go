@@ -3,9 +3,6 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"navarretrust.example/tilelog/internal/commit/protocol"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // forEachPollPhase runs check in worlds whose hosts' ticks have different phases.
@@ -53,6 +50,21 @@ func TestShortPausesCauseNoTakeoverAtAnyPollPhase(t *testing.T) {
 	})
 }
 
+// The pauses stand for retransmissions on a saturated link.
+func TestLateAnswersLengthenTimeoutsForSomeSeconds(t *testing.T) {
+	forEachPollPhase(t, func(w *world) {
+		sequencer, epoch := w.hosts[0], w.hosts[0].getStatus().Epoch
+		for _, milliseconds := range []int{350, 350, 350, 700} {
+			w.pause(time.Duration(milliseconds)*time.Millisecond, sequencer)
+			w.runFor(time.Second)
+		}
+		w.expect(sequencer.getStatus().Epoch == epoch, "no takeover")
+		w.runFor(10 * time.Second)
+		w.pause(time.Minute, sequencer)
+		w.expectTakeoverWithin(550 * time.Millisecond)
+	})
+}
+
 func TestStandbyReadsLockBeforeDetection(t *testing.T) {
 	const roundTrip = 50 * time.Millisecond
 	forEachPollPhase(t, func(w *world) {
@@ -64,9 +76,41 @@ func TestStandbyReadsLockBeforeDetection(t *testing.T) {
 			w.runFor(time.Millisecond)
 			successor.submit(1000, 0)
 		}
-		isClaimed := func() bool {
-			return testutil.Must(protocol.ParseLockRecord(w.lock.value)).Epoch.Owner == successor.name
-		}
+		isClaimed := func() bool { return w.getRecord().Epoch.Owner == successor.name }
 		w.expect(w.runUntil(roundTrip/2, isClaimed), "the claim as the takeover's first call")
+	})
+}
+
+// The second standby must not attempt a takeover that the first one's fence supersedes, because that delays its next attempt.
+func TestSecondStandbySeesEarlyFenceInEveryMessageOrder(t *testing.T) {
+	for seed := range uint64(30) {
+		w := newWorld(seed, 3, 3)
+		w.createShard()
+		w.expectReceipts(3)
+		w.hosts[1].isLockBlocked = true
+		w.pause(time.Minute, w.hosts[0])
+		w.expectTakeoverWithin(1350 * time.Millisecond)
+		if w.close(); w.violation != nil {
+			t.Errorf("seed %d: %v", seed, w.violation)
+		}
+	}
+}
+
+func TestStandbysPollEachOtherRarelyUntilSequencerIsSilent(t *testing.T) {
+	forEachPollPhase(t, func(w *world) {
+		pollCount := 0
+		w.network.intercept = func(m message) bool {
+			if m.request.GetPoll() != nil && m.from == w.hosts[1] && m.to == w.hosts[2] {
+				pollCount++
+			}
+			return false
+		}
+		w.runFor(2 * time.Second)
+		w.expect(pollCount == 2 || pollCount == 3, "2 or 3 polls in 2 s")
+		w.pause(time.Minute, w.hosts[0])
+		w.runFor(100 * time.Millisecond)
+		pollCount = 0
+		w.runFor(200 * time.Millisecond)
+		w.expect(pollCount == 2, "a poll at each tick after the first unanswered one")
 	})
 }

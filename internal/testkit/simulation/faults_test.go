@@ -26,6 +26,8 @@ type injector struct {
 	// isPastF allows any number of stale disks, all of which the marker detects.
 	isPastF  bool
 	isHealed bool
+	// hasElections makes the sequencer the lock's leader, so that each of its faults stalls the lock.
+	hasElections bool
 }
 
 type fault struct {
@@ -133,7 +135,11 @@ func (i *injector) injectFault(h *host) {
 	if !i.isHealed && slices.Contains(i.hosts, h) {
 		f := drawElement(i.world, i.faults)
 		i.tracef("FAULT %s: %s", h.name, f.name)
+		wasSequencer := h == i.findSequencer()
 		f.apply(i, h)
+		if wasSequencer && i.hasElections {
+			i.lock.leaderlessUntil = max(i.lock.leaderlessUntil, i.elapsed+400*time.Millisecond+i.drawDuration(3*time.Second))
+		}
 	}
 }
 

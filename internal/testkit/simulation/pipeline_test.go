@@ -33,6 +33,26 @@ func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
 	}
 }
 
+// A commit takes three round trips, so distance alone must neither fill the pipeline nor make the rounds less frequent.
+func TestDistanceDelaysNoRound(t *testing.T) {
+	const roundTrip, submissionCount = 100 * time.Millisecond, 4
+	w, a, b, c := startSchedule(t, 3)
+	for _, h := range []*host{a, b, c} {
+		h.responseDelay = roundTrip
+		h.restart()
+	}
+	w.runFor(time.Minute)
+	w.expectReceipts(1)
+	sequencer := w.findSequencer()
+	w.runUntil(time.Second, func() bool { return sequencer.process.pendingSubmitCount == 0 })
+	held := w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	for range submissionCount {
+		sequencer.submitNew()
+		w.runFor(roundTrip / 10)
+	}
+	w.expect(len(*held) == submissionCount, "an append for each submission")
+}
+
 func TestCallerCompletesThePublicationOnlyIfThatMakesAMajority(t *testing.T) {
 	for memberCount, expectsReceipt := range map[int]bool{3: true, 5: false} {
 		w := startWorld(t, memberCount, memberCount)

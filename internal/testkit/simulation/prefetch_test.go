@@ -63,8 +63,8 @@ func TestRestartedTakeoverDiscardsKeysOfReplacedTail(t *testing.T) {
 	w.lock.value = record
 	b.process.machine.Resign() // A node that is no standby polls before its claim, so B's counter exceeds C's.
 	dropMessages(func(m message) bool { return m.from == b && m.to == b || m.from != b && m.request.GetAppend() != nil })
-	w.expect(w.runUntil(time.Second, func() bool { return w.getLockEpoch().Counter > b.getReplica().Head().Epoch.Counter }), "a third claim")
-	w.expect(w.getLockEpoch().Owner == b.name, "the third claim to be B's")
+	w.expect(w.runUntil(time.Second, func() bool { return w.getRecord().Epoch.Counter > b.getReplica().Head().Epoch.Counter }), "a third claim")
+	w.expect(w.getRecord().Epoch.Owner == b.name, "the third claim to be B's")
 	b.submit(serial, 0)
 	w.runFor(time.Second)
 	w.expectRecovery()

@@ -37,6 +37,7 @@ func runSeed(seed uint64) *world {
 	defer w.close()
 	w.createShard()
 	i := newInjector(w)
+	i.hasElections = seed%3 == 0
 	duration := drawElement(w, []time.Duration{3 * time.Second, 6 * time.Second, 6 * time.Second, 16 * time.Second})
 	w.repeatRandomly(drawElement(w, []time.Duration{duration / 10, duration / 3, duration}), duration, func(h *host) {
 		if sequencer := w.findSequencer(); sequencer != nil && w.drawChance(0.3) {

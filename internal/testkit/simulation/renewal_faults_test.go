@@ -38,9 +38,9 @@ func runLoadedSeeds(t *testing.T, loadDuration time.Duration, runSchedule func(*
 
 // runUntilRenewalStep restarts a member, and stops at a random time after the renewal's claim.
 func (w *world) runUntilRenewalStep() {
-	epoch := w.getLockEpoch()
+	epoch := w.getRecord().Epoch
 	w.hosts[1].restart()
-	w.expect(w.runUntil(5*time.Second, func() bool { return w.getLockEpoch() != epoch }), "a claim")
+	w.expect(w.runUntil(5*time.Second, func() bool { return w.getRecord().Epoch != epoch }), "a claim")
 	w.runFor(time.Duration(w.random.Int64N(int64(5*w.hosts[0].responseDelay + 10*time.Millisecond))))
 }
 
@@ -55,9 +55,9 @@ func TestRandomFaultsAfterClaimsUnderLoad(t *testing.T) {
 			}
 		})
 		for w.elapsed < duration && w.violation == nil {
-			epoch := w.getLockEpoch()
+			epoch := w.getRecord().Epoch
 			drawElement(w, w.hosts).restart()
-			if w.runUntil(time.Second, func() bool { return w.getLockEpoch() != epoch }) {
+			if w.runUntil(time.Second, func() bool { return w.getRecord().Epoch != epoch }) {
 				for range w.random.IntN(3) {
 					w.runFor(w.drawDuration(100 * time.Millisecond))
 					i.injectFault(drawElement(w, w.hosts))
@@ -107,23 +107,23 @@ func TestFreezeSurvivesRenewal(t *testing.T) {
 func startRenewalWithPendingSwap(t *testing.T) (w *world, sequencer *host) {
 	w, sequencer, _, member := startSchedule(t, 3)
 	sequencer.responseDelay = 20 * time.Millisecond
-	epoch := w.getLockEpoch()
+	epoch := w.getRecord().Epoch
 	member.restart()
-	w.expect(w.runUntil(time.Second, func() bool { return w.getLockEpoch() != epoch }), "a claim")
+	w.expect(w.runUntil(time.Second, func() bool { return w.getRecord().Epoch != epoch }), "a claim")
 	w.lock.leaderlessUntil = w.elapsed + 200*time.Millisecond
 	sequencer.submitNew()
 	w.runFor(150 * time.Millisecond)
-	w.expect(sequencer.getReplica().Head().Epoch == w.getLockEpoch() && sequencer.process.pendingSubmitCount == 1, "the next epoch's head and a pending submission")
+	w.expect(sequencer.getReplica().Head().Epoch == w.getRecord().Epoch && sequencer.process.pendingSubmitCount == 1, "the next epoch's head and a pending submission")
 	return w, sequencer
 }
 
 func TestPredecessorCommitsAfterFences(t *testing.T) {
 	w, sequencer := startRenewalWithPendingSwap(t)
-	epoch, receiptCount := w.getLockEpoch(), w.checker.receiptCount
+	epoch, receiptCount := w.getRecord().Epoch, w.checker.receiptCount
 	sequencer.submit(w.checker.serialCount, 0)
 	w.runFor(200 * time.Millisecond)
 	w.expect(w.checker.receiptCount == receiptCount+2, "receipts for the submission and its duplicate")
-	w.expect(sequencer.getStatus().IsServing && w.getLockEpoch() == epoch, "no further epoch")
+	w.expect(sequencer.getStatus().IsServing && w.getRecord().Epoch == epoch, "no further epoch")
 	w.expectRecovery()
 }
 

@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // submitFor submits a new entry every 10 ms.
@@ -17,10 +16,6 @@ func (h *host) submitFor(duration time.Duration) {
 		h.submitNew()
 		h.world.runFor(interval)
 	}
-}
-
-func (w *world) getLockEpoch() protocol.Epoch {
-	return testutil.Must(protocol.ParseLockRecord(w.lock.value)).Epoch
 }
 
 // Only the last append of an epoch and the two fences precede the first append of the next one.
@@ -51,16 +46,16 @@ func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
 
 func TestRenewalWaitsUpToThreeSecondsForSlowCommits(t *testing.T) {
 	w := startWorld(t, 5, 5)
-	sequencer, epoch := w.hosts[0], w.getLockEpoch()
+	sequencer, epoch := w.hosts[0], w.getRecord().Epoch
 	sequencer.responseDelay = 130 * time.Millisecond
 	sequencer.submitFor(time.Second)
 	w.hosts[3].restart()
 	sequencer.submitFor(time.Second)
 	w.hosts[4].restart()
 	sequencer.submitFor(2 * time.Second)
-	w.expect(w.getLockEpoch() == epoch, "no renewal within 3s")
+	w.expect(w.getRecord().Epoch == epoch, "no renewal within 3s")
 	sequencer.submitFor(2 * time.Second)
-	w.expect(w.getLockEpoch().Counter == epoch.Counter+1 && len(w.takeoverTimes[machine.CauseNewMemberBoot]) == 1, "one renewal for both members")
+	w.expect(w.getRecord().Epoch.Counter == epoch.Counter+1 && len(w.takeoverTimes[machine.CauseNewMemberBoot]) == 1, "one renewal for both members")
 }
 
 func TestMembersThatStartTogetherShareRenewal(t *testing.T) {
@@ -121,11 +116,44 @@ func TestSlowCommitsHalveRateOfCatchUp(t *testing.T) {
 	}
 }
 
+func TestShardsCatchUpConcurrentlyOnlyWhileChunksAreFast(t *testing.T) {
+	for chunkDuration, expectedCount := range map[time.Duration]int{50 * time.Millisecond: 4, 400 * time.Millisecond: 1} {
+		t.Run(chunkDuration.String(), func(t *testing.T) {
+			w := startShardedWorld(t, 7)
+			sequencer, member := w.hosts[0], w.hosts[4]
+			member.crash()
+			for serial := range 100 {
+				leaf, issuer := newLeaf(serial)
+				submissions := []machine.Submission{{Leaf: leaf, Key: leaf.Key(), Watermark: ct.TreeSize(serial)}}
+				for _, signer := range w.signers[1:] {
+					sequencer.process.machine.Submit(signer.Name, "", submissions, []ct.Issuer{issuer}, func(machine.Answer, error) {})
+				}
+				w.runFor(30 * time.Millisecond)
+			}
+			pendingCount, maxCount := 0, 0
+			w.network.intercept = func(m message) bool {
+				isChunk := m.request.GetAppend().GetEpoch().GetCounter() > 1 && m.request.GetAppend().Head == nil
+				if isChunk {
+					pendingCount++
+					maxCount = max(maxCount, pendingCount)
+					w.schedule(chunkDuration, func() { pendingCount--; m.deliver() })
+				}
+				return isChunk
+			}
+			member.start()
+			w.runFor(3 * time.Second)
+			if maxCount != expectedCount {
+				t.Errorf("at most %d chunks were in flight, expected %d", maxCount, expectedCount)
+			}
+		})
+	}
+}
+
 func TestResignationDuringRenewalHandsOver(t *testing.T) {
 	w := startWorld(t, 5, 5)
-	sequencer, epoch := w.hosts[0], w.getLockEpoch()
+	sequencer, epoch := w.hosts[0], w.getRecord().Epoch
 	w.hosts[4].restart()
-	w.expect(w.runUntil(time.Second, func() bool { return w.getLockEpoch() != epoch }), "a claim")
+	w.expect(w.runUntil(time.Second, func() bool { return w.getRecord().Epoch != epoch }), "a claim")
 	w.expect(w.runUntil(100*time.Millisecond, func() bool { return !sequencer.process.machine.Resign() }), "the resignation to end within 100ms")
 	w.expect(len(w.takeoverTimes[machine.CauseHandover]) == 1, "a handover")
 }

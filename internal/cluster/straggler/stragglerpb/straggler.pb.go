@@ -7,12 +7,11 @@
 package stragglerpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -25,11 +24,9 @@ const (
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without this the receiver answers at once, which measures the round trip.
-	Measure bool `protobuf:"varint,1,opt,name=measure,proto3" json:"measure,omitempty"`
-	// The sender stopped being slow when it handed its leading roles over.
-	ReportsOverload bool `protobuf:"varint,2,opt,name=reports_overload,json=reportsOverload,proto3" json:"reports_overload,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Measure       bool `protobuf:"varint,1,opt,name=measure,proto3" json:"measure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -65,13 +62,6 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 func (x *ProbeRequest) GetMeasure() bool {
 	if x != nil {
 		return x.Measure
-	}
-	return false
-}
-
-func (x *ProbeRequest) GetReportsOverload() bool {
-	if x != nil {
-		return x.ReportsOverload
 	}
 	return false
 }
@@ -124,10 +114,9 @@ var File_internal_cluster_straggler_stragglerpb_straggler_proto protoreflect.Fil
 
 const file_internal_cluster_straggler_stragglerpb_straggler_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/straggler/stragglerpb/straggler.proto\x12\x14tilelog.straggler.v1\"S\n" +
+	"6internal/cluster/straggler/stragglerpb/straggler.proto\x12\x14tilelog.straggler.v1\".\n" +
 	"\fProbeRequest\x12\x18\n" +
-	"\ameasure\x18\x01 \x01(\bR\ameasure\x12)\n" +
-	"\x10reports_overload\x18\x02 \x01(\bR\x0freportsOverload\"@\n" +
+	"\ameasure\x18\x01 \x01(\bR\ameasureJ\x04\b\x02\x10\x03\"@\n" +
 	"\rProbeResponse\x12/\n" +
 	"\x13latency_nanoseconds\x18\x01 \x01(\x03R\x12latencyNanoseconds2]\n" +
 	"\tStraggler\x12P\n" +

@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 // Raft's own election starts after a random 1 to 2 s, so that an overloaded leader stays. A failed
@@ -124,6 +125,15 @@ func (e election) confirmFailure(
 
 func (e election) listCandidates(voters []*membership.Member) []*membership.Member {
 	return slices.DeleteFunc(slices.Clone(voters), func(voter *membership.Member) bool { return voter.ID == e.failedLeader })
+}
+
+// sortByStandbyOrder lets the sequencer's successor campaign first. On the leader's node, each of its transactions saves a round trip.
+func sortByStandbyOrder(voters []*membership.Member, nodes []topology.Node) []*membership.Member {
+	standbys, _ := policy.ListStandbys(nodes)
+	slices.Reverse(standbys) // The index of any other node is -1.
+	return slices.SortedStableFunc(slices.Values(voters), func(x, y *membership.Member) int {
+		return slices.Index(standbys, topology.NodeName(y.Name)) - slices.Index(standbys, topology.NodeName(x.Name))
+	})
 }
 
 // runCampaigns campaigns once per round, in the order of voters, until a new leader commits

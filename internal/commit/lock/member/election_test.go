@@ -6,7 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/lock"
 )
 
 // The leader's Raft port stays open, so Raft's own timeout cannot replace it.
@@ -39,6 +45,33 @@ func TestElectionOutlivesItsTransaction(t *testing.T) {
 		member.replaceFailedLeader(ctx, member.current.Load())
 		return slices.ContainsFunc(followers, isLeader)
 	}, 20*time.Second, 10*time.Millisecond)
+}
+
+// One follower usually learns of the last commit only from the new leader's first one.
+func TestReadDuringElectionSeesLastCommit(t *testing.T) {
+	c := startCluster(t)
+	leader, followers := c.findLeader()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c.commit()
+	leader.stop()
+	require.NoError(t, parallel.Visit(ctx, len(followers), followers, func(ctx context.Context, node *testNode) error {
+		record, err := lock.NewEmbeddedClient(node.Pool, c.peers.Nodes, node.member, lock.FastRetries).Get(ctx, c.signer.ID)
+		assert.Equal(t, c.record.Encoded, record)
+		return err
+	}))
+}
+
+func TestStandbysCampaignFirstInTheirOrder(t *testing.T) {
+	var nodes []topology.Node
+	var voters []*membership.Member
+	for _, name := range []string{"n1", "n2", "n3"} {
+		nodes = append(nodes, topology.Node{Name: topology.NodeName(name), Host: name, Roles: []topology.Role{topology.RoleSequencer}})
+		voters = append(voters, &membership.Member{Attributes: membership.Attributes{Name: name}})
+	}
+	nodes[0].Roles = nil
+	sorted := sortByStandbyOrder([]*membership.Member{voters[0], voters[2], voters[1]}, nodes)
+	require.Equal(t, []*membership.Member{voters[1], voters[2], voters[0]}, sorted)
 }
 
 func isLeader(node *testNode) bool { return node.member.IsLeader() }

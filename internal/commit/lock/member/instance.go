@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
@@ -39,10 +40,11 @@ type instance struct {
 // startInstance starts etcd in a new directory, which prepare may write to first, and makes
 // it current once initialize succeeds. The older directories stay until then.
 func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerConfig) error, initialize func(*instance) error) error {
-	if err := checkTLSFiles(m.options.TLS); err != nil {
+	if err := errors.Join(descriptors.WaitUntilFree(ctx, startDescriptorCount), checkTLSFiles(m.options.TLS)); err != nil {
 		return err
 	}
-	configuration := m.newConfig()
+	configuration, hook := m.newConfig(), &shortageHook{failureHook: m.options.Fail}
+	configuration.Logger = configuration.Logger.WithOptions(zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 	directory := configuration.DataDir
 	listener, err := listenOnRaftPort(m.options.ListenAddress, configuration.PeerTLSInfo)
 	if err != nil {
@@ -56,6 +58,7 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 		return errors.Join(err, listener.Close(), os.RemoveAll(directory))
 	}
 	observer := installRaftHooks(server)
+	hook.raftNode.Store(observer)
 	server.Start()
 	started := &instance{Server: server, raftNode: observer, raftPort: serveRaftPort(listener, server, m.options.Logger)}
 	if err = initialize(started); err == nil {
@@ -97,7 +100,7 @@ func (i *instance) hasLeader() bool {
 	case <-i.Server.StoppingNotify():
 		return false
 	default:
-		return i.Server.Lead() != 0
+		return i.Server.Lead() != 0 && !i.raftNode.isHalted.Load()
 	}
 }
 

@@ -8,9 +8,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
@@ -20,7 +24,7 @@ var errNotServing = status.Error(codes.Unavailable, "the lock member has no quor
 
 // RunTransaction executes request in this process, without authorization.
 func (m *Member) RunTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	if slices.ContainsFunc(listOperations(request), writesRecords) {
+	if !m.IsLeader() && slices.ContainsFunc(listOperations(request), writesRecords) {
 		m.swapCount.Add(1)
 	}
 	return m.serveTransaction(ctx, request)
@@ -40,7 +44,11 @@ func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.Txn
 // runTransaction repeats request whenever the leader changes, because Raft drops
 // the proposals that were sent to the previous one.
 func (i *instance) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	for {
+	for wasLeader := i.isLeader(); ; {
+		// A majority has then confirmed this leader since the call began, so the read needs no further round trip.
+		if !wasLeader && txn.IsTxnReadonly(request) && i.awaitFirstCommit(ctx) {
+			request = newSerializableRead(request)
+		}
 		attemptCtx, cancel := context.WithCancel(ctx)
 		go func(leaderChanged <-chan struct{}) {
 			select {
@@ -60,6 +68,27 @@ func (i *instance) runTransaction(ctx context.Context, request *etcdserverpb.Txn
 		case <-time.After(2 * time.Millisecond):
 		}
 	}
+}
+
+// awaitFirstCommit reports whether the member leads, once it has applied an entry of its own term.
+func (i *instance) awaitFirstCommit(ctx context.Context) bool {
+	for i.isLeader() {
+		if status := i.raftNode.Status(); status.RaftState == raft.StateLeader && status.GetTerm() == i.Server.Term() {
+			return true
+		}
+		if !wait.Sleep(ctx, time.Millisecond) {
+			break
+		}
+	}
+	return false
+}
+
+func newSerializableRead(request *etcdserverpb.TxnRequest) *etcdserverpb.TxnRequest {
+	request = proto.CloneOf(request)
+	for _, operation := range listOperations(request) {
+		operation.GetRequestRange().Serializable = true
+	}
+	return request
 }
 
 // kvServer serves etcd's KV and Watch services on the peer port.

@@ -19,7 +19,7 @@ const logRepeatInterval = 10 * time.Second
 
 // routineMessage matches what every healthy start or join of a member logs.
 var routineMessage = regexp.MustCompile(`^newRaft|switched to configuration|detect schema version|update storage version|` +
-	`failed to find remote peer|learner is not ready|closed TCP streaming connection`)
+	`failed to find remote peer|learner is not ready|closed TCP streaming connection|failed to add peer into prober`)
 
 // newEtcdLogger passes etcd's warnings and Raft's election messages to logger, and its fatal errors to fail.
 func newEtcdLogger(logger *slog.Logger, fail func(error)) *zap.Logger {

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -85,7 +86,8 @@ type Member struct {
 	// current is nil unless the node is a voter.
 	current atomic.Pointer[instance]
 	problem atomic.Pointer[error]
-	// swapCount counts this node's own transactions that write lock records.
+	// swapCount counts this node's own transactions that write lock records through another leader.
+	// Those of its own leadership would make it reclaim that role after a pause.
 	swapCount       atomic.Int64
 	resignationTime atomic.Pointer[time.Time]
 }
@@ -108,7 +110,7 @@ func (m *Member) Run(ctx context.Context) error {
 		problem := m.runStep(ctx)
 		m.problem.Store(&problem)
 		if problem == nil {
-			time.Sleep(servingStepInterval)
+			wait.SleepPeriod(ctx, servingStepInterval)
 		} else {
 			time.Sleep(stepInterval)
 		}
@@ -134,6 +136,10 @@ func (m *Member) runStep(ctx context.Context) error {
 	}
 	leader := findLeader(views)
 	switch {
+	case current != nil && current.raftNode.isHalted.Load():
+		m.options.Logger.Warn("replacing the lock member, because etcd found no free file descriptor")
+		m.stopInstance()
+		return errors.New("replacing a halted member")
 	case current != nil && slices.ContainsFunc(views, current.isSupersededBy):
 		m.stopInstance()
 		return errors.New("leaving a superseded membership")

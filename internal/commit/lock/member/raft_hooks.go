@@ -6,44 +6,65 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/xiang90/probing"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 // raftObserver is etcd's Raft node. It records what the other members send.
 type raftObserver struct {
 	raft.Node
+	// ticker causes the calls of Tick.
+	ticker   *time.Ticker
+	isHalted atomic.Bool
+
 	mutex sync.Mutex
 	// tickCount counts Raft's ticks, which a paused or starved process skips.
 	tickCount int
-	// leaderTime and leaderTick are those of the last message from a leader.
+	// leaderTime, leaderTick and leaderTerm are those of the last message from a leader.
 	leaderTime time.Time
 	leaderTick int
+	leaderTerm uint64
+	// backoff grows when a leader's messages resume after a silence.
+	backoff policy.Backoff
 	// requesters are the members that have forwarded a proposal or a read within probeTimeout, with the time of their last one.
 	requesters map[uint64]time.Time
 }
 
-// installRaftHooks wraps two unexported fields of server, which must not have started. etcd exports neither its vote, nor a way to
+// installRaftHooks changes unexported fields of server, which must not have started. etcd exports neither its vote, nor a way to
 // start a pre-vote, nor its messages. Every test fails if another version of etcd lacks the fields.
 func installRaftHooks(server *etcdserver.EtcdServer) *raftObserver {
-	node, transport := getRaftField[raft.Node](server, "Node"), getRaftField[rafthttp.Transporter](server, "transport")
-	observer := &raftObserver{Node: *node, requesters: map[uint64]time.Time{}}
-	*node, *transport = observer, &commitFilter{Transporter: *transport, hasRecentRequest: observer.hasRecentRequest}
+	node, transport := getField[raft.Node](server, "r", "Node"), getField[rafthttp.Transporter](server, "r", "transport")
+	for _, name := range []string{"pipelineProber", "streamProber"} {
+		prober := getField[probing.Prober](*transport, name)
+		*prober = disabledProber{*prober}
+	}
+	observer := &raftObserver{Node: *node, ticker: *getField[*time.Ticker](server, "r", "ticker"), requesters: map[uint64]time.Time{}}
+	*node, *transport = observer, &commitFilter{Transporter: haltFilter{*transport, observer}, hasRecentRequest: observer.hasRecentRequest}
 	return observer
 }
 
-func getRaftField[T any](server *etcdserver.EtcdServer, name string) *T {
-	field := reflect.ValueOf(server).Elem().FieldByName("r").FieldByName(name)
+// getField returns the address of the field at path in the struct that pointer refers to.
+func getField[T any](pointer any, path ...string) *T {
+	field := reflect.ValueOf(pointer).Elem()
+	for _, name := range path {
+		field = field.FieldByName(name)
+	}
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 func (o *raftObserver) Tick() {
+	o.ticker.Reset(wait.AlignPeriod(heartbeatInterval))
 	o.mutex.Lock()
-	o.tickCount++
+	o.tickCount, o.backoff = o.tickCount+1, o.backoff.Decay()
 	maps.DeleteFunc(o.requesters, func(_ uint64, requestTime time.Time) bool { return time.Since(requestTime) > probeTimeout })
 	o.mutex.Unlock()
 	o.Node.Tick()
@@ -53,7 +74,10 @@ func (o *raftObserver) Step(ctx context.Context, message *raftpb.Message) error 
 	o.mutex.Lock()
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		o.leaderTime, o.leaderTick = time.Now(), o.tickCount
+		if message.GetTerm() == o.leaderTerm {
+			o.backoff = o.backoff.AddSilence(o.computeLeaderSilence())
+		}
+		o.leaderTime, o.leaderTick, o.leaderTerm = time.Now(), o.tickCount, message.GetTerm()
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
 		o.requesters[message.GetFrom()] = time.Now()
 	default:
@@ -66,7 +90,23 @@ func (o *raftObserver) Step(ctx context.Context, message *raftpb.Message) error 
 func (o *raftObserver) getLeaderSilence() time.Duration {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return min(time.Since(o.leaderTime), time.Duration(o.tickCount-o.leaderTick)*heartbeatInterval)
+	return o.computeLeaderSilence()
+}
+
+// getBackoff returns a whole number of ticks.
+func (o *raftObserver) getBackoff() time.Duration {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return time.Duration(o.backoff).Truncate(heartbeatInterval)
+}
+
+// computeLeaderSilence needs the mutex.
+func (o *raftObserver) computeLeaderSilence() time.Duration {
+	silence, tickedDuration := time.Since(o.leaderTime), time.Duration(o.tickCount-o.leaderTick)*heartbeatInterval
+	if silence > tickedDuration+heartbeatInterval {
+		return tickedDuration
+	}
+	return silence
 }
 
 func (o *raftObserver) hasRecentRequest(memberID uint64) bool {
@@ -102,3 +142,8 @@ func (f *commitFilter) Send(messages []*raftpb.Message) {
 		return len(message.Entries) == 0 && !f.hasRecentRequest(message.GetTo())
 	}))
 }
+
+// disabledProber probes no member. etcd's probes only feed its logs and metrics, and need a TLS handshake per member every 4 s.
+type disabledProber struct{ probing.Prober }
+
+func (disabledProber) AddHTTP(string, time.Duration, []string) error { return nil }

@@ -35,14 +35,20 @@ func listenOnRaftPort(address string, files transport.TLSInfo) (net.Listener, er
 }
 
 // serveRaftPort serves etcd's peer protocol on listener until the result is closed.
+func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *slog.Logger) *http.Server {
+	server := newRaftServer(etcdhttp.NewPeerHandler(etcd.Logger(), etcd), etcd.IsIDRemoved, logger)
+	go func() { _ = server.Serve(listener) }() // It returns only after Close.
+	return server
+}
+
+// newRaftServer returns a server for TLS connections.
 //
 // When etcd removes a member, it sends no Raft message to any other until its write to that
 // member has ended. On a silent member's full socket that takes up to 5 s, so such a write is aborted.
-func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *slog.Logger) *http.Server {
+func newRaftServer(handler http.Handler, isRemoved func(memberID uint64) bool, logger *slog.Logger) *http.Server {
 	type connectionKey struct{}
-	handler := etcdhttp.NewPeerHandler(etcd.Logger(), etcd)
 	handshakes := descriptors.NewConnectionLimit()
-	server := &http.Server{
+	return &http.Server{
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			if state == http.StateNew {
 				handshakes.Add(connection)
@@ -53,12 +59,13 @@ func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *s
 		ReadHeaderTimeout: rafthttp.ConnReadTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connection)
+			// After a write's timeout, net/http blocks in the TLS connection's Close, which a second Close does not interrupt.
+			return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
 		},
 		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if recipient, err := types.IDFromString(path.Base(request.URL.Path)); err == nil && strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
 				response = streamWriter{response, func() {
-					if etcd.IsIDRemoved(uint64(recipient)) {
+					if isRemoved(uint64(recipient)) {
 						_ = request.Context().Value(connectionKey{}).(net.Conn).Close() // The write reports the error.
 					}
 				}}
@@ -66,8 +73,6 @@ func serveRaftPort(listener net.Listener, etcd *etcdserver.EtcdServer, logger *s
 			handler.ServeHTTP(response, request)
 		}),
 	}
-	go func() { _ = server.Serve(listener) }() // It returns only after Close.
-	return server
 }
 
 // streamWriter calls handleBlockedWrite once per stepInterval while a write is blocked.

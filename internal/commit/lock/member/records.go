@@ -55,7 +55,8 @@ func (m *Member) readRecords(records recordSet, activeDirectory string) {
 	var paths []string
 	for _, directory := range m.listOldDirectories(activeDirectory) {
 		walDirectory := datadir.ToWALDir(directory)
-		names, _ := fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) // Damage counts as a stale disk.
+		// Damage counts as a stale disk.
+		names, _ := descriptors.RetryOnShortage(func() ([]string, error) { return fileutil.ReadDir(walDirectory, fileutil.WithExt(".wal")) })
 		for _, name := range names {
 			paths = append(paths, filepath.Join(walDirectory, name))
 		}

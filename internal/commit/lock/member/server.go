@@ -76,11 +76,13 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if !current.hasLeader() {
 		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout-current.raftNode.getLeaderSilence()))
+	backoff := current.raftNode.getBackoff()
+	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout+backoff-current.raftNode.getLeaderSilence()))
 	defer cancel()
 	// A node that has restarted or resigned answers, but is no longer the leader.
-	status, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
-	return &lockpb.ProbeResponse{HasFailed: !status.GetIsLeader()}, nil
+	leader, err := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
+	isOnlyLate := status.Code(err) == codes.DeadlineExceeded && backoff > 0 && current.raftNode.getLeaderSilence() < silenceTimeout+backoff
+	return &lockpb.ProbeResponse{HasFailed: !leader.GetIsLeader() && !isOnlyLate}, nil
 }
 
 func (s *memberServer) StartElection(ctx context.Context, request *lockpb.ElectionRequest) (*lockpb.ElectionResponse, error) {
@@ -95,7 +97,8 @@ func (s *memberServer) StartElection(ctx context.Context, request *lockpb.Electi
 		defer s.member.electionMutex.Unlock()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
 		defer cancel()
-		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, current.listVoters(), s.member.peers.getLongestRoundTrip())
+		voters := sortByStandbyOrder(current.listVoters(), s.member.options.Nodes())
+		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, voters, s.member.peers.getLongestRoundTrip())
 	}
 	return &lockpb.ElectionResponse{}, nil
 }

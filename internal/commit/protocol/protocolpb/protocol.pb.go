@@ -895,7 +895,7 @@ func (x *CopyProgress) GetIssuerCursor() *IssuerCursor {
 
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for poll.
+	// Empty for poll and watch_promises.
 	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// If not zero, a member with another boot ID refuses the request.
 	BootId uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -910,6 +910,7 @@ type Request struct {
 	//	*Request_WriteBackNote
 	//	*Request_ReadIssuerFingerprint
 	//	*Request_ReadKeys
+	//	*Request_WatchPromises
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1047,6 +1048,15 @@ func (x *Request) GetReadKeys() *ReadKeys {
 	return nil
 }
 
+func (x *Request) GetWatchPromises() *Promises {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_WatchPromises); ok {
+			return x.WatchPromises
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1089,6 +1099,11 @@ type Request_ReadKeys struct {
 	ReadKeys *ReadKeys `protobuf:"bytes,12,opt,name=read_keys,json=readKeys,proto3,oneof"`
 }
 
+type Request_WatchPromises struct {
+	// The member answers once its promises differ from these, or after a timeout.
+	WatchPromises *Promises `protobuf:"bytes,20,opt,name=watch_promises,json=watchPromises,proto3,oneof"`
+}
+
 func (*Request_Poll) isRequest_Operation() {}
 
 func (*Request_Fence) isRequest_Operation() {}
@@ -1107,6 +1122,53 @@ func (*Request_ReadIssuerFingerprint) isRequest_Operation() {}
 
 func (*Request_ReadKeys) isRequest_Operation() {}
 
+func (*Request_WatchPromises) isRequest_Operation() {}
+
+type Promises struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The promised epoch of each shard.
+	Epochs        map[string]*Epoch `protobuf:"bytes,1,rep,name=epochs,proto3" json:"epochs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promises) Reset() {
+	*x = Promises{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promises) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promises) ProtoMessage() {}
+
+func (x *Promises) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promises.ProtoReflect.Descriptor instead.
+func (*Promises) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Promises) GetEpochs() map[string]*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type Poll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []*Poll_Shard          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -1117,7 +1179,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1191,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1204,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Poll) GetShards() []*Poll_Shard {
@@ -1169,7 +1231,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1243,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1256,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fence) GetEpoch() *Epoch {
@@ -1224,7 +1286,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1298,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1311,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Append) GetEpoch() *Epoch {
@@ -1286,7 +1348,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1360,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1373,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1343,7 +1405,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1417,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1430,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 type ReadKeys struct {
@@ -1387,7 +1449,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1461,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1474,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1466,14 +1528,16 @@ type Response struct {
 	// The index of the first key record, which skips trimmed entries.
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
 	// For read_keys: the member receives heartbeats and does not lag.
-	IsFollowing   bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	// For watch_promises.
+	Promises      *Promises `protobuf:"bytes,20,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1549,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1562,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1564,6 +1628,13 @@ func (x *Response) GetIsFollowing() bool {
 	return false
 }
 
+func (x *Response) GetPromises() *Promises {
+	if x != nil {
+		return x.Promises
+	}
+	return nil
+}
+
 type Report struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Promised                *Epoch                 `protobuf:"bytes,1,opt,name=promised,proto3" json:"promised,omitempty"`
@@ -1585,7 +1656,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1668,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1681,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -1710,7 +1781,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1793,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1806,7 @@ func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll_Shard.ProtoReflect.Descriptor instead.
 func (*Poll_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Poll_Shard) GetName() string {
@@ -1833,7 +1904,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1f\n" +
 	"\vstaged_size\x18\x01 \x01(\x04R\n" +
 	"stagedSize\x12F\n" +
-	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xb2\x04\n" +
+	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xfa\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
@@ -1845,8 +1916,14 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05query\x18\b \x01(\v2\x1a.tilelog.protocol.v1.QueryH\x00R\x05query\x12(\n" +
 	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
-	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeysB\v\n" +
-	"\toperation\"\xed\x01\n" +
+	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeys\x12F\n" +
+	"\x0ewatch_promises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesH\x00R\rwatchPromisesB\v\n" +
+	"\toperation\"\xa4\x01\n" +
+	"\bPromises\x12A\n" +
+	"\x06epochs\x18\x01 \x03(\v2).tilelog.protocol.v1.Promises.EpochsEntryR\x06epochs\x1aU\n" +
+	"\vEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05value:\x028\x01\"\xed\x01\n" +
 	"\x04Poll\x127\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x12\x16\n" +
 	"\x06caller\x18\x02 \x01(\tR\x06caller\x1a\x93\x01\n" +
@@ -1871,7 +1948,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
 	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
-	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\xf5\x02\n" +
+	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\xb0\x03\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -1881,7 +1958,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\rcopy_progress\x18\x0f \x01(\v2!.tilelog.protocol.v1.CopyProgressR\fcopyProgress\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
-	"\fis_following\x18\b \x01(\bR\visFollowing\"\xa2\x04\n" +
+	"\fis_following\x18\b \x01(\bR\visFollowing\x129\n" +
+	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xa2\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -1921,7 +1999,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
@@ -1936,15 +2014,17 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(*IssuerCursor)(nil), // 10: tilelog.protocol.v1.IssuerCursor
 	(*CopyProgress)(nil), // 11: tilelog.protocol.v1.CopyProgress
 	(*Request)(nil),      // 12: tilelog.protocol.v1.Request
-	(*Poll)(nil),         // 13: tilelog.protocol.v1.Poll
-	(*Fence)(nil),        // 14: tilelog.protocol.v1.Fence
-	(*Append)(nil),       // 15: tilelog.protocol.v1.Append
-	(*ReadTail)(nil),     // 16: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 17: tilelog.protocol.v1.Query
-	(*ReadKeys)(nil),     // 18: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 19: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 20: tilelog.protocol.v1.Report
-	(*Poll_Shard)(nil),   // 21: tilelog.protocol.v1.Poll.Shard
+	(*Promises)(nil),     // 13: tilelog.protocol.v1.Promises
+	(*Poll)(nil),         // 14: tilelog.protocol.v1.Poll
+	(*Fence)(nil),        // 15: tilelog.protocol.v1.Fence
+	(*Append)(nil),       // 16: tilelog.protocol.v1.Append
+	(*ReadTail)(nil),     // 17: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 18: tilelog.protocol.v1.Query
+	(*ReadKeys)(nil),     // 19: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 20: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 21: tilelog.protocol.v1.Report
+	nil,                  // 22: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 23: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
@@ -1956,36 +2036,40 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	8,  // 6: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
 	10, // 7: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
 	10, // 8: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	13, // 9: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	14, // 10: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	15, // 11: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	16, // 12: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	14, // 9: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	15, // 10: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	16, // 11: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	17, // 12: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
 	7,  // 13: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	17, // 14: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	18, // 15: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	21, // 16: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 17: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 18: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 19: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	9,  // 20: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	10, // 21: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 22: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	20, // 23: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	9,  // 24: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	11, // 25: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	1,  // 26: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 27: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	7,  // 28: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 29: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 30: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 31: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	12, // 32: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	19, // 33: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	33, // [33:34] is the sub-list for method output_type
-	32, // [32:33] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 14: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	19, // 15: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	13, // 16: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
+	22, // 17: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	23, // 18: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 19: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 20: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 21: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	9,  // 22: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	10, // 23: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 24: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	21, // 25: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	9,  // 26: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	11, // 27: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	13, // 28: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 29: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 30: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	7,  // 31: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 32: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 33: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 34: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 35: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	12, // 36: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	20, // 37: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2003,6 +2087,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_WriteBackNote)(nil),
 		(*Request_ReadIssuerFingerprint)(nil),
 		(*Request_ReadKeys)(nil),
+		(*Request_WatchPromises)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2010,7 +2095,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

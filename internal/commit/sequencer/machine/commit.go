@@ -52,7 +52,9 @@ func (t *term) finishDurableBatches() {
 func (t *term) cutBatch() {
 	b := &batch{start: t.head.Size, length: batchOverheadBytes, cutTime: t.env.Now()}
 	requestsLength, entriesLength := 0, 0
-	for t.window != nil && len(t.queue) > 0 && requestsLength < t.machine.Limits.BatchBytes {
+	// After a failover the first batch is empty, so that the last chunk of a copy can carry its head.
+	takesRequests := t.window != nil && (t.head.Epoch == t.epoch || t.cause == CauseNewMemberBoot)
+	for takesRequests && len(t.queue) > 0 && requestsLength < t.machine.Limits.BatchBytes {
 		r := t.dequeue()
 		b.requests, requestsLength, entriesLength = append(b.requests, r), requestsLength+r.length+r.issuersLength, entriesLength+r.length
 		t.lifecycle = max(t.lifecycle, r.lifecycle)
@@ -132,7 +134,7 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (t *term) commitDurableBatches() {
-	if t.isCommitWithheld || len(t.swaps) == maxPipelineDepth || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
+	if t.isCommitWithheld || len(t.swaps) >= t.machine.getPipelineDepth() || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
 		return
 	}
 	last := &t.record
@@ -179,7 +181,7 @@ func (t *term) swapRecord(swap *pendingSwap) {
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
 func (t *term) publishCheckpoint(f *follower) {
 	checkpoint := t.checkpoint
-	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount == maxPipelineDepth {
+	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount >= t.machine.getPipelineDepth() {
 		return
 	}
 	f.publicationCount, f.sentCheckpointTimestamp = f.publicationCount+1, checkpoint.Timestamp

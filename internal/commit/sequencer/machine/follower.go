@@ -13,9 +13,6 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// maxPipelineDepth bounds the calls in flight at each step, and the batches that are not yet durable.
-const maxPipelineDepth = 3
-
 // follower is one boot of a member, to which a term replicates. Within a term,
 // timestamps identify and order the heads.
 type follower struct {
@@ -218,7 +215,7 @@ func (t *term) replicate(f *follower) {
 }
 
 // isCopyDeferred keeps a returned member's catch-up from delaying commits. Unless a majority
-// needs f, its copy follows the first publication, that of any other shard, and any pause.
+// needs f, its copy follows the first publication and any pause, and few shards copy at once.
 func (t *term) isCopyDeferred(f *follower) bool {
 	holderTimeout, firstCommitTimeout, isPaused := standbyStagger, crashTimeout, false
 	if t.isFarBehind(f) {
@@ -231,13 +228,19 @@ func (t *term) isCopyDeferred(f *follower) bool {
 		return other != nil && other != f && other.isBound && other.verifiedSize >= t.head.CommittedSize && other.verifiedSize >= t.adopted.Size &&
 			!t.machine.isSilent(name, holderTimeout)
 	}
-	isCopying := func(s *shard) bool {
-		return s.term != nil && slices.ContainsFunc(s.term.followers, func(other *follower) bool {
-			return other.name == f.name && other.isCopying && other.replicationCount > 0
-		})
-	}
 	isFirstCommit := !t.published.Exists() && t.env.Now().Sub(t.lastBatchTime) < firstCommitTimeout
-	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || isPaused || slices.ContainsFunc(t.machine.shards, isCopying))
+	return t.head.Membership.HasMajority(holdsTail) && (isFirstCommit || isPaused || t.machine.countCopies(f.name) > t.machine.peers[f.name].extraCopyCount)
+}
+
+// countCopies returns the number of shards with a chunk in flight to member.
+func (m *Machine) countCopies(member topology.NodeName) (count int) {
+	isCopying := func(f *follower) bool { return f.name == member && f.isCopying && f.replicationCount > 0 }
+	for _, s := range m.shards {
+		if s.term != nil && slices.ContainsFunc(s.term.followers, isCopying) {
+			count++
+		}
+	}
+	return count
 }
 
 // isFarBehind reports whether f has missed more than the last few batches.
@@ -253,16 +256,22 @@ func (t *term) isCopyPaced(member topology.NodeName) bool {
 	return t.machine.hasSlowCommits() && t.env.Now().Sub(t.machine.peers[member].returnTime) < policy.OutageTimeout
 }
 
-// pauseCopies halves the rate of paced copies to member.
-func (t *term) pauseCopies(member topology.NodeName, chunkStartTime time.Time) {
-	if now := t.env.Now(); t.isCopyPaced(member) {
-		t.machine.peers[member].nextCopyTime = now.Add(now.Sub(chunkStartTime))
+// paceCopies follows each chunk. A fast one lets another shard copy to member concurrently, so that
+// transfer, verification and fsync overlap. Paced copies run at half their rate.
+func (t *term) paceCopies(member topology.NodeName, chunkDuration time.Duration) {
+	const maxExtraCopyCount = 3
+	p := t.machine.peers[member]
+	if p.extraCopyCount = min(p.extraCopyCount+1, maxExtraCopyCount); chunkDuration-t.machine.distance > slowCommitLatency || t.machine.hasSlowCommits() {
+		p.extraCopyCount = 0
+	}
+	if t.isCopyPaced(member) {
+		p.nextCopyTime = t.env.Now().Add(chunkDuration)
 	}
 }
 
 // extendPipeline transfers further batches while f still writes the earlier ones.
 func (t *term) extendPipeline(f *follower) {
-	if f.sentTimestamp == 0 || f.replicationCount == maxPipelineDepth {
+	if f.sentTimestamp == 0 || f.replicationCount >= t.machine.getPipelineDepth() {
 		return
 	}
 	index := len(t.batches)
@@ -366,7 +375,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		t.sendAppend(f, chunk, protocol.Head{}, func() {
 			f.nextSize, f.issuerCursor = ct.TreeSize(next.Start), next.IssuerCursor
 			f.copiedChunkCount++
-			t.pauseCopies(f.name, startTime)
+			t.paceCopies(f.name, t.env.Now().Sub(startTime))
 		})
 	})
 }

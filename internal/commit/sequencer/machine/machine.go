@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -19,7 +20,7 @@ import (
 
 // Limits bounds a Machine's memory and batch rate.
 type Limits struct {
-	// BatchInterval is the least time between two rounds. It must be
+	// BatchInterval is the least mean time between two rounds. It must be
 	// at least a millisecond, or timestamps would advance faster than the clock.
 	BatchInterval time.Duration
 	// QueueBytes bounds the submissions of a shard that await a batch.
@@ -57,6 +58,8 @@ type Options struct {
 	Limits      Limits
 	Environment Environment
 	Logger      *slog.Logger
+	// AlignPeriod adjusts the time until the next tick. It may be nil.
+	AlignPeriod func(time.Duration) time.Duration
 	// CountTakeover is called after each completed takeover. It may be nil.
 	CountTakeover func(ct.ShardName, Cause)
 }
@@ -68,6 +71,7 @@ type Machine struct {
 	statusExchange
 	roundTimer
 	allowance policy.Allowance
+	backoff   policy.Backoff
 	shards    []*shard
 	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
@@ -96,7 +100,11 @@ func (m *Machine) Close() {
 }
 
 func (m *Machine) tick() {
-	m.Environment.After(pollInterval, m.tick)
+	period := pollInterval
+	if m.AlignPeriod != nil {
+		period = m.AlignPeriod(period)
+	}
+	m.Environment.After(period, m.tick)
 	for _, p := range m.peers {
 		if p.isPolling {
 			p.pendingDuration += pollInterval
@@ -108,6 +116,7 @@ func (m *Machine) tick() {
 		s.refreshClock(s.latestHead.Membership.Current)
 	}
 	m.refreshAllowance()
+	m.refreshDistance()
 	m.pollPeers()
 	m.exchangeStatus()
 	m.reviewPlacement()
@@ -118,6 +127,11 @@ func (m *Machine) advance() {
 	for _, s := range m.shards {
 		s.advance()
 	}
+}
+
+// IsRemoteMember reports whether name is another node in the write set of any shard.
+func (m *Machine) IsRemoteMember(name topology.NodeName) bool {
+	return name != m.Name && slices.ContainsFunc(m.shards, func(s *shard) bool { return slices.Contains(s.latestHead.Membership.Current, name) })
 }
 
 func (m *Machine) findShard(name ct.ShardName) (*shard, error) {

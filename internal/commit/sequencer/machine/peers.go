@@ -14,6 +14,8 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	pollTimeout  = time.Second
+	// steadyPollInterval applies while isSteady, to the members on nodes other than this one and a sequencer's.
+	steadyPollInterval = 700 * time.Millisecond
 )
 
 // peer is what the last poll of a storage node revealed. One poll carries the
@@ -34,9 +36,11 @@ type peer struct {
 	downTime time.Time
 	// nextCopyTime delays the next chunk of a catch-up that no commit waits for.
 	nextCopyTime time.Time
-	bootID       protocol.BootID
-	clock        time.Time
-	reports      map[ct.ShardName]protocol.Report
+	// extraCopyCount shards may copy to it beside the first one.
+	extraCopyCount int
+	bootID         protocol.BootID
+	clock          time.Time
+	reports        map[ct.ShardName]protocol.Report
 }
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
@@ -50,12 +54,12 @@ func (m *Machine) refreshAllowance() {
 			least, hasSample = delay, true
 		}
 	}
-	m.allowance = m.allowance.Update(least)
+	m.allowance, m.backoff = m.allowance.Update(least), m.backoff.Decay()
 }
 
 // extendTimeout adapts a timeout after which another node counts as failed. The unit is a whole tick.
 func (m *Machine) extendTimeout(timeout time.Duration) time.Duration {
-	return timeout + time.Duration(m.allowance).Truncate(pollInterval)
+	return timeout + max(time.Duration(m.allowance), time.Duration(m.backoff)).Truncate(pollInterval)
 }
 
 func (m *Machine) isReachable(name topology.NodeName) bool {
@@ -93,9 +97,28 @@ func (m *Machine) pollPeers() {
 			shardsByMember[member] = append(shardsByMember[member], s)
 		}
 	}
+	isSteady := m.isSteady()
 	for _, member := range slices.Sorted(maps.Keys(shardsByMember)) {
-		m.pollPeer(member, shardsByMember[member])
+		if !isSteady || m.isSequencer(member) || member == m.Name || m.Environment.Now().Sub(m.peers[member].answerTime) >= steadyPollInterval {
+			m.pollPeer(member, shardsByMember[member])
+		}
 	}
+}
+
+func (m *Machine) isSequencer(name topology.NodeName) bool {
+	return slices.ContainsFunc(m.shards, func(s *shard) bool { return s.latestEpoch.Owner == name })
+}
+
+// isSteady reports whether this node only stands by, and every polled member, including each sequencer's, has answered its
+// last poll and follows the latest epoch. A sequencer's failure ends that state before any timeout, so it is detected no later.
+func (m *Machine) isSteady() bool {
+	return !slices.ContainsFunc(m.shards, func(s *shard) bool {
+		members := s.listPolledMembers()
+		return s.term != nil || !slices.Contains(members, s.latestEpoch.Owner) || slices.ContainsFunc(members, func(member topology.NodeName) bool {
+			report, _ := s.getReport(member)
+			return !s.isFollowingSequencer(member) || report.Promised != s.latestEpoch || report.SuspicionCount > 0 || m.peers[member].isPolling
+		})
+	})
 }
 
 func (s *shard) listPolledMembers() protocol.WriteSet {
@@ -128,6 +151,9 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	m.Environment.CallMember(name, request, m.extendTimeout(pollTimeout), func(response *protocolpb.Response, err error) {
 		defer m.advance()
 		now := m.Environment.Now()
+		if err == nil && m.isSequencer(name) {
+			m.backoff = m.backoff.AddSilence(p.pendingDuration)
+		}
 		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
 		if err != nil {
 			if p.failureTime.IsZero() {

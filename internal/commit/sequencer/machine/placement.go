@@ -37,6 +37,7 @@ func (s *shard) refreshPlan() {
 	if s.term == nil && !s.isStandby() {
 		return
 	}
+	s.machine.forwardInterval = policy.ComputeForwardInterval(len(topology.SelectByRole(nodes, topology.RoleSubmit)))
 	s.plan.origin = s.latestHead.Membership.Current
 	s.plan.writeSet = s.selectWriteSet(s.plan.origin)
 	for _, node := range nodes {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
@@ -10,15 +11,43 @@ import (
 // an idle shard less than a second old.
 const idleInterval = 850 * time.Millisecond
 
+// slowCommitLatency is the latency, beyond that of the distance, above which renewals and catch-ups yield to commits.
+const slowCommitLatency = 300 * time.Millisecond
+
+// commitRoundTripCount is for the append, the swap and the publication.
+const commitRoundTripCount = 3
+
 // roundTimer makes all shards cut their batches at the same moments. Their calls then
 // coincide, and the environment can merge them. No shard waits for another's result.
 type roundTimer struct {
 	isRoundScheduled bool
-	lastRoundTime    time.Time
+	// nextRoundTime is the earliest time of the next round.
+	nextRoundTime time.Time
 	// commitLatency is a moving mean of the time from a batch's cut to its publication.
 	commitLatency time.Duration
+	// distance is the shortest round trip in which a majority of the polled nodes answers.
+	distance time.Duration
+	// forwardInterval is that of the submit nodes. More than two rounds in it would save little latency.
+	forwardInterval time.Duration
 	// slowCommitTime is when a commit last took over slowCommitLatency.
 	slowCommitTime time.Time
+}
+
+func (m *Machine) refreshDistance() {
+	var roundTrips []time.Duration
+	for name, p := range m.peers {
+		if m.isReachable(name) {
+			roundTrips = append(roundTrips, p.minRoundTrip)
+		}
+	}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		m.distance = roundTrips[len(roundTrips)/2]
+	}
+}
+
+// getPipelineDepth bounds the calls in flight at each step, and the batches that are not yet durable.
+func (m *Machine) getPipelineDepth() int {
+	return policy.ComputePipelineDepth(m.distance, m.Limits.BatchInterval)
 }
 
 func (m *Machine) scheduleRound() {
@@ -26,12 +55,13 @@ func (m *Machine) scheduleRound() {
 		return
 	}
 	m.isRoundScheduled = true
-	roundTime := m.lastRoundTime.Add(policy.ComputeRoundInterval(m.Limits.BatchInterval, m.commitLatency))
-	m.Environment.After(max(0, roundTime.Sub(m.Environment.Now())), m.runRound)
+	m.Environment.After(max(0, m.nextRoundTime.Sub(m.Environment.Now())), m.runRound)
 }
 
 func (m *Machine) runRound() {
-	m.isRoundScheduled, m.lastRoundTime = false, m.Environment.Now()
+	m.isRoundScheduled = false
+	minInterval := max(m.Limits.BatchInterval, m.forwardInterval/2)
+	m.nextRoundTime = policy.ComputeNextRoundTime(m.Environment.Now(), m.nextRoundTime, minInterval, m.commitLatency-commitRoundTripCount*m.distance)
 	for _, s := range m.shards {
 		if t := s.term; t != nil && t.isBatchDue(idleInterval/2) {
 			t.mayCutBatch = true
@@ -58,7 +88,7 @@ func (t *term) isBatchDue(maxIdleDuration time.Duration) bool {
 		return false
 	}
 	if len(t.queue) > 0 {
-		oldest := len(t.batches) - maxPipelineDepth
+		oldest := len(t.batches) - t.machine.getPipelineDepth()
 		return oldest < t.publishedCount || t.isDurable(t.batches[oldest].head)
 	}
 	return t.publishedCount == len(t.batches) && (t.env.Now().Sub(t.lastBatchTime) >= maxIdleDuration || t.renewal != nil || t.isMembershipChangeDue())
@@ -66,9 +96,9 @@ func (t *term) isBatchDue(maxIdleDuration time.Duration) bool {
 
 // recordCommitLatency bounds each sample, so that a single stall changes the mean little.
 func (m *Machine) recordCommitLatency(latency time.Duration) {
-	const window, slowCommitLatency = 16, 300 * time.Millisecond
+	const window = 16
 	m.commitLatency += (min(latency, 2*m.commitLatency+pollInterval) - m.commitLatency) / window
-	if latency > slowCommitLatency {
+	if latency-commitRoundTripCount*m.distance > slowCommitLatency {
 		m.slowCommitTime = m.Environment.Now()
 	}
 }

@@ -35,9 +35,10 @@ func (s *shard) isLeading() bool {
 	return s.term != nil && s.term.bindings != nil && !s.term.isLockStalled()
 }
 
-// encodeHeartbeat returns the term's epoch, or nil unless isLeading.
+// encodeHeartbeat returns the term's epoch, or nil unless isLeading. After an early fence,
+// heartbeats wait for the lock's answer, because another standby may reach the lock.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
-	if !s.isLeading() {
+	if !s.isLeading() || !s.term.record.Exists() {
 		return nil
 	}
 	return s.term.epoch.Encode()
@@ -79,9 +80,17 @@ func (s *shard) watchSequencer() {
 		s.setProblem(err.Error())
 		// After a cold start, each shard goes to its first standby.
 		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
-	} else if !now.Before(s.nextAttemptTime) && now.Sub(s.presenceTime) >= s.computeStagger() {
+	} else if !now.Before(s.nextAttemptTime) && s.hasStaggerElapsed() {
 		s.startTerm(CauseMissingHeartbeat, nil)
 	}
+}
+
+// hasStaggerElapsed also needs a report from after the stagger, because an earlier one may miss another standby's fence.
+func (s *shard) hasStaggerElapsed() bool {
+	stagger := s.computeStagger()
+	return stagger == 0 || slices.ContainsFunc(s.latestHead.Membership.Members(), func(member topology.NodeName) bool {
+		return s.machine.isReachable(member) && s.machine.peers[member].answerTime.Sub(s.presenceTime) >= stagger
+	})
 }
 
 // computeStagger leaves standbyStagger to each standby ahead of this one that may still take over.
@@ -161,14 +170,15 @@ func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
 		_, isKnown := s.getReport(member)
 		return isKnown
 	}
-	isRecovered := func(member topology.NodeName) bool {
-		report, _ := s.getReport(member)
-		return report.Recovered
-	}
-	if membership.HasTakeoverQuorum(isRecovered, hasAnswered) {
+	if membership.HasTakeoverQuorum(s.isRecovered, hasAnswered) {
 		return nil
 	}
 	return newQuorumError(membership, hasAnswered)
+}
+
+func (s *shard) isRecovered(member topology.NodeName) bool {
+	report, _ := s.getReport(member)
+	return report.Recovered
 }
 
 func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {

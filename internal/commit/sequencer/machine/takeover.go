@@ -7,6 +7,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 )
@@ -16,6 +17,9 @@ import (
 func (t *term) takeOver() error {
 	if t.epoch.Counter != 0 {
 		return t.enterEpoch() // A renewal has learned the boot IDs and claimed the epoch.
+	}
+	if t.cause == CauseMissingHeartbeat && !t.record.Exists() && t.isEarlyFenceDue() {
+		return t.takeOverWithEarlyFence()
 	}
 	if err := t.readRecord(); err != nil {
 		return err
@@ -52,10 +56,16 @@ func (t *term) enterEpoch() error {
 	if err := t.checkForRollback(reports, adopted); err != nil {
 		return err
 	}
-	if err := t.commitAdoptedTail(reports, adopted); err != nil || t.window != nil {
+	if err := t.adoptTail(reports, adopted); err != nil {
 		return err
 	}
-	return t.loadWindow()
+	t.cutFirstBatch()
+	if !t.record.Head.IsCreated() && t.head.CommittedSize == 0 {
+		if err := t.confirmImportedHead(); err != nil {
+			return err
+		}
+	}
+	return t.awaitService()
 }
 
 // readRecord sets t.record. Only an operator's command proceeds without one.
@@ -67,7 +77,7 @@ func (t *term) readRecord() error {
 		t.record = t.hint
 		return nil
 	}
-	knownEpoch, committedSize := t.latestEpoch, t.latestHead.CommittedSize
+	knownEpoch, knownHead := t.latestEpoch, t.latestHead
 	encoded, err := awaitResult(t, t.readLock)
 	if err != nil {
 		return fmt.Errorf("waiting for the lock: %w", err)
@@ -89,10 +99,18 @@ func (t *term) readRecord() error {
 		t.probeStorageNodes() // Any node may know of a successor that the absent members could name.
 	case t.record.Epoch.Counter > knownEpoch.Counter, t.cause == CauseMissingHeartbeat && !t.isSequencerMissing():
 		return fmt.Errorf("%w: the lock holds epoch %v", errSuperseded, t.record.Epoch)
-	case t.record.Epoch.Counter < knownEpoch.Counter, t.record.Head.Size < committedSize:
-		t.logLockRollback(knownEpoch, committedSize)
+	default:
+		t.detectLockRollback(knownHead)
 	}
 	return nil
+}
+
+// detectLockRollback compares t.record with a head that was known before its read. A promise proves
+// nothing, because a fence may precede the claim.
+func (t *term) detectLockRollback(known protocol.Head) {
+	if t.record.Epoch.Counter < known.Epoch.Counter || t.record.Head.Size < known.CommittedSize {
+		t.logLockRollback(known.Epoch, known.CommittedSize)
+	}
 }
 
 func (t *term) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeSize) {
@@ -155,24 +173,14 @@ func (s *shard) newEpoch() protocol.Epoch {
 func (t *term) claimEpoch() error {
 	epoch := t.newEpoch()
 	for previous, conflictCount := t.record.Epoch, 0; t.record.Epoch != epoch; conflictCount++ {
-		// More conflicts than swaps in flight mean that the previous sequencer still commits, and may
+		// Repeated conflicts mean that the previous sequencer still commits, and may
 		// always be faster. A fence stops it, and is safe without a claim, as after a rollback of the lock.
-		if conflictCount > maxPipelineDepth {
+		if conflictCount > policy.MinPipelineDepth {
 			t.epoch = epoch
 			t.startFenceRound(t.followers)
 		}
-		next := protocol.LockRecord{Epoch: epoch, Head: t.record.Head, Restriction: t.restriction}.Authenticate(t.signer)
-		encoded, err := awaitResult(t, func(callback func([]byte, error)) {
-			t.env.SwapRecord(t.signer.ID, [][]byte{t.record.Encoded}, next.Encoded, callTimeout, callback)
-		})
-		if err != nil {
-			return fmt.Errorf("waiting for the lock: %w", err)
-		}
-		if t.record, err = t.observeRecord(encoded); err != nil {
+		if err := t.swapEpoch(epoch); err != nil {
 			return err
-		}
-		if t.record.Exists() && t.record.Epoch == previous && next.Head.IsAfter(t.record.Head) {
-			t.logLockRollback(previous, next.Head.Size)
 		}
 		// Within the previous epoch, its sequencer has merely committed again.
 		if !t.record.Exists() || t.record.Epoch != epoch && t.record.Epoch != previous {
@@ -181,6 +189,22 @@ func (t *term) claimEpoch() error {
 	}
 	t.epoch = epoch
 	return nil
+}
+
+// swapEpoch makes one attempt to write epoch to the lock, and sets t.record to the record afterwards.
+func (t *term) swapEpoch(epoch protocol.Epoch) error {
+	previous := t.record
+	next := protocol.LockRecord{Epoch: epoch, Head: previous.Head, Restriction: t.restriction}.Authenticate(t.signer)
+	encoded, err := awaitResult(t, func(callback func([]byte, error)) {
+		t.env.SwapRecord(t.signer.ID, [][]byte{previous.Encoded}, next.Encoded, callTimeout, callback)
+	})
+	if err != nil {
+		return fmt.Errorf("waiting for the lock: %w", err)
+	}
+	if t.record, err = t.observeRecord(encoded); t.record.Exists() && t.record.Epoch == previous.Epoch && previous.Head.IsAfter(t.record.Head) {
+		t.logLockRollback(previous.Epoch, previous.Head.Size)
+	}
+	return err
 }
 
 // fenceTwice returns the reports of a takeover quorum of the latest head's membership.
@@ -240,7 +264,9 @@ func (t *term) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
 	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
 		// The head that selected the followers may be lost, or survive only on a
 		// node that it no longer names.
-		t.latestHead = round.reports.FindLatestHead(t.record.Head)
+		if latest := round.reports.FindLatestHead(t.record.Head); latest.Exists() {
+			t.latestHead = latest
+		}
 		t.requiredMembers = t.latestHead.Membership.Members()
 		return nil, newQuorumError(t.latestHead.Membership, round.reports.Contains)
 	}
@@ -266,9 +292,8 @@ func (t *term) bindFollowers(reports protocol.Reports) error {
 	return nil
 }
 
-// commitAdoptedTail commits and publishes a batch on top of adopted, which is empty unless
-// the window is inherited. The commit path copies the tail to the followers that lack it.
-func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head) error {
+// adoptTail sets t.adopted, and notes which followers hold it. It sends nothing.
+func (t *term) adoptTail(reports protocol.Reports, adopted protocol.Head) error {
 	for _, f := range t.followers {
 		frontier, err := tree.ParseFrontier(adopted.Size, f.frontier)
 		if err == nil && frontier.Root() == adopted.Root && reports.Get(f.name).Head.Checksum == adopted.Checksum {
@@ -278,18 +303,25 @@ func (t *term) commitAdoptedTail(reports protocol.Reports, adopted protocol.Head
 	if t.frontier.Root() != adopted.Root {
 		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
 	}
-	t.adopted, t.head, t.lifecycle = adopted, adopted, adopted.Lifecycle
-	if adopted.TreeHead == t.inheritedHead {
+	if t.adopted = adopted; adopted.TreeHead == t.inheritedHead {
 		t.window = t.inheritedWindow
 	}
 	t.inheritedWindow = nil
+	return nil
+}
+
+// cutFirstBatch starts the commit path, which copies the adopted tail to the followers that lack it.
+func (t *term) cutFirstBatch() {
+	t.head, t.lifecycle = t.adopted, t.adopted.Lifecycle
 	t.cutBatch()
-	if !t.record.Head.IsCreated() && t.head.CommittedSize == 0 {
-		if err := t.confirmImportedHead(); err != nil {
-			return err
-		}
+}
+
+// awaitService waits until the term's first batch is published and its window is loaded.
+func (t *term) awaitService() error {
+	if err := t.waitWhileCopying(func() bool { return t.published.Exists() }); err != nil || t.window != nil {
+		return err
 	}
-	return t.waitWhileCopying(func() bool { return t.published.Exists() })
+	return t.loadWindow()
 }
 
 // waitWhileCopying waits for condition, for as long as the followers' copies of the tail make progress.

@@ -96,7 +96,7 @@ type term struct {
 	renewal *renewal
 	// predecessor is the renewed term until its batches are published, or nil. Its swaps precede this term's.
 	predecessor *term
-	// isCommitWithheld is set during confirmImportedHead.
+	// isCommitWithheld is set during confirmImportedHead, and during a claim that follows the fences.
 	isCommitWithheld bool
 	// isFlushing prevents further batches before a renewal.
 	isFlushing bool
@@ -201,6 +201,11 @@ func (t *term) waitUntil(timeout time.Duration, condition func() bool) bool {
 
 // awaitResult suspends the takeover until the operation that start begins has a result.
 func awaitResult[Value any](t *term, start func(callback func(Value, error))) (Value, error) {
+	return startOperation(t, start)()
+}
+
+// startOperation calls start, and returns a function that suspends the takeover until there is a result.
+func startOperation[Value any](t *term, start func(callback func(Value, error))) func() (Value, error) {
 	var value, zero Value
 	var err error
 	isDone := false
@@ -208,12 +213,14 @@ func awaitResult[Value any](t *term, start func(callback func(Value, error))) (V
 		value, err, isDone = resultValue, resultErr, true
 		t.shard.advance()
 	})
-	for !isDone {
-		if !t.yield(struct{}{}) {
-			return zero, t.err
+	return func() (Value, error) {
+		for !isDone {
+			if !t.yield(struct{}{}) {
+				return zero, t.err
+			}
 		}
+		return value, err
 	}
-	return value, err
 }
 
 // callFollower sends request to the follower's boot. A refusal becomes an error,

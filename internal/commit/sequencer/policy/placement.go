@@ -14,6 +14,9 @@ import (
 const (
 	// standbyCount nodes watch the shards, however large the cluster is.
 	standbyCount = 5
+	// With minSeparationHostCount sequencer hosts, the lock, the standbys and the write set each get their own hosts.
+	// All other nodes call all three, which would overload a small machine that had them together.
+	minSeparationHostCount = 3 * standbyCount
 	// OutageTimeout is how long a member may be unreachable before it is replaced.
 	OutageTimeout = 10 * time.Second
 )
@@ -44,13 +47,40 @@ type candidate struct {
 	isMember bool
 }
 
-func listCandidates(nodes []topology.Node, role topology.Role) (candidates []candidate) {
+func listCandidates(nodes []topology.Node, role topology.Role) []candidate {
+	candidates := make([]candidate, 0, len(nodes))
 	for i, node := range nodes {
 		if node.HasRole(role) {
 			candidates = append(candidates, candidate{Node: &nodes[i], health: getHealth(node)})
 		}
 	}
 	return candidates
+}
+
+// deferBusyHosts moves the candidates on the hosts of lock nodes and of standbys to the end, in a large cluster.
+func deferBusyHosts(candidates []candidate, nodes []topology.Node, standbys []topology.NodeName) []candidate {
+	var sequencerHosts, busyHosts []string
+	for _, node := range nodes {
+		if len(sequencerHosts) < minSeparationHostCount && node.HasRole(topology.RoleSequencer) && !slices.Contains(sequencerHosts, node.Host) {
+			sequencerHosts = append(sequencerHosts, node.Host)
+		}
+		if node.HasRole(topology.RoleLock) || slices.Contains(standbys, node.Name) {
+			busyHosts = append(busyHosts, node.Host)
+		}
+	}
+	if len(sequencerHosts) < minSeparationHostCount {
+		return candidates
+	}
+	var deferred []candidate
+	preferred := candidates[:0]
+	for _, c := range candidates {
+		if slices.Contains(busyHosts, c.Host) {
+			deferred = append(deferred, c)
+		} else {
+			preferred = append(preferred, c)
+		}
+	}
+	return append(preferred, deferred...)
 }
 
 // selectCandidates picks up to count candidates on distinct hosts. It prefers
@@ -76,7 +106,7 @@ func selectCandidates(candidates []candidate, count int) (selected []candidate) 
 // ListStandbys returns the nodes that watch the shards, in order of preference. All shards
 // have the same ones, so that they share a sequencer node and its rounds.
 func ListStandbys(nodes []topology.Node) (standbys []topology.NodeName, healthyCount int) {
-	for _, c := range selectCandidates(listCandidates(nodes, topology.RoleSequencer), standbyCount) {
+	for _, c := range selectCandidates(deferBusyHosts(listCandidates(nodes, topology.RoleSequencer), nodes, nil), standbyCount) {
 		standbys = append(standbys, c.Name)
 		if c.health == healthy {
 			healthyCount++
@@ -99,7 +129,8 @@ type Contact struct {
 // Without a spare a failed member stays, except that a set of three shrinks to its
 // two survivors, so that either can restart without waiting for the third.
 func SelectWriteSet(nodes []topology.Node, contacts map[topology.NodeName]Contact, current protocol.WriteSet, size int) (writeSet protocol.WriteSet) {
-	candidates := listCandidates(nodes, topology.RoleStorage)
+	standbys, _ := ListStandbys(nodes)
+	candidates := deferBusyHosts(listCandidates(nodes, topology.RoleStorage), nodes, standbys)
 	for i := range candidates {
 		c := &candidates[i]
 		c.isMember = slices.Contains(current, c.Name)

@@ -1,6 +1,8 @@
 package policy
 
-import "time"
+import (
+	"time"
+)
 
 const (
 	// delayWindow is the number of ticks whose delays add up to the allowance.
@@ -10,6 +12,13 @@ const (
 	// pipelinedRoundCount rounds are in flight when commits are slow.
 	pipelinedRoundCount = 6
 	maxRoundInterval    = 100 * time.Millisecond
+	// maxUnusedIntervals is the capacity of the token bucket that paces the rounds.
+	maxUnusedIntervals = 2
+	// MinPipelineDepth applies within one site. The maximum bounds a swap, which lists all earlier ones in flight.
+	MinPipelineDepth = 3
+	maxPipelineDepth = 8
+	// Up to 125 submit nodes together send the sequencer at most 1,250 messages a second.
+	minForwardInterval, forwardIntervalPerNode, maxForwardInterval = 4 * time.Millisecond, 800 * time.Microsecond, 100 * time.Millisecond
 )
 
 // Allowance is what a node adds to its timeouts. A delay that it sees toward every peer comes from
@@ -21,8 +30,40 @@ func (a Allowance) Update(delay time.Duration) Allowance {
 	return a - a/delayWindow + Allowance(min(delay, maxDelaySample))
 }
 
-// ComputeRoundInterval returns the least time between two rounds. While commits are slow, from
-// distance or from contention, more frequent rounds would cost work and save little latency.
-func ComputeRoundInterval(minInterval, commitLatency time.Duration) time.Duration {
-	return max(minInterval, min(commitLatency/pipelinedRoundCount, maxRoundInterval))
+// Backoff is what a node adds to its timeouts after the sequencer or the lock's leader was late. A saturated link
+// drops packets, and the retransmissions look like a failure. The traffic would saturate a successor's link too.
+type Backoff time.Duration
+
+// AddSilence returns the backoff after a message that ends silence.
+func (b Backoff) AddSilence(silence time.Duration) Backoff {
+	// minSilence is TCP's shortest retransmission timeout on Linux.
+	const minSilence, maxBackoff = 200 * time.Millisecond, Backoff(time.Second)
+	if silence < minSilence {
+		return b
+	}
+	return min(b+Backoff(min(silence, maxDelaySample)), maxBackoff)
+}
+
+// Decay returns the backoff after a tick. It halves in about 3 s.
+func (b Backoff) Decay() Backoff {
+	const tickCount = 40
+	return b - b/tickCount
+}
+
+// ComputeNextRoundTime returns the earliest time of the round after one that was permitted from permitTime and starts at now.
+// Unused time carries over, so that a submission rarely waits while the load is low. queueingDelay is the part of a commit's
+// latency that distance does not explain. While it is high, more frequent rounds would only add to it.
+func ComputeNextRoundTime(now, permitTime time.Time, minInterval, queueingDelay time.Duration) time.Time {
+	interval := max(minInterval, min(queueingDelay/pipelinedRoundCount, maxRoundInterval))
+	return now.Add(interval - min(now.Sub(permitTime), maxUnusedIntervals*minInterval))
+}
+
+// ComputePipelineDepth returns how many calls must be in flight so that no round waits for an earlier one's answer.
+func ComputePipelineDepth(roundTrip, roundInterval time.Duration) int {
+	return min(max(MinPipelineDepth, int(roundTrip/roundInterval)+2), maxPipelineDepth)
+}
+
+// ComputeForwardInterval returns the least time between two messages from one submit node to the sequencer.
+func ComputeForwardInterval(submitNodeCount int) time.Duration {
+	return min(max(minForwardInterval, time.Duration(submitNodeCount)*forwardIntervalPerNode), maxForwardInterval)
 }

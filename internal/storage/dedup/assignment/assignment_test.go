@@ -1,7 +1,10 @@
 package assignment
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -87,4 +90,48 @@ func BenchmarkCompute(b *testing.B) {
 			b.ReportMetric(float64(movedCount)/logCount, "moved-replicas")
 		})
 	}
+}
+
+func TestCoverIsSmallAndSurvivesAFailure(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes, seed := makeNodes(rapid.IntRange(30, 100).Draw(t, "nodeCount")), rapid.Byte().Draw(t, "seed")
+		client, lockNode := nodes[0], &nodes[1]
+		lockNode.Roles = []topology.Role{topology.RoleLock}
+		shards := make([]*Shard, 8)
+		computeCheckedCover := func(previous Cover) Cover {
+			for i := range shards {
+				shards[i] = Compute(sha256.Sum256([]byte{seed, byte(i)}), nodes, 5)
+			}
+			cover := ComputeCover(shards, client, previous)
+			for _, shard := range shards {
+				for partition, replicas := range shard {
+					if !slices.ContainsFunc(replicas.Targets, func(node topology.Node) bool { return cover[node.Name] && node.State != topology.StateDown }) {
+						t.Fatalf("cover %v has no live target of partition %d", cover, partition)
+					}
+				}
+			}
+			return cover
+		}
+		before := computeCheckedCover(nil)
+		if len(before) > len(nodes)/2 || before[lockNode.Name] {
+			t.Fatalf("cover is %v, expected at most half of %d nodes, without the lock node %s", before, len(nodes), lockNode.Name)
+		}
+		failed := &nodes[1+slices.IndexFunc(nodes[1:], func(node topology.Node) bool { return before[node.Name] })]
+		failed.State = topology.StateDown
+		after := computeCheckedCover(before)
+		for _, shard := range shards {
+			for _, replicas := range shard {
+				if !slices.ContainsFunc(replicas.Targets, func(node topology.Node) bool { return before[node.Name] }) {
+					maps.DeleteFunc(after, func(name topology.NodeName, _ bool) bool {
+						return slices.Contains(topology.ListNames(replicas.Targets), name)
+					})
+				}
+			}
+		}
+		for name := range after {
+			if !before[name] && name != client.Name {
+				t.Fatalf("node %s was added, although the previous cover has all of its partitions", name)
+			}
+		}
+	})
 }

@@ -133,8 +133,8 @@ type Usage struct {
 	CPUSeconds        float64
 	PeakResidentBytes uint64
 	// WakeupCount counts the waits of the live threads, WriteCount the write system calls to files and
-	// sockets, and DiskBytes what was sent to storage.
-	WakeupCount, WriteCount, DiskBytes uint64
+	// sockets, WriteBytes their bytes, and DiskBytes what was sent to storage.
+	WakeupCount, WriteCount, WriteBytes, DiskBytes uint64
 	// ResidentBytes and DescriptorCount are current values.
 	ResidentBytes   uint64
 	DescriptorCount int
@@ -151,7 +151,7 @@ func (process *Process) ReadUsage() (Usage, error) {
 	descriptorCount, countError := entry.FileDescriptorsLen()
 	usage := Usage{CPUSeconds: stat.CPUTime(), PeakResidentBytes: status.VmHWM, ResidentBytes: status.VmRSS, DescriptorCount: descriptorCount}
 	transfers, transferError := entry.IO()
-	usage.WriteCount, usage.DiskBytes = transfers.SyscW, transfers.WriteBytes
+	usage.WriteCount, usage.WriteBytes, usage.DiskBytes = transfers.SyscW, transfers.WChar, transfers.WriteBytes
 	threads, threadError := procfs.AllThreads(process.PID())
 	for _, thread := range threads {
 		threadStatus, _ := thread.NewStatus() // A thread may have ended.

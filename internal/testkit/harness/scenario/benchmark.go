@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	idleDuration   = 3 * time.Second
-	failoverPeriod = 6 * time.Second
+	// The idle phase begins after idleDelay, when the work of the start has ended.
+	idleDelay, idleDuration = 3 * time.Second, 10 * time.Second
+	failoverPeriod          = 6 * time.Second
 	// The reference workload runs at dailyMeanRate and at BenchmarkOptions.Rate.
 	dailyMeanRate, referenceMonitorCount = 46, 40
 )
@@ -92,6 +93,9 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 	if err := pinClient(ctx, cluster, options.ClientCPUs); err != nil {
 		return err
 	}
+	if err := sleepUntil(ctx, time.Now().Add(idleDelay)); err != nil {
+		return err
+	}
 	idle, err := MeasureUsage(cluster, func() error { return sleepUntil(ctx, time.Now().Add(idleDuration)) })
 	if err != nil {
 		return err
@@ -99,7 +103,7 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 	fmt.Fprintf(options.Output, "%d nodes, %d shards, %.3f cores when idle; CPU is the sum over all nodes, RSS the highest peak so far\n",
 		len(cluster.Nodes), len(cluster.Target.Logs), idle.CPUSeconds/idleDuration.Seconds())
 	fmt.Fprintln(options.Output, "load              issuer   receipts  receipts/s  p50 ms  p99 ms  max ms  refusals  CPU us/receipt  cores  RSS MiB  client cores"+
-		"  per receipt: wakeups  writes  disk KiB")
+		"  per receipt: wakeups  writes  written KiB  disk KiB  WAL fsyncs  lock commits")
 	for _, phase := range phases {
 		if err := runPhase(ctx, cluster, phase, options.Output); err != nil {
 			return fmt.Errorf("%s phase with %s issuers: %w", phase.name, phase.load.KeyMix, err)
@@ -116,6 +120,10 @@ func RunBenchmark(ctx context.Context, cluster *harness.Cluster, options Benchma
 }
 
 func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output io.Writer) error {
+	before, err := readCommitCounts(ctx, cluster)
+	if err != nil {
+		return err
+	}
 	var report *load.Report
 	usage, err := MeasureUsage(cluster, func() (err error) {
 		report, err = cluster.RunLoad(ctx, phase.load)
@@ -124,16 +132,39 @@ func runPhase(ctx context.Context, cluster *harness.Cluster, phase phase, output
 	if err != nil {
 		return err
 	}
+	after, err := readCommitCounts(ctx, cluster)
+	if err != nil {
+		return err
+	}
 	warning, receiptCount := "", float64(report.Receipts)
 	if report.Generator.FellBehind {
 		warning = " (client fell behind)"
 	}
-	fmt.Fprintf(output, "%-16s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f  %20.2f  %6.2f  %8.1f%s\n",
+	fmt.Fprintf(output, "%-16s  %-7s  %8d  %10.0f  %6.1f  %6.1f  %6.1f  %8d  %14.0f  %5.2f  %7d  %12.2f  %20.2f  %6.2f  %11.1f  %8.1f  %10.3f  %12.3f%s\n",
 		phase.name, phase.load.KeyMix, report.Receipts, report.ReceiptsPerSecond, report.Latency.P50, report.Latency.P99, report.Latency.Max,
 		report.Refusals, 1e6*usage.CPUSeconds/receiptCount, usage.CPUSeconds/report.Seconds, usage.PeakResidentBytes>>20,
 		report.Generator.CPUSeconds/report.Seconds,
-		float64(usage.WakeupCount)/receiptCount, float64(usage.WriteCount)/receiptCount, float64(usage.DiskBytes)/1024/receiptCount, warning)
+		float64(usage.WakeupCount)/receiptCount, float64(usage.WriteCount)/receiptCount, float64(usage.WriteBytes)/1024/receiptCount, float64(usage.DiskBytes)/1024/receiptCount,
+		float64(after.syncCount-before.syncCount)/receiptCount, float64(after.swapCount-before.swapCount)/receiptCount, warning)
 	return os.Remove(phase.load.CorpusFile)
+}
+
+// commitCounts are the totals of all nodes. A swap is one lock transaction, which each lock node also fsyncs.
+type commitCounts struct{ syncCount, swapCount uint64 }
+
+func readCommitCounts(ctx context.Context, cluster *harness.Cluster) (total commitCounts, err error) {
+	for _, node := range cluster.Nodes {
+		families, err := fetchMetrics(ctx, cluster, node)
+		if err != nil {
+			return total, err
+		}
+		for name, count := range map[string]*uint64{"tilelog_wal_sync_duration_seconds": &total.syncCount, "tilelog_lock_swap_duration_seconds": &total.swapCount} {
+			for _, metric := range families[name].GetMetric() {
+				*count += metric.GetHistogram().GetSampleCount()
+			}
+		}
+	}
+	return total, nil
 }
 
 // MeasureUsage returns the resources that all nodes used during action, and the
@@ -150,6 +181,7 @@ func MeasureUsage(cluster *harness.Cluster, action func() error) (process.Usage,
 	usage.CPUSeconds -= before.CPUSeconds
 	usage.WakeupCount -= before.WakeupCount
 	usage.WriteCount -= before.WriteCount
+	usage.WriteBytes -= before.WriteBytes
 	usage.DiskBytes -= before.DiskBytes
 	return usage, err
 }
@@ -164,6 +196,7 @@ func readUsage(cluster *harness.Cluster) (process.Usage, error) {
 		total.CPUSeconds += usage.CPUSeconds
 		total.WakeupCount += usage.WakeupCount
 		total.WriteCount += usage.WriteCount
+		total.WriteBytes += usage.WriteBytes
 		total.DiskBytes += usage.DiskBytes
 		total.PeakResidentBytes = max(total.PeakResidentBytes, usage.PeakResidentBytes)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -96,13 +97,17 @@ type lagSamples struct {
 
 func newLagSamples() *lagSamples { return &lagSamples{seconds: map[string][]float64{}} }
 
-func (samples *lagSamples) scrapeNode(ctx context.Context, cluster *harness.Cluster, node *harness.Node) error {
+func fetchMetrics(ctx context.Context, cluster *harness.Cluster, node *harness.Node) (map[string]*dto.MetricFamily, error) {
 	body, err := cluster.FetchBody(ctx, node.AdminURL+"/metrics")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	return parser.TextToMetricFamilies(bytes.NewReader(body))
+}
+
+func (samples *lagSamples) scrapeNode(ctx context.Context, cluster *harness.Cluster, node *harness.Node) error {
+	families, err := fetchMetrics(ctx, cluster, node)
 	samples.mutex.Lock()
 	defer samples.mutex.Unlock()
 	for _, metric := range families["tilelog_evidence_lag_seconds"].GetMetric() {

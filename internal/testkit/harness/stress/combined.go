@@ -20,11 +20,13 @@ import (
 
 // MeasureCombinedInputs gives the first node the clients of MeasureUnreadStreams, MeasureLargeTile and
 // MeasureSaturatedLink at once, and stalled uploads. Meanwhile a CA submits large leaves under large new issuers.
-func (b *Benchmark) MeasureCombinedInputs(ctx context.Context, connectionCount int, large LargeTileOptions, link LinkOptions) error {
+// scale multiplies the clients and that rate.
+func (b *Benchmark) MeasureCombinedInputs(ctx context.Context, scale, connectionCount int, large LargeTileOptions, link LinkOptions) error {
 	// tileCount tiles of 1 MB fill the caches.
 	const tileCount, paddingBytes, largeChainRate = 96, 3700, 20
 	// uploadCount bodies fill the memory for submissions.
-	const uploadCount = 300
+	uploadCount := 300 * scale
+	connectionCount, large.ReaderCount, link.ReaderCount = scale*connectionCount, scale*large.ReaderCount, scale*link.ReaderCount
 	err := errors.Join(b.enableTLS(ctx), b.appendPrecertificates(ctx, ct.TileWidth, large.PaddingBytes), b.appendPrecertificates(ctx, tileCount*ct.TileWidth, paddingBytes))
 	if err != nil {
 		return err
@@ -34,7 +36,7 @@ func (b *Benchmark) MeasureCombinedInputs(ctx context.Context, connectionCount i
 	if err != nil {
 		return err
 	}
-	options := b.newWorkload("p256", largeChainRate)
+	options := b.newWorkload("p256", float64(scale*largeChainRate))
 	options.Duration = 0
 	options.SizeOptions = load.SizeOptions{LargeLeafShare: 1, LeafPaddingBytes: 90_000, NewIssuerShare: 1, IssuerPaddingBytes: 90_000}
 	largeChains, err := b.Cluster.StartLoad(ctx, options)

@@ -122,9 +122,10 @@ func (g *readerGroup) runReader(ctx context.Context, nodeIndex int, selectReques
 
 // limitSocketBuffers keeps loopback from taking whole responses at once, which a saturated link would not.
 func limitSocketBuffers(_, _ string, socket syscall.RawConn) (err error) {
-	const ethernetSegmentBytes = 1460
+	// The sender's buffer grows with the receive window. Hundreds of readers of one link each have a window of a few segments.
+	const ethernetSegmentBytes, receiveBufferBytes = 1460, 8 << 10
 	controlErr := socket.Control(func(descriptor uintptr) {
-		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 2*linkPacketBytes),
+		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, ethernetSegmentBytes))
 	})
 	return errors.Join(controlErr, err)

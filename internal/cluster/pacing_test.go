@@ -1,0 +1,56 @@
+package cluster
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+)
+
+func TestStartsFollowTheLocksLatencyAndSignersDoNotWaitForOthers(t *testing.T) {
+	for latency, expectedInterval := range map[time.Duration]time.Duration{0: divideByCores(minTableInterval), time.Second: tableLatencyFactor * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const expectedCount = 10
+			pacer, startTime := newTablePacer(func() { time.Sleep(latency) }), time.Now()
+			var admittedCount atomic.Int64
+			var callers sync.WaitGroup
+			for range 3 * expectedCount {
+				callers.Go(func() {
+					if pacer.waitForTurn(t.Context(), false, expectedCount*expectedInterval-expectedInterval/2) == nil {
+						admittedCount.Add(1)
+					}
+				})
+			}
+			synctest.Wait()
+			require.NoError(t, pacer.waitForTurn(t.Context(), true, time.Hour))
+			require.Zero(t, time.Since(startTime))
+			callers.Wait()
+			require.EqualValues(t, expectedCount, admittedCount.Load())
+			time.Sleep(expectedInterval)
+		})
+	}
+}
+
+func TestOnlyAChangeOfItsOwnRecordShortensACallersPollDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &Registry{}
+		r.snapshot.Store(&snapshot{nodes: make([]topology.Node, 2000*runtime.NumCPU())})
+		time.AfterFunc(time.Millisecond, func() {
+			r.relay.storeRecords([]*clusterpb.StoredRecord{{Key: []byte(tablePrefix + "suspected"), Revision: 1}}, true)
+		})
+		measureDelay := func(caller topology.NodeName) time.Duration {
+			startTime := time.Now()
+			r.delayPoll(t.Context(), caller, nil)
+			return time.Since(startTime)
+		}
+		require.Less(t, measureDelay("suspected"), time.Second)
+		require.GreaterOrEqual(t, measureDelay("other"), divideByCores(r.getMaxPollDelay())/2)
+	})
+}

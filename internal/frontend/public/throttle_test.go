@@ -1,0 +1,62 @@
+package public
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func TestSaturatedNodeThrottlesTheRefusedAddress(t *testing.T) {
+	for protocol, isThrottled := range map[string]func(*http.Response, time.Duration) bool{
+		plainHTTP1: func(response *http.Response, _ time.Duration) bool { return response.Close },
+		tlsHTTP2:   func(_ *http.Response, latency time.Duration) bool { return latency >= admission.HoldTimeout },
+	} {
+		t.Run(protocol, func(t *testing.T) {
+			f, body := newProtocolFixture(t, protocol, nil), newPrecertificateBody()
+			f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody())
+			f.setSubmit(func(context.Context) (sequencer.Result, error) {
+				time.Sleep(admission.HoldTimeout / 3) // The window stays small.
+				return sequencer.Result{Outcome: sequencer.Committed}, nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			var clients sync.WaitGroup
+			for range 100 {
+				clients.Go(func() {
+					for ctx.Err() == nil {
+						startTime := time.Now()
+						response, err := f.client.Do(testutil.Must(http.NewRequestWithContext(ctx, http.MethodPost, f.url+addPreChainPath, strings.NewReader(body))))
+						if err != nil {
+							continue
+						}
+						message, _ := io.ReadAll(response.Body)
+						response.Body.Close()
+						if strings.HasPrefix(string(message), string(refusal.QueueDelay.Cause)) && isThrottled(response, time.Since(startTime)) {
+							cancel()
+						}
+					}
+				})
+			}
+			clients.Wait()
+			require.ErrorIs(t, ctx.Err(), context.Canceled, "no refusal was throttled")
+
+			otherAddress := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+			f.client.CloseIdleConnections()
+			f.client.Transport = &http.Transport{TLSClientConfig: f.tlsConfig.Clone(), DialContext: otherAddress.DialContext}
+			f.overrideSubmit.Store(nil)
+			f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody())
+		})
+	}
+}
