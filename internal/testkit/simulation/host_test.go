@@ -31,6 +31,8 @@ type host struct {
 	wasCopied bool
 	// settings is the configuration file. The running process shares it.
 	settings map[ct.ShardName]protocol.Settings
+	// missingShardCount is the number of the world's last shards that the configuration lacks at the next start.
+	missingShardCount int
 	// process is nil while the host is down.
 	process *process
 
@@ -46,6 +48,8 @@ type host struct {
 	maxSyncDelay time.Duration
 	// usesClones directs this host's requests to a node's clone, if it has one.
 	usesClones bool
+	// refusesConnections drops the other hosts' requests, but not their responses.
+	refusesConnections bool
 	// staleLock replaces the lock for this host, as a rolled-back majority would.
 	staleLock     *lock
 	isLockBlocked bool
@@ -77,14 +81,15 @@ func (h *host) start() {
 	if *traceEvents {
 		logger = slog.New(slog.NewTextHandler(w, nil)).With("node", h.name)
 	}
+	signers := w.signers[:len(w.signers)-h.missingShardCount]
 	if h.settings == nil {
 		h.settings = map[ct.ShardName]protocol.Settings{}
-		for _, signer := range w.signers {
+		for _, signer := range signers {
 			h.settings[signer.Name] = protocol.Settings{WriteSetSize: w.writeSetSize}
 		}
 	}
 	var logs []*ct.Log
-	for _, signer := range w.signers {
+	for _, signer := range signers {
 		logs = append(logs, signer.Log)
 	}
 	var err error
@@ -104,7 +109,7 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
-		Name: h.name, Signers: w.signers, Settings: h.settings, Limits: limits, Environment: p, Logger: logger,
+		Name: h.name, Signers: signers, Settings: h.settings, Limits: limits, Environment: p, Logger: logger,
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},

@@ -99,6 +99,9 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 		request.GetAppend().Chunk.Entries[w.random.IntN(len(entries))] ^= 1
 	}
 	to := p.resolveName(member)
+	if to.refusesConnections && to != p.host {
+		return
+	}
 	m := message{from: p.host, to: to, request: request, respond: func(response *protocolpb.Response, err error) {
 		w.transmitBetween(to, p.host, func() { finish(response, err) })
 	}}
@@ -111,7 +114,7 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 func (p *process) QueryNodeStatus(node topology.NodeName, timeout time.Duration, callback func(machine.NodeStatus, error)) {
 	w, to, finish := p.world, p.resolveName(node), withTimeout(p, timeout, callback)
 	w.schedule(time.Millisecond, func() {
-		if to.isRunning() && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
+		if to.isRunning() && !to.refusesConnections && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
 			finish(to.process.machine.ReportNodeStatus(), nil)
 		}
 	})
@@ -121,7 +124,7 @@ func (p *process) RequestTakeover(successor topology.NodeName, shard ct.ShardNam
 	w, to := p.world, p.resolveName(successor)
 	finish := withTimeout(p, timeout, func(_ struct{}, err error) { callback(err) })
 	w.transmitBetween(p.host, to, func() {
-		if to.isRunning() {
+		if to.isRunning() && !to.refusesConnections {
 			to.process.machine.TakeOver(shard, from, isPinned, func(err error) {
 				w.transmitBetween(to, p.host, func() { finish(struct{}{}, err) })
 			})

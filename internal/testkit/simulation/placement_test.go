@@ -17,14 +17,18 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// newShardedWorld returns five hosts, all in each write set, with all shards on the first.
-func newShardedWorld(seed uint64, shardCount int) *world {
-	var signers []*ct.Signer
+// newOtherSigners returns the signers of all shards but the first.
+func newOtherSigners(shardCount int) (signers []*ct.Signer) {
 	for i := 1; i < shardCount; i++ {
 		key := testutil.Must(ecdsa.ParseRawPrivateKey(elliptic.P256(), bytes.Repeat([]byte{byte(7 + i)}, 32)))
 		signers = append(signers, testutil.Must(ct.NewSigner(ct.ShardName(fmt.Sprint("shard", i)), fmt.Sprint("log.example/shard", i), key)))
 	}
-	w := newWorld(seed, 5, 5, signers...)
+	return signers
+}
+
+// newShardedWorld returns five hosts, all in each write set, with all shards on the first.
+func newShardedWorld(seed uint64, shardCount int) *world {
+	w := newWorld(seed, 5, 5, newOtherSigners(shardCount)...)
 	for _, h := range w.hosts { // The hosts' ticks get different phases.
 		w.runFor(time.Duration(w.random.Int64N(int64(300 * time.Millisecond))))
 		h.restart()
