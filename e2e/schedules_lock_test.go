@@ -203,9 +203,10 @@ func TestCloneThatOutlivesThePartitionStartsNoTakeover(t *testing.T) {
 // checkHealingBesideClone reconnects the clone's side to the sequencer, and originalDelay later to the original.
 func checkHealingBesideClone(t *testing.T, originalDelay time.Duration) {
 	cluster := startCluster(t, harness.Options{})
-	// The clone is the first standby, which takes over without a delay.
-	original, sequencer, isolated := cluster.findRoles()
+	// Standbys rank by name, so the clone is the first one, which takes over without a delay.
+	original, sequencer, isolated := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
 	require.NoError(t, cluster.MoveShard(t.Context(), sequencer))
+	require.Equal(t, sequencer.Name, cluster.findSequencer(cluster.Nodes...).Name)
 	clone, err := original.Clone()
 	require.NoError(t, err)
 	cluster.IsolateNodes(isolated, clone)

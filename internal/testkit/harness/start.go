@@ -73,8 +73,9 @@ func (cluster *Cluster) startProcesses(ctx context.Context, options Options) err
 	if err := StartNodes(cluster.hosts...); err != nil {
 		return err
 	}
-	// Unlike shard creation, this wait ends at once if a node exits.
-	if err := WaitForStatus(ctx, cluster.Nodes, "any status", func(Status) bool { return true }); err != nil {
+	// A creation goes to the first standby whose peer port is open, so the roles would otherwise
+	// depend on the order of the starts. Unlike a creation, this wait ends at once if a node exits.
+	if err := WaitForStatus(ctx, cluster.Nodes, "a boot ID", func(status Status) bool { return status.BootID != "" }); err != nil {
 		return err
 	}
 	if options.SkipCreation {
