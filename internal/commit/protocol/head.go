@@ -40,6 +40,9 @@ type Head struct {
 	Lifecycle     Lifecycle
 	Settings      Settings
 	Generation    Generation
+	// IsGenerationInterrupted means that a cold start wrote the head to complete an earlier claim of
+	// Generation. The head is never committed, and a takeover that adopts it must claim a new generation.
+	IsGenerationInterrupted bool
 	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
 	// it signs none. The tree was imported without proof that the log had ended there.
 	PinnedCheckpoint ct.Checkpoint
@@ -81,6 +84,8 @@ func ParseHead(encoded []byte) (Head, error) {
 		JoiningMembers:     convertStrings[topology.NodeName](message.JoiningMembers),
 		Settings:           parseSettings(message.Settings),
 		Encoded:            encoded,
+
+		IsGenerationInterrupted: message.IsGenerationInterrupted,
 	}, nil
 }
 
@@ -96,7 +101,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
 		JoiningMembers:     convertStrings[string](h.JoiningMembers),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
-		Generation: h.Generation.encode(), PinnedCheckpoint: pinned,
+		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
 	})
 	return h
 }

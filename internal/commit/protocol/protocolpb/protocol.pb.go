@@ -206,18 +206,19 @@ func (x *Generation) GetParentTimestamp() uint64 {
 
 // Head is stored and sent as: version byte, this message, MAC.
 type Head struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Epoch            *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Size             uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Root             []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	Timestamp        uint64                 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Checksum         uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	CommittedSize    uint64                 `protobuf:"varint,6,opt,name=committed_size,json=committedSize,proto3" json:"committed_size,omitempty"`
-	WriteSet         []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
-	NextWriteSet     []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
-	Lifecycle        uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	Generation       *Generation            `protobuf:"bytes,20,opt,name=generation,proto3" json:"generation,omitempty"`
-	PinnedCheckpoint *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch                   *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Size                    uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Root                    []byte                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	Timestamp               uint64                 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Checksum                uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	CommittedSize           uint64                 `protobuf:"varint,6,opt,name=committed_size,json=committedSize,proto3" json:"committed_size,omitempty"`
+	WriteSet                []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	NextWriteSet            []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
+	Lifecycle               uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Generation              *Generation            `protobuf:"bytes,20,opt,name=generation,proto3" json:"generation,omitempty"`
+	PinnedCheckpoint        *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
+	IsGenerationInterrupted bool                   `protobuf:"varint,22,opt,name=is_generation_interrupted,json=isGenerationInterrupted,proto3" json:"is_generation_interrupted,omitempty"`
 	// One for each element of write_set, or none.
 	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
 	JoiningMembers     []string  `protobuf:"bytes,12,rep,name=joining_members,json=joiningMembers,proto3" json:"joining_members,omitempty"`
@@ -331,6 +332,13 @@ func (x *Head) GetPinnedCheckpoint() *Checkpoint {
 		return x.PinnedCheckpoint
 	}
 	return nil
+}
+
+func (x *Head) GetIsGenerationInterrupted() bool {
+	if x != nil {
+		return x.IsGenerationInterrupted
+	}
+	return false
 }
 
 func (x *Head) GetAcceptedTimestamps() []uint64 {
@@ -1843,7 +1851,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xc6\x04\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x82\x05\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1857,7 +1865,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x14 \x01(\v2\x1f.tilelog.protocol.v1.GenerationR\n" +
 	"generation\x12L\n" +
-	"\x11pinned_checkpoint\x18\x15 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x10pinnedCheckpoint\x12/\n" +
+	"\x11pinned_checkpoint\x18\x15 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x10pinnedCheckpoint\x12:\n" +
+	"\x19is_generation_interrupted\x18\x16 \x01(\bR\x17isGenerationInterrupted\x12/\n" +
 	"\x13accepted_timestamps\x18\n" +
 	" \x03(\x04R\x12acceptedTimestamps\x12'\n" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +

@@ -85,6 +85,8 @@ func (t *term) cutBatch() {
 		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 		JoiningMembers:     t.listJoiningMembers(membership),
+
+		IsGenerationInterrupted: t.claim.current != t.claim.proposed,
 	}.Authenticate(t.signer)
 	if membership.Next != nil {
 		t.lastJointTimestamp = timestamp

@@ -88,7 +88,7 @@ func (t *term) proposeGeneration(mirror MirrorEvidence, adopted protocol.Head) e
 	number := max(mirror.Generation.Number, adopted.Generation.Number) + 1
 	t.claim.proposed = protocol.Generation{Number: number, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
 	t.claim.current = t.claim.proposed
-	if adopted.Generation.Number > mirror.Generation.Number {
+	if adopted.Generation.Number > mirror.Generation.Number && adopted.Generation != t.record.Head.Generation {
 		// An earlier cold start was interrupted. Its claim may still arrive, so it is completed first.
 		t.claim.current = adopted.Generation
 	}

@@ -39,7 +39,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	if !adopted.Membership.HasMajority(reports.IsTrusted) {
 		return t.checkColdStart(reports, adopted, isNew)
 	}
-	if adopted.Generation != t.record.Head.Generation {
+	if adopted.Generation != t.record.Head.Generation || adopted.IsGenerationInterrupted {
 		return t.checkOutsideEvidence(reports, adopted) // This takeover completes a cold start.
 	}
 	return nil // The lock holds only granted generations, so an ordinary failover does not wait for the mirror.
