@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,24 +19,6 @@ type LockRecord struct {
 	Restriction
 	// Encoded is the stored value, or nil for no record.
 	Encoded []byte
-}
-
-// Restriction is what signed checkpoints have proved about a shard. The lock record
-// holds it, so it binds every node and outlasts restarts.
-type Restriction struct {
-	// ForkReason, unless empty, forbids every later commit.
-	ForkReason string
-	// RequiredHead forbids adopting a tail that does not cover it. A commit clears it.
-	RequiredHead ct.TreeHead
-}
-
-// Merge returns the stricter value of each field.
-func (r Restriction) Merge(other Restriction) Restriction {
-	r.ForkReason = cmp.Or(r.ForkReason, other.ForkReason)
-	if other.RequiredHead.Timestamp > r.RequiredHead.Timestamp {
-		r.RequiredHead = other.RequiredHead
-	}
-	return r
 }
 
 // NewLockRecord encodes and authenticates a record without a restriction.

@@ -33,7 +33,7 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 			current.tail = &tail{}
 		}
 		report := current.encodeProgress(s.options.MonotonicClock())
-		report.SuspicionCount = uint32(suspicionCount)
+		report.SuspicionCount, report.Restriction = uint32(suspicionCount), current.restriction
 		report.ProposedSettings = s.options.Settings[ct.ShardName(shard.Name)].Encode()
 		reports = append(reports, report)
 	}

@@ -124,6 +124,9 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 	if record.Promised != nil {
 		r.state.promised = protocol.ParseEpoch(record.Promised)
 	}
+	if record.Restriction != nil {
+		r.state.restriction = record.Restriction
+	}
 	if record.CommittedHead != nil {
 		var err error
 		if r.state.committedHead, err = protocol.ParseHead(record.CommittedHead); err != nil {

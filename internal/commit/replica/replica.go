@@ -77,6 +77,8 @@ type storedState struct {
 	suspect  bool
 	// committedHead is the argument of StoreCommittedHead.
 	committedHead protocol.Head
+	// restriction is the strictest argument of storeRestriction.
+	restriction []byte
 	// journalPosition is that of the last record applied.
 	journalPosition wal.Position
 }
@@ -254,6 +256,7 @@ func (s *state) encodeProgress(now time.Time) *protocolpb.Report {
 func (s *state) encodeReport(now time.Time) *protocolpb.Report {
 	report := s.encodeProgress(now)
 	report.Readable, report.Bindings, report.Checkpoint = s.isReadable(), s.bindings.Encode(), protocol.EncodeCheckpoint(s.getServedCheckpoint())
+	report.Restriction = s.restriction
 	return report
 }
 

@@ -16,7 +16,7 @@ type Result struct {
 // round is a list of requests that have been applied.
 type round struct {
 	results []Result
-	// writes are the fences and appends, whose results depend on the queued journal records.
+	// writes are the fences, appends and restrictions, whose results depend on the queued journal records.
 	writes []write
 }
 
@@ -76,7 +76,8 @@ func (s *Set) applyRound(requests []*protocolpb.Request) round {
 			continue
 		}
 		applied.results[i].Response = response
-		if isFence := request.GetFence() != nil; (isFence || request.GetAppend() != nil) && response.Refusal != protocolpb.Refusal_REFUSAL_BOOT_ID {
+		isFence := request.GetFence() != nil
+		if (isFence || request.GetAppend() != nil || request.GetStoreRestriction() != nil) && response.Refusal != protocolpb.Refusal_REFUSAL_BOOT_ID {
 			applied.writes = append(applied.writes, write{&applied.results[i], s.Get(ct.ShardName(request.Shard)), isFence})
 		}
 	}

@@ -74,7 +74,10 @@ func (r *Replica) writeSnapshot(plan relocationPlan) error {
 		}
 		relocated = append(relocated, entries...)
 	}
-	record := &protocolpb.WALRecord{Snapshot: snapshot, Promised: captured.promised.Encode(), Head: captured.head.Encoded, CommittedHead: captured.encodeCommittedHead()}
+	record := &protocolpb.WALRecord{
+		Snapshot: snapshot, Promised: captured.promised.Encode(), Head: captured.head.Encoded, CommittedHead: captured.encodeCommittedHead(),
+		Restriction: captured.restriction,
+	}
 	if err := r.storeSnapshot(record, t, unchangedSize, relocated); err != nil {
 		return err
 	}

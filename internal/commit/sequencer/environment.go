@@ -78,8 +78,16 @@ func (e environment) QueryNodeStatus(node topology.NodeName, timeout time.Durati
 		return machine.NodeStatus{
 			Uptime: time.Duration(status.GetUptimeNanoseconds()), ShardCount: int(status.GetShardCount()),
 			IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
+			EvidenceSources: parseEvidenceSources(status.GetEvidenceSources()),
 		}, err
 	})
+}
+
+func parseEvidenceSources(message *sequencerpb.EvidenceSources) *machine.EvidenceSources {
+	if message == nil {
+		return nil
+	}
+	return &machine.EvidenceSources{Revision: protocol.Revision(message.Revision), Names: message.Names}
 }
 
 func (e environment) FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(machine.Evidence, error)) {

@@ -63,6 +63,7 @@ func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusReq
 		own := s.service.machine.ReportNodeStatus()
 		respond(&sequencerpb.NodeStatus{
 			UptimeNanoseconds: int64(own.Uptime), ShardCount: uint32(own.ShardCount), IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
+			EvidenceSources: &sequencerpb.EvidenceSources{Revision: uint64(own.EvidenceSources.Revision), Names: own.EvidenceSources.Names},
 		}, nil)
 	})
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Transport writeset.Transport
 	Nodes     func() []topology.Node
 	WallClock func() time.Time
+	// EvidenceSources are those that FetchEvidence asks.
+	EvidenceSources machine.EvidenceSources
 	// FetchEvidence and ClaimGeneration implement the methods of machine.Environment. Both may be nil.
 	FetchEvidence   func(context.Context, ct.ShardName) (machine.Evidence, error)
 	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
@@ -76,7 +78,7 @@ func NewService(options Options) *Service {
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
-		Name: options.Name, Signers: options.Signers, Settings: options.Settings, AlignPeriod: wait.AlignPeriod,
+		Name: options.Name, Signers: options.Signers, Settings: options.Settings, EvidenceSources: options.EvidenceSources, AlignPeriod: wait.AlignPeriod,
 		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
 	})
 	return s

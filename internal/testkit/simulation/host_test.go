@@ -33,6 +33,9 @@ type host struct {
 	settings map[ct.ShardName]protocol.Settings
 	// missingShardCount is the number of the world's last shards that the configuration lacks at the next start.
 	missingShardCount int
+	// evidenceSources is what the file names. lacksMirror hides world.mirror from the host.
+	evidenceSources machine.EvidenceSources
+	lacksMirror     bool
 	// process is nil while the host is down.
 	process *process
 
@@ -109,7 +112,7 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
-		Name: h.name, Signers: signers, Settings: h.settings, Limits: limits, Environment: p, Logger: logger,
+		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, Limits: limits, Environment: p, Logger: logger,
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},

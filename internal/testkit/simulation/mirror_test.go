@@ -31,7 +31,7 @@ func (w *world) delayClaims(limit time.Duration) {
 func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback func(machine.Evidence, error)) {
 	p.After(time.Millisecond, func() {
 		m := p.world.mirror
-		evidence := machine.Evidence{Head: p.world.evidence, HasMirror: m != nil && shard == shardName}
+		evidence := machine.Evidence{Head: p.world.evidence, HasMirror: m != nil && shard == shardName && !p.lacksMirror}
 		if evidence.HasMirror && m.isDown {
 			callback(evidence, errMirrorDown)
 			return

@@ -524,6 +524,60 @@ func (x *LockRecord) GetRequiredHead() *Checkpoint {
 	return nil
 }
 
+// Restriction is stored and sent as: version byte, this message, MAC.
+type Restriction struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ForkReason []byte                 `protobuf:"bytes,1,opt,name=fork_reason,json=forkReason,proto3" json:"fork_reason,omitempty"`
+	// It has no note.
+	RequiredHead  *Checkpoint `protobuf:"bytes,2,opt,name=required_head,json=requiredHead,proto3" json:"required_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Restriction) GetForkReason() []byte {
+	if x != nil {
+		return x.ForkReason
+	}
+	return nil
+}
+
+func (x *Restriction) GetRequiredHead() *Checkpoint {
+	if x != nil {
+		return x.RequiredHead
+	}
+	return nil
+}
+
 type Binding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -535,7 +589,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +601,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +614,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Binding) GetMember() string {
@@ -596,7 +650,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +662,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +675,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -663,7 +717,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +729,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +742,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Base) GetSegmentRoots() []byte {
@@ -725,7 +779,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +791,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +804,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chunk) GetBase() *Base {
@@ -806,7 +860,7 @@ type IssuerCursor struct {
 
 func (x *IssuerCursor) Reset() {
 	*x = IssuerCursor{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +872,7 @@ func (x *IssuerCursor) String() string {
 func (*IssuerCursor) ProtoMessage() {}
 
 func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +885,7 @@ func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerCursor.ProtoReflect.Descriptor instead.
 func (*IssuerCursor) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IssuerCursor) GetBootId() uint64 {
@@ -859,7 +913,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +925,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +938,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CopyProgress) GetStagedSize() uint64 {
@@ -914,6 +968,7 @@ type Request struct {
 	//	*Request_Append
 	//	*Request_ReadTail
 	//	*Request_Publish
+	//	*Request_StoreRestriction
 	//	*Request_Query
 	//	*Request_WriteBackNote
 	//	*Request_ReadIssuerFingerprint
@@ -926,7 +981,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +993,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1006,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Request) GetShard() string {
@@ -1015,6 +1070,15 @@ func (x *Request) GetPublish() *Checkpoint {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Publish); ok {
 			return x.Publish
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetStoreRestriction() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_StoreRestriction); ok {
+			return x.StoreRestriction
 		}
 	}
 	return nil
@@ -1090,6 +1154,10 @@ type Request_Publish struct {
 	Publish *Checkpoint `protobuf:"bytes,7,opt,name=publish,proto3,oneof"`
 }
 
+type Request_StoreRestriction struct {
+	StoreRestriction []byte `protobuf:"bytes,21,opt,name=store_restriction,json=storeRestriction,proto3,oneof"`
+}
+
 type Request_Query struct {
 	// Any node may send these.
 	Query *Query `protobuf:"bytes,8,opt,name=query,proto3,oneof"`
@@ -1122,6 +1190,8 @@ func (*Request_ReadTail) isRequest_Operation() {}
 
 func (*Request_Publish) isRequest_Operation() {}
 
+func (*Request_StoreRestriction) isRequest_Operation() {}
+
 func (*Request_Query) isRequest_Operation() {}
 
 func (*Request_WriteBackNote) isRequest_Operation() {}
@@ -1142,7 +1212,7 @@ type Promises struct {
 
 func (x *Promises) Reset() {
 	*x = Promises{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1224,7 @@ func (x *Promises) String() string {
 func (*Promises) ProtoMessage() {}
 
 func (x *Promises) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1237,7 @@ func (x *Promises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises.ProtoReflect.Descriptor instead.
 func (*Promises) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Promises) GetEpochs() map[string]*Epoch {
@@ -1187,7 +1257,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1269,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1282,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Poll) GetShards() []*Poll_Shard {
@@ -1239,7 +1309,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1321,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1334,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetEpoch() *Epoch {
@@ -1294,7 +1364,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1376,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1389,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Append) GetEpoch() *Epoch {
@@ -1356,7 +1426,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1438,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1451,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1413,7 +1483,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1495,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1508,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 type ReadKeys struct {
@@ -1457,7 +1527,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1539,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1552,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1545,7 +1615,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1627,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1640,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1658,13 +1728,15 @@ type Report struct {
 	CommittedHead           []byte                 `protobuf:"bytes,11,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	// For poll: the settings in the member's configuration file.
 	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For poll, fence and query: the strictest value of store_restriction.
+	Restriction   []byte `protobuf:"bytes,21,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1748,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1761,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -1776,6 +1848,13 @@ func (x *Report) GetProposedSettings() *Settings {
 	return nil
 }
 
+func (x *Report) GetRestriction() []byte {
+	if x != nil {
+		return x.Restriction
+	}
+	return nil
+}
+
 type Poll_Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1789,7 +1868,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1880,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1893,7 @@ func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll_Shard.ProtoReflect.Descriptor instead.
 func (*Poll_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Poll_Shard) GetName() string {
@@ -1886,7 +1965,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1f\n" +
 	"\vfork_reason\x18\x03 \x01(\fR\n" +
 	"forkReason\x12D\n" +
-	"\rrequired_head\x18\x04 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\frequiredHead\"_\n" +
+	"\rrequired_head\x18\x04 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\frequiredHead\"t\n" +
+	"\vRestriction\x12\x1f\n" +
+	"\vfork_reason\x18\x01 \x01(\fR\n" +
+	"forkReason\x12D\n" +
+	"\rrequired_head\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\frequiredHead\"_\n" +
 	"\aBinding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12#\n" +
@@ -1913,7 +1996,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1f\n" +
 	"\vstaged_size\x18\x01 \x01(\x04R\n" +
 	"stagedSize\x12F\n" +
-	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xfa\x04\n" +
+	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xa9\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
@@ -1921,7 +2004,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05fence\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.FenceH\x00R\x05fence\x125\n" +
 	"\x06append\x18\x05 \x01(\v2\x1b.tilelog.protocol.v1.AppendH\x00R\x06append\x12<\n" +
 	"\tread_tail\x18\x06 \x01(\v2\x1d.tilelog.protocol.v1.ReadTailH\x00R\breadTail\x12;\n" +
-	"\apublish\x18\a \x01(\v2\x1f.tilelog.protocol.v1.CheckpointH\x00R\apublish\x122\n" +
+	"\apublish\x18\a \x01(\v2\x1f.tilelog.protocol.v1.CheckpointH\x00R\apublish\x12-\n" +
+	"\x11store_restriction\x18\x15 \x01(\fH\x00R\x10storeRestriction\x122\n" +
 	"\x05query\x18\b \x01(\v2\x1a.tilelog.protocol.v1.QueryH\x00R\x05query\x12(\n" +
 	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
@@ -1968,7 +2052,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x129\n" +
-	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xa2\x04\n" +
+	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xc4\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -1984,7 +2068,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0fsuspicion_count\x18\n" +
 	" \x01(\rR\x0esuspicionCount\x12%\n" +
 	"\x0ecommitted_head\x18\v \x01(\fR\rcommittedHead\x12J\n" +
-	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings*\x86\x01\n" +
+	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\x12 \n" +
+	"\vrestriction\x18\x15 \x01(\fR\vrestriction*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x11\n" +
 	"\rREFUSAL_EPOCH\x10\x01\x12\x13\n" +
@@ -2008,7 +2093,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
@@ -2016,69 +2101,71 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(*Head)(nil),         // 3: tilelog.protocol.v1.Head
 	(*Settings)(nil),     // 4: tilelog.protocol.v1.Settings
 	(*LockRecord)(nil),   // 5: tilelog.protocol.v1.LockRecord
-	(*Binding)(nil),      // 6: tilelog.protocol.v1.Binding
-	(*Checkpoint)(nil),   // 7: tilelog.protocol.v1.Checkpoint
-	(*Base)(nil),         // 8: tilelog.protocol.v1.Base
-	(*Chunk)(nil),        // 9: tilelog.protocol.v1.Chunk
-	(*IssuerCursor)(nil), // 10: tilelog.protocol.v1.IssuerCursor
-	(*CopyProgress)(nil), // 11: tilelog.protocol.v1.CopyProgress
-	(*Request)(nil),      // 12: tilelog.protocol.v1.Request
-	(*Promises)(nil),     // 13: tilelog.protocol.v1.Promises
-	(*Poll)(nil),         // 14: tilelog.protocol.v1.Poll
-	(*Fence)(nil),        // 15: tilelog.protocol.v1.Fence
-	(*Append)(nil),       // 16: tilelog.protocol.v1.Append
-	(*ReadTail)(nil),     // 17: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 18: tilelog.protocol.v1.Query
-	(*ReadKeys)(nil),     // 19: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 20: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 21: tilelog.protocol.v1.Report
-	nil,                  // 22: tilelog.protocol.v1.Promises.EpochsEntry
-	(*Poll_Shard)(nil),   // 23: tilelog.protocol.v1.Poll.Shard
+	(*Restriction)(nil),  // 6: tilelog.protocol.v1.Restriction
+	(*Binding)(nil),      // 7: tilelog.protocol.v1.Binding
+	(*Checkpoint)(nil),   // 8: tilelog.protocol.v1.Checkpoint
+	(*Base)(nil),         // 9: tilelog.protocol.v1.Base
+	(*Chunk)(nil),        // 10: tilelog.protocol.v1.Chunk
+	(*IssuerCursor)(nil), // 11: tilelog.protocol.v1.IssuerCursor
+	(*CopyProgress)(nil), // 12: tilelog.protocol.v1.CopyProgress
+	(*Request)(nil),      // 13: tilelog.protocol.v1.Request
+	(*Promises)(nil),     // 14: tilelog.protocol.v1.Promises
+	(*Poll)(nil),         // 15: tilelog.protocol.v1.Poll
+	(*Fence)(nil),        // 16: tilelog.protocol.v1.Fence
+	(*Append)(nil),       // 17: tilelog.protocol.v1.Append
+	(*ReadTail)(nil),     // 18: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 19: tilelog.protocol.v1.Query
+	(*ReadKeys)(nil),     // 20: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 21: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 22: tilelog.protocol.v1.Report
+	nil,                  // 23: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 24: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
 	2,  // 1: tilelog.protocol.v1.Head.generation:type_name -> tilelog.protocol.v1.Generation
-	7,  // 2: tilelog.protocol.v1.Head.pinned_checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	8,  // 2: tilelog.protocol.v1.Head.pinned_checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
 	4,  // 3: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
 	1,  // 4: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 5: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
-	8,  // 6: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
-	10, // 7: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	10, // 8: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	14, // 9: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	15, // 10: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	16, // 11: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	17, // 12: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	7,  // 13: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	18, // 14: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	19, // 15: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	13, // 16: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
-	22, // 17: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
-	23, // 18: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 19: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 20: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 21: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	9,  // 22: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	10, // 23: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 24: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	21, // 25: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	9,  // 26: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	11, // 27: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	13, // 28: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
-	1,  // 29: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 30: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	7,  // 31: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 32: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 33: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 34: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 35: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	12, // 36: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	20, // 37: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	8,  // 5: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	8,  // 6: tilelog.protocol.v1.Restriction.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	9,  // 7: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
+	11, // 8: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	11, // 9: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	15, // 10: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	16, // 11: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	17, // 12: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	18, // 13: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	8,  // 14: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
+	19, // 15: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	20, // 16: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	14, // 17: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
+	23, // 18: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	24, // 19: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 20: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 21: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 22: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	10, // 23: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	11, // 24: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 25: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	22, // 26: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	10, // 27: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	12, // 28: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	14, // 29: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 30: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 31: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	8,  // 32: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 33: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 34: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 35: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 36: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	13, // 37: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	21, // 38: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2086,12 +2173,13 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 	if File_internal_commit_protocol_protocolpb_protocol_proto != nil {
 		return
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12].OneofWrappers = []any{
 		(*Request_Poll)(nil),
 		(*Request_Fence)(nil),
 		(*Request_Append)(nil),
 		(*Request_ReadTail)(nil),
 		(*Request_Publish)(nil),
+		(*Request_StoreRestriction)(nil),
 		(*Request_Query)(nil),
 		(*Request_WriteBackNote)(nil),
 		(*Request_ReadIssuerFingerprint)(nil),
@@ -2104,7 +2192,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,8 @@ type WALRecord struct {
 	Issuers [][]byte `protobuf:"bytes,7,rep,name=issuers,proto3" json:"issuers,omitempty"`
 	// The head of a lock record, which a node outside the write set stores without its entries.
 	CommittedHead []byte `protobuf:"bytes,8,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
+	// An encoded Restriction, which replaces any earlier one.
+	Restriction   []byte `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *WALRecord) GetIssuers() [][]byte {
 func (x *WALRecord) GetCommittedHead() []byte {
 	if x != nil {
 		return x.CommittedHead
+	}
+	return nil
+}
+
+func (x *WALRecord) GetRestriction() []byte {
+	if x != nil {
+		return x.Restriction
 	}
 	return nil
 }
@@ -376,7 +385,7 @@ var File_internal_commit_protocol_protocolpb_wal_proto protoreflect.FileDescript
 
 const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\n" +
-	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xe3\x02\n" +
+	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\x85\x03\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -385,7 +394,8 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\bsnapshot\x18\x05 \x01(\v2\x1d.tilelog.protocol.v1.SnapshotR\bsnapshot\x125\n" +
 	"\aextents\x18\x06 \x03(\v2\x1b.tilelog.protocol.v1.ExtentR\aextents\x12\x18\n" +
 	"\aissuers\x18\a \x03(\fR\aissuers\x12%\n" +
-	"\x0ecommitted_head\x18\b \x01(\fR\rcommittedHead\"L\n" +
+	"\x0ecommitted_head\x18\b \x01(\fR\rcommittedHead\x12 \n" +
+	"\vrestriction\x18\t \x01(\fR\vrestriction\"L\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +

@@ -65,6 +65,9 @@ func (t *term) checkCreation(tree ct.TreeHead) error {
 	if required := t.restriction.RequiredHead; !head.Covers(required) {
 		return fmt.Errorf("%w: the key has signed a later checkpoint, of size %d", ErrHalted, required.Size)
 	}
+	if err := t.checkOwnEvidenceSources(t.record.Head.Membership.Current); err != nil {
+		return err
+	}
 	evidence, err := t.fetchEvidence()
 	if conflict := evidence.checkDirectories(reports); conflict != nil && t.imported != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidImport, conflict)

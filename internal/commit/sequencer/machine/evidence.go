@@ -54,6 +54,9 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if adopted.IsPinned() {
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
+	if err := t.checkOwnEvidenceSources(adopted.Membership.Current); err != nil {
+		return err
+	}
 	evidence, err := t.fetchEvidence()
 	if conflict := evidence.checkCoveredBy(adopted); conflict != nil {
 		signed := evidence.Head
@@ -173,6 +176,7 @@ func (m *Machine) Halt(name ct.ShardName, reason string, done func(error)) {
 			s.restriction.ForkReason, s.nextHintTime = reason, time.Time{}
 			s.logger.Error("halting the shard", "reason", reason)
 			s.refreshHint()
+			s.replicateRestriction()
 		}
 		done(nil)
 		return nil

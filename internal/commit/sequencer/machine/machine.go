@@ -54,10 +54,12 @@ type Options struct {
 	// Signers lists the shards, in the same order on every node.
 	Signers []*ct.Signer
 	// Settings are those of this node's file. They apply to a shard only until its head has some.
-	Settings    map[ct.ShardName]protocol.Settings
-	Limits      Limits
-	Environment Environment
-	Logger      *slog.Logger
+	Settings map[ct.ShardName]protocol.Settings
+	// EvidenceSources are those that Environment.FetchEvidence asks.
+	EvidenceSources EvidenceSources
+	Limits          Limits
+	Environment     Environment
+	Logger          *slog.Logger
 	// AlignPeriod adjusts the time until the next tick. It may be nil.
 	AlignPeriod func(time.Duration) time.Duration
 	// CountTakeover is called after each completed takeover. It may be nil.
@@ -113,6 +115,7 @@ func (m *Machine) tick() {
 	for _, s := range m.shards {
 		s.refreshPlan()
 		s.refreshHint()
+		s.replicateRestriction()
 		s.refreshClock(s.latestHead.Membership.Current)
 	}
 	m.refreshAllowance()

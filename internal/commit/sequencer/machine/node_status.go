@@ -17,13 +17,15 @@ const (
 	slowDuration = 15 * time.Second
 )
 
-// NodeStatus is what the standbys tell each other. It affects placement only.
+// NodeStatus is what the standbys tell each other. Except for EvidenceSources, it affects placement only.
 type NodeStatus struct {
 	Uptime time.Duration
 	// ShardCount is the number of shards that the node serves and that no operator has placed.
 	ShardCount    int
 	IsSlow        bool
 	HasWrongClock bool
+	// EvidenceSources is nil if the node's release reports none.
+	EvidenceSources *EvidenceSources
 }
 
 // statusExchange holds this node's status and those of the other standbys.
@@ -54,7 +56,7 @@ func (m *Machine) MarkSlow() {
 // ReportNodeStatus answers Environment.QueryNodeStatus.
 func (m *Machine) ReportNodeStatus() NodeStatus {
 	now := m.Environment.Now()
-	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: now.Before(m.slowEndTime), HasWrongClock: m.hasWrongClock}
+	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: now.Before(m.slowEndTime), HasWrongClock: m.hasWrongClock, EvidenceSources: &m.EvidenceSources}
 	for _, s := range m.shards {
 		if s.isLeading() && !s.term.isPinned {
 			status.ShardCount++

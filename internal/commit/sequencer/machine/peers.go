@@ -174,6 +174,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			if report, err := protocol.ParseReport(name, response, i); err == nil {
 				p.reports[s.signer.Name] = report
 				s.observe(report.Promised, report.GetLatestHead())
+				s.observeRestriction(report)
 			}
 		}
 	})

@@ -14,6 +14,12 @@ import (
 // checkForRollback refuses a tail that may lack something acknowledged. Within the
 // fault model every check passes; none can make a takeover skip a step.
 func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head) error {
+	for _, report := range reports {
+		t.observeRestriction(report)
+	}
+	if err := t.checkForFork(); err != nil {
+		return err
+	}
 	// While the lock holds the genesis head, nothing was ever committed.
 	committed := reports.FindLatestCommittedHead(t.record.Head)
 	isNew := committed.Epoch.Counter == 0 && (adopted.Size == 0 || !committed.IsCreated() && adopted.CommittedSize == 0)
@@ -74,6 +80,7 @@ func newRollbackError(reports protocol.Reports, adopted protocol.Head, evidence 
 // haltUntilCovered stores signed, with a new epoch, so that its source need not answer again.
 func (t *term) haltUntilCovered(reports protocol.Reports, adopted protocol.Head, signed ct.TreeHead, evidence string) error {
 	t.restriction = t.restriction.Merge(protocol.Restriction{RequiredHead: signed})
+	t.replicateRestriction()
 	return errors.Join(newRollbackError(reports, adopted, evidence), t.claimEpoch())
 }
 

@@ -30,7 +30,8 @@ type shard struct {
 	requiredMembers protocol.WriteSet
 
 	// restriction merges all that this process has learned. It is never relaxed.
-	restriction protocol.Restriction
+	restriction       protocol.Restriction
+	restrictionCopies restrictionCopies
 
 	// queue survives a change of term on this node.
 	queue      []*request

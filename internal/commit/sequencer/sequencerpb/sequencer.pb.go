@@ -488,6 +488,7 @@ type NodeStatus struct {
 	ShardCount        uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	IsSlow            bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	HasWrongClock     bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	EvidenceSources   *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -550,6 +551,66 @@ func (x *NodeStatus) GetHasWrongClock() bool {
 	return false
 }
 
+func (x *NodeStatus) GetEvidenceSources() *EvidenceSources {
+	if x != nil {
+		return x.EvidenceSources
+	}
+	return nil
+}
+
+// EvidenceSources identifies the witnesses and the mirror in a node's configuration file.
+type EvidenceSources struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceSources) Reset() {
+	*x = EvidenceSources{}
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceSources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceSources) ProtoMessage() {}
+
+func (x *EvidenceSources) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceSources.ProtoReflect.Descriptor instead.
+func (*EvidenceSources) Descriptor() ([]byte, []int) {
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EvidenceSources) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *EvidenceSources) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // The first message of an import has no chunk, and the others have nothing else.
 type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -566,7 +627,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +639,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +652,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportRequest) GetShard() string {
@@ -637,7 +698,7 @@ type Command_Create struct {
 
 func (x *Command_Create) Reset() {
 	*x = Command_Create{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +710,7 @@ func (x *Command_Create) String() string {
 func (*Command_Create) ProtoMessage() {}
 
 func (x *Command_Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +734,7 @@ type Command_ReserveImport struct {
 
 func (x *Command_ReserveImport) Reset() {
 	*x = Command_ReserveImport{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +746,7 @@ func (x *Command_ReserveImport) String() string {
 func (*Command_ReserveImport) ProtoMessage() {}
 
 func (x *Command_ReserveImport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +772,7 @@ type Command_Recover struct {
 
 func (x *Command_Recover) Reset() {
 	*x = Command_Recover{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +784,7 @@ func (x *Command_Recover) String() string {
 func (*Command_Recover) ProtoMessage() {}
 
 func (x *Command_Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +815,7 @@ type Command_Freeze struct {
 
 func (x *Command_Freeze) Reset() {
 	*x = Command_Freeze{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +827,7 @@ func (x *Command_Freeze) String() string {
 func (*Command_Freeze) ProtoMessage() {}
 
 func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +851,7 @@ type Command_Retire struct {
 
 func (x *Command_Retire) Reset() {
 	*x = Command_Retire{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +863,7 @@ func (x *Command_Retire) String() string {
 func (*Command_Retire) ProtoMessage() {}
 
 func (x *Command_Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,14 +928,19 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\"\x13\n" +
-	"\x11NodeStatusRequest\"\x9d\x01\n" +
+	"\x11NodeStatusRequest\"\xef\x01\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12\x17\n" +
 	"\ais_slow\x18\x03 \x01(\bR\x06isSlow\x12&\n" +
-	"\x0fhas_wrong_clock\x18\x04 \x01(\bR\rhasWrongClock\"\xd4\x01\n" +
+	"\x0fhas_wrong_clock\x18\x04 \x01(\bR\rhasWrongClock\x12P\n" +
+	"\x10evidence_sources\x18\n" +
+	" \x01(\v2%.tilelog.sequencer.v1.EvidenceSourcesR\x0fevidenceSources\"C\n" +
+	"\x0fEvidenceSources\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xd4\x01\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x125\n" +
 	"\x05final\x18\x02 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x05final\x12\x1b\n" +
@@ -899,7 +965,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: tilelog.sequencer.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: tilelog.sequencer.v1.SubmitResponse
@@ -907,38 +973,40 @@ var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*CommandResponse)(nil),       // 3: tilelog.sequencer.v1.CommandResponse
 	(*NodeStatusRequest)(nil),     // 4: tilelog.sequencer.v1.NodeStatusRequest
 	(*NodeStatus)(nil),            // 5: tilelog.sequencer.v1.NodeStatus
-	(*ImportRequest)(nil),         // 6: tilelog.sequencer.v1.ImportRequest
-	(*Command_Create)(nil),        // 7: tilelog.sequencer.v1.Command.Create
-	(*Command_ReserveImport)(nil), // 8: tilelog.sequencer.v1.Command.ReserveImport
-	(*Command_Recover)(nil),       // 9: tilelog.sequencer.v1.Command.Recover
-	(*Command_Freeze)(nil),        // 10: tilelog.sequencer.v1.Command.Freeze
-	(*Command_Retire)(nil),        // 11: tilelog.sequencer.v1.Command.Retire
-	(*protocolpb.Request)(nil),    // 12: tilelog.protocol.v1.Request
-	(*protocolpb.Epoch)(nil),      // 13: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil), // 14: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),      // 15: tilelog.protocol.v1.Chunk
+	(*EvidenceSources)(nil),       // 6: tilelog.sequencer.v1.EvidenceSources
+	(*ImportRequest)(nil),         // 7: tilelog.sequencer.v1.ImportRequest
+	(*Command_Create)(nil),        // 8: tilelog.sequencer.v1.Command.Create
+	(*Command_ReserveImport)(nil), // 9: tilelog.sequencer.v1.Command.ReserveImport
+	(*Command_Recover)(nil),       // 10: tilelog.sequencer.v1.Command.Recover
+	(*Command_Freeze)(nil),        // 11: tilelog.sequencer.v1.Command.Freeze
+	(*Command_Retire)(nil),        // 12: tilelog.sequencer.v1.Command.Retire
+	(*protocolpb.Request)(nil),    // 13: tilelog.protocol.v1.Request
+	(*protocolpb.Epoch)(nil),      // 14: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil), // 15: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),      // 16: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	12, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
-	7,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
-	8,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
-	9,  // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
-	10, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	11, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	13, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	14, // 7: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	15, // 8: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2,  // 9: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	6,  // 10: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 11: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	3,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 13: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 14: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
+	8,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
+	9,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
+	10, // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
+	11, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
+	12, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	14, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	6,  // 7: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
+	15, // 8: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	16, // 9: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	2,  // 10: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	7,  // 11: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 12: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 13: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 14: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 15: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() }
@@ -964,7 +1032,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+)
+
+// EvidenceSources identifies the witnesses and the mirror in a sequencer node's configuration file.
+type EvidenceSources struct {
+	Revision protocol.Revision
+	Names    []string
+}
+
+// sourceSurvey collects the EvidenceSources of the standbys. Other nodes' files name no mirror.
+type sourceSurvey struct {
+	own EvidenceSources
+	// nodes includes the local one.
+	nodes protocol.WriteSet
+	// answers has nil for a node whose release reports no sources.
+	answers map[topology.NodeName]*EvidenceSources
+}
+
+func (s sourceSurvey) hasAnswered(node topology.NodeName) bool {
+	_, hasAnswered := s.answers[node]
+	return hasAnswered
+}
+
+func (s sourceSurvey) hasMajority(predicate func(EvidenceSources) bool) bool {
+	return s.nodes.Count(func(node topology.NodeName) bool { return s.answers[node] != nil && predicate(*s.answers[node]) }) >= s.nodes.Majority()
+}
+
+// listMissingSources returns the names that other has and s.own lacks.
+func (s sourceSurvey) listMissingSources(other EvidenceSources) []string {
+	return slices.DeleteFunc(slices.Clone(other.Names), func(name string) bool { return slices.Contains(s.own.Names, name) })
+}
+
+// checkMissingSources lets s.own lack a source only if a majority of the files does. Without
+// a majority either way, the higher revision decides.
+func (s sourceSurvey) checkMissingSources() error {
+	for _, node := range s.nodes {
+		other := s.answers[node]
+		if other == nil {
+			continue
+		}
+		for _, name := range s.listMissingSources(*other) {
+			isRequired := s.hasMajority(func(sources EvidenceSources) bool { return slices.Contains(sources.Names, name) })
+			isDeclined := s.hasMajority(func(sources EvidenceSources) bool { return !slices.Contains(sources.Names, name) })
+			if isRequired || !isDeclined && other.Revision >= s.own.Revision {
+				return fmt.Errorf("lacks the %s, which node %s has", name, node)
+			}
+		}
+	}
+	return nil
+}
+
+// checkOwnEvidenceSources keeps this node's file from deciding alone which sources a cold start asks.
+func (t *term) checkOwnEvidenceSources(writeSet protocol.WriteSet) error {
+	m := t.machine
+	standbys, _ := policy.ListStandbys(t.env.Nodes())
+	survey := sourceSurvey{
+		own: m.EvidenceSources, nodes: protocol.WriteSet{m.Name}.Union(standbys),
+		answers: map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources},
+	}
+	others := slices.DeleteFunc(slices.Clone(survey.nodes), survey.hasAnswered)
+	pendingCount := len(others)
+	for _, node := range others {
+		t.env.QueryNodeStatus(node, m.extendTimeout(pollTimeout), func(status NodeStatus, err error) {
+			if pendingCount--; err == nil {
+				survey.answers[node] = status.EvidenceSources
+			}
+			t.shard.advance()
+		})
+	}
+	t.waitUntil(2*pollTimeout, func() bool {
+		return pendingCount == 0 || survey.hasMajority(func(other EvidenceSources) bool { return len(survey.listMissingSources(other)) == 0 })
+	})
+	if err := survey.checkMissingSources(); err != nil {
+		return fmt.Errorf("node %s cannot start the shard, because its outside_evidence %w; run `tilelog apply`", m.Name, err)
+	}
+	// One of f+1 files is correct. With fewer than 2f+1 sequencer nodes, f of them may still be down.
+	toleratedCount := len(writeSet) / 2
+	if t.cause != CauseOperatorRecovery && len(survey.answers) < min(toleratedCount+1, len(survey.nodes)-toleratedCount) {
+		return fmt.Errorf("waiting for the sequencer nodes %v to confirm the outside_evidence of node %s; if they are permanently lost, run `tilelog recover`",
+			slices.DeleteFunc(others, survey.hasAnswered), m.Name)
+	}
+	return t.err
+}
