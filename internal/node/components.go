@@ -182,10 +182,13 @@ func (n *node) openReplicas(c *components) error {
 
 func (n *node) openWriteSets(c *components) error {
 	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas}
-	c.writeSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes})
+	c.writeSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes, WriteSetSize: n.config.WriteSetSize})
+	checker := n.openShardCheck(c)
 	if c.replicas != nil {
 		c.writeSets.RegisterServer(c.peerServer)
-		c.addComponent("write set recovery", writeset.NewRecoveryWatcher(c.writeSets, n.config.WriteSetSize))
+		watcher := writeset.NewRecoveryWatcher(c.writeSets, checker.ListStorageNodes)
+		c.addComponent("write set recovery", watcher)
+		c.verificationLists = append(c.verificationLists, watcher.Unverified)
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
 		c.sequencer = sequencer.NewService(sequencer.Options{

@@ -4,27 +4,16 @@ import (
 	"context"
 
 	"navarretrust.example/tilelog/internal/cluster/shardcheck"
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// openVerification collects the checks that separate a serving node from a ready one.
-func (n *node) openVerification(c *components) error {
+// openShardCheck starts the comparison of this node's shards with its peers'. It needs c.writeSets.
+func (n *node) openShardCheck(c *components) *shardcheck.Checker {
 	checker := shardcheck.New(shardcheck.Options{
-		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, ListPeers: c.registry.ListRecipients,
-		IsRegistered: c.registry.Synced, FaultCount: n.config.WriteSetSize / 2,
-		CountHosts: func(names []topology.NodeName) int {
-			hosts := map[string]bool{n.config.Host: true}
-			for _, name := range names {
-				member, _ := c.registry.FindNode(name)
-				hosts[member.Host] = true
-			}
-			return len(hosts) - 1
-		},
-		IsCreated: func(shard ct.ShardName) bool {
-			return c.writeSets.LatestCheckpoint(shard).Timestamp != 0 || c.replicas != nil && c.replicas.Get(shard).Head().IsCreated()
-		},
+		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Host: n.config.Host, Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
+		GetFaultCount: func() int { return c.writeSets.GetLargestWriteSetSize() / 2 },
+		ProveAbsence:  c.writeSets.ProveAbsence,
 		HasEnded: func(ctx context.Context, logID ct.LogID) bool {
 			// After an error, the record is empty and the next comparison reads it again.
 			encoded, _ := c.lock.Get(ctx, logID)
@@ -33,7 +22,13 @@ func (n *node) openVerification(c *components) error {
 		},
 	})
 	c.tasks["shard check"] = checker.Run
-	c.verificationLists = append(c.verificationLists, checker.Unverified, c.segments.Unverified, c.index.Unverified)
+	c.verificationLists = append(c.verificationLists, checker.Unverified)
+	return checker
+}
+
+// openVerification collects the remaining checks that separate a serving node from a ready one.
+func (n *node) openVerification(c *components) error {
+	c.verificationLists = append(c.verificationLists, c.segments.Unverified, c.index.Unverified)
 	return nil
 }
 

@@ -69,7 +69,7 @@ func (c *Connection) openClients(clusterTLS pki.Files) (err error) {
 	if c.Lock, err = c.openLock(clusterTLS); err != nil {
 		return err
 	}
-	c.WriteSets = writeset.NewClient(writeset.Options{Transport: writeset.Transport{Pool: c.Pool}, Logs: c.Logs, Lock: c.Lock, Nodes: c.Table.Nodes})
+	c.WriteSets = writeset.NewClient(writeset.Options{Transport: writeset.Transport{Pool: c.Pool}, Logs: c.Logs, Lock: c.Lock, Nodes: c.Table.Nodes, WriteSetSize: c.Config.WriteSetSize})
 	c.Sequencer = sequencer.NewClient(sequencer.ClientOptions{Pool: c.Pool, Nodes: c.Table.Nodes, Shards: c.ListShardNames(), WriteSets: c.WriteSets})
 	c.Segments, err = storage.Open(storage.Options{
 		Logs: c.Logs, Registry: c.Table, Pool: c.Pool, Etcd: c.Lock.Etcd(), WriteSetSize: c.Config.WriteSetSize,

@@ -1,10 +1,12 @@
-// Package shardcheck finds the shards that a starting node's configuration lacks. A restored
+// Package shardcheck finds the shards and storage nodes that a starting node does not know. A restored
 // machine has an old configuration as well as an old disk, and recovers only the shards that it knows.
 package shardcheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +25,8 @@ const (
 	callTimeout      = time.Second
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = 5 * time.Second
+	// sampleSize bounds the peers that one attempt asks.
+	sampleSize = 8
 )
 
 // Options configures a Checker.
@@ -30,30 +34,43 @@ type Options struct {
 	Logs   []*ct.Log
 	Pool   *peer.Pool
 	Server grpc.ServiceRegistrar
-	// ListPeers returns the nodes to ask. It is incomplete until IsRegistered is true.
+	// Host is this node's host. Its other nodes may have been restored with it.
+	Host string
+	// Nodes returns the membership table. It is incomplete until IsRegistered is true.
+	Nodes        func() []topology.Node
 	IsRegistered func() bool
-	ListPeers    func() []topology.NodeName
-	// FaultCount is f. If this node is stale, any f other hosts include one that is not.
-	FaultCount int
-	// CountHosts returns the number of hosts of the named nodes, without this node's host.
-	CountHosts func([]topology.NodeName) int
-	// IsCreated reports, without I/O, whether this node knows that a configured shard exists.
-	IsCreated func(ct.ShardName) bool
+	// GetFaultCount returns f, which may grow. If this node is stale, any f other hosts include one that is not.
+	GetFaultCount func() int
 	// HasEnded reports whether the lock records that a log is retired or has forked.
 	HasEnded func(context.Context, ct.LogID) bool
+	// ProveAbsence returns nil only if the lock and the given storage nodes prove that a log is not created.
+	ProveAbsence func(context.Context, *ct.Log, []topology.Node) error
 }
 
-// Checker compares this node's shards with its peers', once in each boot.
+// Checker compares this node's shards with its peers'. One success in each boot suffices,
+// because the disk cannot have lost anything of a shard that is created later.
 type Checker struct {
 	shardcheckpb.UnimplementedShardCheckServer
 	options Options
-	reasons atomic.Pointer[[]string]
+	last    atomic.Pointer[comparison]
+}
+
+type comparison struct {
+	// faultCount is the f for which the comparison holds.
+	faultCount int
+	reasons    []string
+}
+
+// peerKnowledge is the union of what this node and f other hosts know.
+type peerKnowledge struct {
+	// missingLogs are in another node's configuration, but not in this one's. They have only a name and an ID.
+	missingLogs  []*ct.Log
+	storageNodes []topology.Node
 }
 
 // New returns a Checker and registers its service.
 func New(options Options) *Checker {
 	c := &Checker{options: options}
-	c.reasons.Store(&[]string{"its list of shards"})
 	shardcheckpb.RegisterShardCheckServer(options.Server, c)
 	return c
 }
@@ -62,60 +79,122 @@ func New(options Options) *Checker {
 func (c *Checker) ListShards(context.Context, *shardcheckpb.ListShardsRequest) (*shardcheckpb.ListShardsResponse, error) {
 	var response shardcheckpb.ListShardsResponse
 	for _, log := range c.options.Logs {
-		if c.options.IsCreated(log.Name) {
-			response.Shards = append(response.Shards, &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]})
-		}
+		response.Shards = append(response.Shards, &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]})
+	}
+	for _, node := range topology.SelectByRole(c.options.Nodes(), topology.RoleStorage) {
+		response.StorageNodes = append(response.StorageNodes, &shardcheckpb.StorageNode{Name: string(node.Name), Host: node.Host})
 	}
 	return &response, nil
 }
 
-// Unverified is empty once f other hosts have answered, and no answer has a shard that this node lacks.
-func (c *Checker) Unverified() []string { return *c.reasons.Load() }
+// Unverified is empty once f other hosts have answered, and each of their shards that
+// this node lacks has provably ended or is provably not created.
+func (c *Checker) Unverified() []string {
+	if last := c.last.Load(); last != nil && last.faultCount >= c.options.GetFaultCount() {
+		return last.reasons
+	}
+	return []string{"its list of shards"}
+}
 
-// Run repeats the comparison until it succeeds or ctx ends.
+// Run repeats the comparison whenever Unverified is not empty, until ctx ends.
 func (c *Checker) Run(ctx context.Context) error {
 	for startTime := time.Now(); ; {
-		reasons := c.compareShards(ctx)
-		c.reasons.Store(&reasons)
-		if len(reasons) == 0 || !wait.Sleep(ctx, min(minRetryInterval+time.Since(startTime)/4, maxRetryInterval)) {
+		if len(c.Unverified()) > 0 {
+			c.last.Store(c.compareShards(ctx))
+		}
+		if !wait.Sleep(ctx, min(minRetryInterval+time.Since(startTime)/4, maxRetryInterval)) {
 			return nil
 		}
 	}
 }
 
-func (c *Checker) compareShards(ctx context.Context) (reasons []string) {
-	if !c.options.IsRegistered() {
-		return c.Unverified()
+// ListStorageNodes returns the storage nodes that this node or f other hosts know. After a rollback
+// of the lock, a stale node's own table may lack some; those are listed as down.
+func (c *Checker) ListStorageNodes(ctx context.Context) ([]topology.Node, error) {
+	knowledge, err := c.queryPeers(ctx, c.options.GetFaultCount())
+	return knowledge.storageNodes, err
+}
+
+func (c *Checker) compareShards(ctx context.Context) *comparison {
+	result := &comparison{faultCount: c.options.GetFaultCount()}
+	knowledge, err := c.queryPeers(ctx, result.faultCount)
+	if err != nil {
+		result.reasons = append(result.reasons, fmt.Sprintf("its list of shards (%v)", err))
 	}
-	peers := c.options.ListPeers()
-	responses := parallel.Map(len(peers), peers, func(_ int, name topology.NodeName) *shardcheckpb.ListShardsResponse {
+	for _, log := range knowledge.missingLogs {
+		if !c.hasEnded(ctx, log.ID) && c.options.ProveAbsence(ctx, log, knowledge.storageNodes) != nil {
+			result.reasons = append(result.reasons, fmt.Sprintf("shard %s, which its configuration lacks; install its current bundle and restart it", log.Name))
+		}
+	}
+	slices.Sort(result.reasons)
+	return result
+}
+
+// queryPeers returns an error, and an incomplete result, unless faultCount other hosts answer.
+func (c *Checker) queryPeers(ctx context.Context, faultCount int) (peerKnowledge, error) {
+	if !c.options.IsRegistered() {
+		return peerKnowledge{}, errors.New("the membership table is not read yet")
+	}
+	nodes := c.options.Nodes()
+	peers := c.samplePeers(nodes)
+	responses := parallel.Map(len(peers), peers, func(_ int, node topology.Node) *shardcheckpb.ListShardsResponse {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		response, _ := shardcheckpb.NewShardCheckClient(c.options.Pool.Conn(name, peer.Commit)).ListShards(ctx, &shardcheckpb.ListShardsRequest{})
+		response, _ := shardcheckpb.NewShardCheckClient(c.options.Pool.Conn(node.Name, peer.Commit)).ListShards(ctx, &shardcheckpb.ListShardsRequest{})
 		return response // It is nil after an error.
 	})
-	isCompared := map[ct.LogID]bool{}
-	for _, log := range c.options.Logs {
-		isCompared[log.ID] = true
-	}
-	var responders []topology.NodeName
+	var responders []topology.Node
 	for index, response := range responses {
 		if response != nil {
 			responders = append(responders, peers[index])
 		}
-		for _, shard := range response.GetShards() {
-			var logID ct.LogID
-			if copy(logID[:], shard.GetLogId()); !isCompared[logID] && !c.hasEnded(ctx, logID) {
-				reasons = append(reasons, fmt.Sprintf("shard %s, which its configuration lacks; install its current bundle and restart it", shard.GetName()))
-			}
-			isCompared[logID] = true
+	}
+	knowledge := peerKnowledge{c.listMissingLogs(responses), mergeStorageNodes(nodes, responses)}
+	if hostCount := topology.CountHosts(responders); hostCount < faultCount {
+		return knowledge, fmt.Errorf("%d other hosts answer, expected at least %d", hostCount, faultCount)
+	}
+	return knowledge, nil
+}
+
+// samplePeers returns up to sampleSize random nodes that are not down and run on other hosts.
+func (c *Checker) samplePeers(nodes []topology.Node) (sample []topology.Node) {
+	for _, index := range rand.Perm(len(nodes)) {
+		if node := nodes[index]; node.Host != c.options.Host && node.State != topology.StateDown && len(sample) < sampleSize {
+			sample = append(sample, node)
 		}
 	}
-	if required := min(c.options.FaultCount, c.options.CountHosts(peers)); c.options.CountHosts(responders) < required {
-		reasons = append(reasons, fmt.Sprintf("its list of shards, which needs answers from %d other hosts", required))
+	return sample
+}
+
+func (c *Checker) listMissingLogs(responses []*shardcheckpb.ListShardsResponse) (missing []*ct.Log) {
+	isListed := map[ct.LogID]bool{}
+	for _, log := range c.options.Logs {
+		isListed[log.ID] = true
 	}
-	slices.Sort(reasons)
-	return reasons
+	for _, response := range responses {
+		for _, shard := range response.GetShards() {
+			log := &ct.Log{Name: ct.ShardName(shard.GetName())}
+			if copy(log.ID[:], shard.GetLogId()); !isListed[log.ID] {
+				missing, isListed[log.ID] = append(missing, log), true
+			}
+		}
+	}
+	return missing
+}
+
+func mergeStorageNodes(nodes []topology.Node, responses []*shardcheckpb.ListShardsResponse) []topology.Node {
+	merged, isListed := topology.SelectByRole(nodes, topology.RoleStorage), map[topology.NodeName]bool{}
+	for _, node := range merged {
+		isListed[node.Name] = true
+	}
+	for _, response := range responses {
+		for _, node := range response.GetStorageNodes() {
+			if name := topology.NodeName(node.GetName()); !isListed[name] {
+				merged, isListed[name] = append(merged, topology.Node{Name: name, Host: node.GetHost(), State: topology.StateDown}), true
+			}
+		}
+	}
+	return merged
 }
 
 func (c *Checker) hasEnded(ctx context.Context, logID ct.LogID) bool {

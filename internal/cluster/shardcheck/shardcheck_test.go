@@ -2,6 +2,7 @@ package shardcheck
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,27 +15,54 @@ import (
 func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 	logs := []*ct.Log{{Name: "common", ID: ct.LogID{1}}, {Name: "uncreated", ID: ct.LogID{2}}, {Name: "ended", ID: ct.LogID{3}}, {Name: "added", ID: ct.LogID{4}}}
 	cluster := peertest.New(t, 3)
+	faultCount := 1
 	var checkers []*Checker
 	for _, member := range cluster.Peers[:2] {
 		checkers = append(checkers, New(Options{
-			Logs: logs, Pool: member.Pool, Server: member.Server, FaultCount: 1,
+			Logs: logs, Pool: member.Pool, Server: member.Server, Host: member.Host, GetFaultCount: func() int { return faultCount },
 			IsRegistered: func() bool { return true },
-			ListPeers:    func() []topology.NodeName { return []topology.NodeName{"n2", "n3"} },
-			CountHosts:   func(names []topology.NodeName) int { return len(names) },
-			IsCreated:    func(shard ct.ShardName) bool { return shard != "uncreated" },
-			HasEnded:     func(_ context.Context, logID ct.LogID) bool { return logID == logs[2].ID },
+			Nodes:        cluster.Nodes,
+			ProveAbsence: func(_ context.Context, log *ct.Log, _ []topology.Node) error {
+				if log.Name == "uncreated" {
+					return nil
+				}
+				return errors.New("too few storage nodes answer")
+			},
+			HasEnded: func(_ context.Context, logID ct.LogID) bool { return logID == logs[2].ID },
 		}))
 		member.Start()
 	}
 	cluster.Peers[2].Stop()
 	restored := checkers[0]
 	require.NotEmpty(t, restored.Unverified())
-	require.NoError(t, restored.Run(t.Context()))
+	restored.last.Store(restored.compareShards(t.Context()))
 	require.Empty(t, restored.Unverified())
 
-	restored.options.Logs, restored.options.FaultCount = logs[:1], 2
+	faultCount = 2
+	require.NotEmpty(t, restored.Unverified(), "the node has learned that write_set_size is larger than in its file")
+	restored.options.Logs = logs[:1]
 	require.Equal(t, []string{
-		"its list of shards, which needs answers from 2 other hosts",
+		"its list of shards (1 other hosts answer, expected at least 2)",
 		"shard added, which its configuration lacks; install its current bundle and restart it",
-	}, restored.compareShards(t.Context()))
+	}, restored.compareShards(t.Context()).reasons)
+}
+
+func TestStorageNodesIncludeThoseThatOnlyPeersKnow(t *testing.T) {
+	cluster := peertest.New(t, 3)
+	var checkers []*Checker
+	for index, member := range cluster.Peers[:2] {
+		checkers = append(checkers, New(Options{
+			Pool: member.Pool, Server: member.Server, Host: member.Host, GetFaultCount: func() int { return 1 },
+			IsRegistered: func() bool { return true },
+			Nodes:        func() []topology.Node { return cluster.Nodes()[:index+2] },
+		}))
+		member.Start()
+	}
+	nodes, err := checkers[0].ListStorageNodes(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []topology.NodeName{"n1", "n2", "n3"}, topology.ListNames(nodes))
+
+	checkers[0].options.Nodes = func() []topology.Node { return cluster.Nodes()[:1] }
+	_, err = checkers[0].ListStorageNodes(t.Context())
+	require.Error(t, err, "a table without other hosts proves nothing")
 }

@@ -22,8 +22,21 @@ func (r LockRecord) ProvesOutside(node topology.NodeName, latest Head, published
 }
 
 // ProvesAbsence reports whether the shard has yet to be created, as opposed to lost by the lock.
-// That takes reports from all but f of nodeCount storage nodes, none of which knows more than the record.
-func (r LockRecord) ProvesAbsence(reports Reports, nodeCount, writeSetSize int) bool {
-	return len(reports) >= max(nodeCount, writeSetSize)-writeSetSize/2 && !reports.FindLatestHead(r.Head).IsCreated() &&
-		!slices.ContainsFunc(reports, func(report Report) bool { return report.Promised.Counter > r.Epoch.Counter })
+// That takes reports from all but f hosts of storageNodes, none of which knows more than the record. A host
+// counts only if all of its nodes have reported, because any one of them may be a member.
+func (r LockRecord) ProvesAbsence(reports Reports, storageNodes []topology.Node, writeSetSize int) bool {
+	hasReported := map[topology.NodeName]bool{}
+	for i := range reports {
+		hasReported[reports[i].Member] = true
+	}
+	silent := slices.DeleteFunc(slices.Clone(storageNodes), func(node topology.Node) bool { return hasReported[node.Name] })
+	unknownHostCount := max(0, writeSetSize-topology.CountHosts(storageNodes))
+	return unknownHostCount+topology.CountHosts(silent) <= writeSetSize/2 && !r.MayBeCreated(reports)
+}
+
+// MayBeCreated reports whether the record or a report shows a creation, or a report shows
+// an attempt at one that the record lacks.
+func (r LockRecord) MayBeCreated(reports Reports) bool {
+	return reports.FindLatestHead(r.Head).IsCreated() ||
+		slices.ContainsFunc(reports, func(report Report) bool { return report.Promised.Counter > r.Epoch.Counter })
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
@@ -38,7 +40,7 @@ func Open(options Options) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{options: options, replicas: map[ct.ShardName]*Replica{}, compactionRequests: make(chan struct{}, 1)}
+	s := &Set{options: options, replicas: map[ct.ShardName]*Replica{}, storedLogs: map[ct.ShardName]ct.LogID{}, compactionRequests: make(chan struct{}, 1)}
 	s.journal = wal.NewJournal(files, wal.JournalOptions{
 		MaxFileBytes: options.MaxFileBytes, StartTask: options.StartTask, OnRotation: s.requestCompaction,
 		Fail: func(err error) { options.Fail(fmt.Errorf("WAL: %w", err)) },
@@ -66,22 +68,50 @@ func (s *Set) openReplicas() error {
 }
 
 // detachFormerShards makes the directory of each shard that is no longer configured
-// independent of the journal, so that nothing is lost if the shard returns.
+// independent of the journal, so that nothing is lost if the shard returns. It also fills s.storedLogs.
 func (s *Set) detachFormerShards() error {
-	names, err := s.journal.ListShards()
-	for _, name := range names {
+	attached, err := s.journal.ListShards()
+	if err != nil {
+		return err
+	}
+	names, err := s.listShardDirectories()
+	names = append(names, attached...)
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		if s.Get(name) != nil {
 			continue
 		}
 		r, err := s.openReplica(&ct.Log{Name: name}, s.options.WasCopied)
-		if err == nil {
-			err = errors.Join(r.detachFromJournal(), r.closeFiles())
-		}
 		if err != nil {
+			return err
+		}
+		if r.state.head.Exists() || r.state.committedHead.Exists() || r.state.promised.Counter != 0 {
+			s.storedLogs[name] = r.log.ID
+		}
+		// A snapshot also makes the suspect flag durable.
+		if slices.Contains(attached, name) || r.state.suspect {
+			err = r.detachFromJournal()
+		}
+		if err := errors.Join(err, r.closeFiles()); err != nil {
 			return err
 		}
 	}
 	return err
+}
+
+// listShardDirectories returns the shards that have a directory, configured or not. No shard name has a dot.
+func (s *Set) listShardDirectories() (shards []ct.ShardName, _ error) {
+	names, err := s.options.FS.List(s.options.Directory)
+	for _, name := range names {
+		info, err := s.options.FS.Stat(filepath.Join(s.options.Directory, name))
+		if err != nil {
+			return nil, err
+		}
+		if info.IsDir() && name != JournalDirectory && name != "lost+found" && !strings.Contains(name, ".") {
+			shards = append(shards, ct.ShardName(name))
+		}
+	}
+	return shards, err
 }
 
 func (r *Replica) detachFromJournal() error {

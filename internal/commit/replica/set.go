@@ -48,9 +48,11 @@ type Options struct {
 // Set holds a node's replica of every configured shard. A replica is empty until
 // the node joins that shard's write set.
 type Set struct {
-	options    Options
-	replicas   map[ct.ShardName]*Replica
-	ordered    []*Replica
+	options  Options
+	replicas map[ct.ShardName]*Replica
+	ordered  []*Replica
+	// storedLogs has the ID of each shard that is not configured, but has a head or a promise on this disk.
+	storedLogs map[ct.ShardName]ct.LogID
 	journal    *wal.Journal
 	isVerified atomic.Bool
 	// promiseChanges announces a new promised epoch of any shard.
@@ -81,7 +83,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		return nil
 	}
 	replica := s.Get(ct.ShardName(request.Shard))
-	if replica == nil && request.GetQuery() != nil {
+	if _, isStored := s.storedLogs[ct.ShardName(request.Shard)]; replica == nil && !isStored && request.GetQuery() != nil {
 		response.Reports = []*protocolpb.Report{{}} // The first node to be configured with a shard asks whether it exists.
 		return nil
 	} else if replica == nil {

@@ -27,7 +27,8 @@ var (
 	ErrSealed = replica.ErrSealed
 	// ErrNotFound reports an issuer that no published entry refers to.
 	ErrNotFound = errors.New("issuer not found")
-	// ErrNotCreated reports a configured shard that neither the lock nor storage knows.
+	// ErrNotCreated reports a configured shard that neither the lock nor f+1 or more sampled storage
+	// hosts know. Only ProveAbsence excludes that the others hold it.
 	ErrNotCreated = errors.New("shard is not created")
 )
 
@@ -43,14 +44,17 @@ type Options struct {
 	// Lock may be nil in an operator's tool, which then asks the storage nodes.
 	Lock  Lock
 	Nodes func() []topology.Node
+	// WriteSetSize is 2f+1, according to the configuration.
+	WriteSetSize int
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	options  Options
-	shards   map[ct.ShardName]*shard
-	tiles    *tileServer
-	promises promiseWatcher
+	options    Options
+	shards     map[ct.ShardName]*shard
+	tiles      *tileServer
+	promises   promiseWatcher
+	sampleSeed maphash.Seed
 }
 
 type shard struct {
@@ -79,13 +83,13 @@ type shard struct {
 
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
-	c := &Client{options: options, shards: map[ct.ShardName]*shard{}}
+	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, sampleSeed: maphash.MakeSeed()}
 	c.tiles = newTileServer(c.shards)
 	c.promises = promiseWatcher{transport: options.Transport, watches: map[topology.NodeName]*promiseWatch{}}
-	sampleSeed, queryingShardCount, readDelay := maphash.MakeSeed(), new(atomic.Int64), new(hedge.DelayEstimator)
+	queryingShardCount, readDelay := new(atomic.Int64), new(hedge.DelayEstimator)
 	for _, log := range options.Logs {
 		s := &shard{
-			Options: &c.options, log: log, sampleSeed: sampleSeed, queryingShardCount: queryingShardCount, readDelay: readDelay,
+			Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: queryingShardCount, readDelay: readDelay,
 			settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval},
 		}
 		if replicas := options.Transport.Replicas; replicas != nil {

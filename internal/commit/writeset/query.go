@@ -122,6 +122,9 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 	case read.IsComplete():
 	case read.isAbsentFromLock && !read.Head.Exists():
 		result.err = ErrNotCreated
+		if hostCount, required := s.countReportingHosts(read.Reports), s.WriteSetSize/2+1; hostCount < required {
+			result.err = fmt.Errorf("the lock has no record of shard %s, and %d storage hosts answer, expected at least %d", s.log.Name, hostCount, required)
+		}
 	default:
 		result.err = fmt.Errorf("no majority of the write set %v of shard %s is reachable and recovered", read.Head.Membership.Members(), s.log.Name)
 	}
@@ -215,7 +218,7 @@ func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error)
 	return record, err
 }
 
-// sampleStorageNodes returns searchWidth random storage nodes, or all without a lock.
+// sampleStorageNodes returns searchWidth random storage nodes, down ones last, or all without a lock.
 // The shards share the sample, and so its connections, and a growing table changes it little.
 func (s *shard) sampleStorageNodes(isAbsentFromLock bool) (sample protocol.WriteSet) {
 	lifetime := sampleLifetime
@@ -224,7 +227,10 @@ func (s *shard) sampleStorageNodes(isAbsentFromLock bool) (sample protocol.Write
 	}
 	salt, ranks := time.Now().Truncate(lifetime).String(), map[topology.NodeName]uint64{}
 	for _, node := range topology.SelectByRole(s.Nodes(), topology.RoleStorage) {
-		sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))
+		sample, ranks[node.Name] = append(sample, node.Name), maphash.String(s.sampleSeed, salt+string(node.Name))>>1
+		if isDown(node) {
+			ranks[node.Name] |= 1 << 63
+		}
 	}
 	if s.Lock == nil || len(sample) <= searchWidth {
 		return sample

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,15 +27,28 @@ const (
 	confirmedMember
 	// confirmedOutside means that the node's disk names the write set, which excludes the node.
 	confirmedOutside
+	// confirmedNotCreated means that neither the lock nor a node that answered knows the shard.
+	// That suffices to serve, but not to be ready.
 	confirmedNotCreated
 )
 
 // RecoveryWatcher tells whether a storage node's disk may be stale for any shard, as after a
 // restart, a pause or a partition. It recovers the shards of which the node is no member.
 type RecoveryWatcher struct {
-	client       *Client
-	writeSetSize int
-	lastCheck    atomic.Pointer[recoveryCheck]
+	client           *Client
+	listStorageNodes func(context.Context) ([]topology.Node, error)
+	lastCheck        atomic.Pointer[recoveryCheck]
+	// proofs has an element for each of Options.Logs.
+	proofs []shardProof
+}
+
+// shardProof records whether this boot has shown that its disk lacks nothing of a shard.
+type shardProof struct {
+	// isProven is set once the write set has confirmed the node, or ProveAbsence has succeeded.
+	isProven atomic.Bool
+	// lacksRecord is the result of the last successful read of the lock.
+	lacksRecord atomic.Bool
+	absenceErr  atomic.Pointer[error]
 }
 
 type recoveryCheck struct {
@@ -43,8 +57,9 @@ type recoveryCheck struct {
 }
 
 // NewRecoveryWatcher needs a client with Options.Lock and local replicas.
-func NewRecoveryWatcher(client *Client, writeSetSize int) *RecoveryWatcher {
-	watcher := &RecoveryWatcher{client: client, writeSetSize: writeSetSize}
+// listStorageNodes supplies the argument of ProveAbsence.
+func NewRecoveryWatcher(client *Client, listStorageNodes func(context.Context) ([]topology.Node, error)) *RecoveryWatcher {
+	watcher := &RecoveryWatcher{client: client, listStorageNodes: listStorageNodes, proofs: make([]shardProof, len(client.options.Logs))}
 	watcher.lastCheck.Store(&recoveryCheck{})
 	return watcher
 }
@@ -57,13 +72,53 @@ func (w *RecoveryWatcher) Waiting() []string {
 	return []string{"the lock, to learn the write sets"}
 }
 
-// Run keeps Waiting current until ctx ends. It reads the lock only for shards whose
+// Unverified lists the shards for which this boot has neither been confirmed by the write set,
+// nor proved that the shard is not created.
+func (w *RecoveryWatcher) Unverified() (subjects []string) {
+	for index, log := range w.client.options.Logs {
+		switch proof := &w.proofs[index]; {
+		case proof.isProven.Load():
+		case proof.lacksRecord.Load() && proof.absenceErr.Load() != nil:
+			subjects = append(subjects, fmt.Sprintf("the absence of shard %s (%v)", log.Name, *proof.absenceErr.Load()))
+		default:
+			subjects = append(subjects, fmt.Sprintf("the state of shard %s", log.Name))
+		}
+	}
+	return subjects
+}
+
+// runAbsenceProof repeats ProveAbsence while the lock lacks the shard, until proof.isProven or ctx ends.
+func (w *RecoveryWatcher) runAbsenceProof(ctx context.Context, log *ct.Log, proof *shardProof) {
+	const minInterval, maxInterval, intervalPerNode = 50 * time.Millisecond, time.Second, 20 * time.Millisecond
+	for interval := minInterval; !proof.isProven.Load() && wait.Sleep(ctx, interval); {
+		if !proof.lacksRecord.Load() {
+			continue
+		}
+		storageNodes, err := w.listStorageNodes(ctx)
+		if err == nil {
+			err = w.client.ProveAbsence(ctx, log, storageNodes)
+		}
+		if err == nil {
+			proof.isProven.Store(true)
+			return
+		}
+		proof.absenceErr.Store(&err)
+		interval = min(2*interval, maxInterval+intervalPerNode*time.Duration(len(w.client.options.Nodes())))
+	}
+}
+
+// Run keeps Waiting and Unverified current until ctx ends. It reads the lock only for shards whose
 // membershipStatus is unconfirmed.
 func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	// intervalPerNode bounds the load of a whole cluster that waits for one shard.
 	const unconfirmedInterval, confirmedInterval, intervalPerNode = 50 * time.Millisecond, 250 * time.Millisecond, 2 * time.Millisecond
 	logs := w.client.options.Logs
 	statuses := make([]membershipStatus, len(logs))
+	var absenceProofs sync.WaitGroup
+	defer absenceProofs.Wait()
+	for index, log := range logs {
+		absenceProofs.Go(func() { w.runAbsenceProof(ctx, log, &w.proofs[index]) })
+	}
 	for interval := confirmedInterval; ; {
 		check := &recoveryCheck{startTime: time.Now()}
 		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge+max(0, interval-confirmedInterval)
@@ -75,7 +130,10 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 			}
 		}
 		reasons := parallel.Map(len(logs), dueIndexes, func(_, index int) (reason string) {
-			statuses[index], reason = w.confirmMembership(ctx, w.client.shards[logs[index].Name], statuses[index])
+			statuses[index], reason = w.confirmMembership(ctx, w.client.shards[logs[index].Name], statuses[index], &w.proofs[index])
+			if statuses[index] == confirmedMember || statuses[index] == confirmedOutside {
+				w.proofs[index].isProven.Store(true)
+			}
 			return reason
 		})
 		for i, reason := range reasons {
@@ -98,18 +156,17 @@ func (w *RecoveryWatcher) isStatusCurrent(name ct.ShardName, status membershipSt
 	return status != unconfirmed && w.client.shards[name].local.IsFollowing() == (status == confirmedMember)
 }
 
-func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previous membershipStatus) (_ membershipStatus, reason string) {
+func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previous membershipStatus, proof *shardProof) (_ membershipStatus, reason string) {
 	record, err := readLockRecordOnce(ctx, s)
+	if err == nil {
+		proof.lacksRecord.Store(!record.Head.IsCreated())
+	}
 	name, membership := s.Transport.Replicas.Name(), record.Head.Membership
 	switch members := membership.Members(); {
 	case err != nil:
 		return unconfirmed, "the lock, to learn the write set"
 	case !record.Head.IsCreated():
-		nodeCount := len(topology.SelectByRole(s.Nodes(), topology.RoleStorage))
-		if nodeCount > searchWidth {
-			nodeCount = w.writeSetSize // A sample suffices, because every storage node stores a created shard's head.
-		}
-		if !record.ProvesAbsence(s.awaitQuery(ctx).reports, nodeCount, w.writeSetSize) {
+		if record.MayBeCreated(s.awaitQuery(ctx).reports) {
 			return unconfirmed, "a record in the lock, or the storage nodes to confirm that the shard is not created; " +
 				"if the lock was wiped, run `tilelog recover`"
 		}
@@ -118,7 +175,7 @@ func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previ
 		return confirmedMember, ""
 	case slices.Contains(members, name):
 		return unconfirmed, "the sequencer, to install the tail in a new epoch"
-	case len(members) < cmp.Or(record.Head.Settings.WriteSetSize, w.writeSetSize) && w.isEligible(s, members):
+	case len(members) < cmp.Or(record.Head.Settings.WriteSetSize, s.WriteSetSize) && w.isEligible(s, members):
 		return unconfirmed, fmt.Sprintf("the sequencer, to add a member to the write set %v", members)
 	case previous != confirmedOutside && !storeCommittedHead(ctx, s):
 		return unconfirmed, fmt.Sprintf("a majority of %v, to confirm that it is the write set", members)

@@ -43,8 +43,8 @@ func TestConfirmedShardIsNotReadAgainWhileAnotherIsUnconfirmed(t *testing.T) {
 			defer replicas.Close()
 			nodes, lock := make([]topology.Node, nodeCount), &partialLock{failingID: logs[1].ID}
 			nodes[0] = topology.Node{Name: "n1", Roles: []topology.Role{topology.RoleStorage}}
-			client := NewClient(Options{Transport: Transport{Replicas: replicas}, Logs: logs, Lock: lock, Nodes: func() []topology.Node { return nodes }})
-			watcher := NewRecoveryWatcher(client, 1)
+			client := NewClient(Options{Transport: Transport{Replicas: replicas}, Logs: logs, Lock: lock, WriteSetSize: 1, Nodes: func() []topology.Node { return nodes }})
+			watcher := NewRecoveryWatcher(client, func(context.Context) ([]topology.Node, error) { return nodes[:1], nil })
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			go func() { _ = watcher.Run(ctx) }()

@@ -54,7 +54,7 @@ func (p *process) confirmAbsence(record protocol.LockRecord) {
 			if report, err := protocol.ParseReport(node.Name, response, 0); err == nil {
 				reports = append(reports, report)
 			}
-			if pendingCount--; pendingCount == 0 && record.ProvesAbsence(reports, len(nodes), p.world.writeSetSize) {
+			if pendingCount--; pendingCount == 0 && record.ProvesAbsence(reports, nodes, p.world.writeSetSize) {
 				p.isReady = true
 			}
 		})

@@ -58,8 +58,10 @@ func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListShardsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The storage nodes in the callee's membership table.
+	StorageNodes  []*StorageNode `protobuf:"bytes,2,rep,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,65 @@ func (x *ListShardsResponse) GetShards() []*Shard {
 	return nil
 }
 
+func (x *ListShardsResponse) GetStorageNodes() []*StorageNode {
+	if x != nil {
+		return x.StorageNodes
+	}
+	return nil
+}
+
+type StorageNode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StorageNode) Reset() {
+	*x = StorageNode{}
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageNode) ProtoMessage() {}
+
+func (x *StorageNode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
+func (*StorageNode) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StorageNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StorageNode) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -111,7 +172,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[2]
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -123,7 +184,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[2]
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -136,7 +197,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shard) GetName() string {
@@ -158,9 +219,13 @@ var File_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto protoreflect.
 const file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc = "" +
 	"\n" +
 	"9internal/cluster/shardcheck/shardcheckpb/shardcheck.proto\x12\x15tilelog.shardcheck.v1\"\x13\n" +
-	"\x11ListShardsRequest\"J\n" +
+	"\x11ListShardsRequest\"\x93\x01\n" +
 	"\x12ListShardsResponse\x124\n" +
-	"\x06shards\x18\x01 \x03(\v2\x1c.tilelog.shardcheck.v1.ShardR\x06shards\"2\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1c.tilelog.shardcheck.v1.ShardR\x06shards\x12G\n" +
+	"\rstorage_nodes\x18\x02 \x03(\v2\".tilelog.shardcheck.v1.StorageNodeR\fstorageNodes\"5\n" +
+	"\vStorageNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"2\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId2o\n" +
@@ -181,21 +246,23 @@ func file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(
 	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescData
 }
 
-var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),  // 0: tilelog.shardcheck.v1.ListShardsRequest
 	(*ListShardsResponse)(nil), // 1: tilelog.shardcheck.v1.ListShardsResponse
-	(*Shard)(nil),              // 2: tilelog.shardcheck.v1.Shard
+	(*StorageNode)(nil),        // 2: tilelog.shardcheck.v1.StorageNode
+	(*Shard)(nil),              // 3: tilelog.shardcheck.v1.Shard
 }
 var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_depIdxs = []int32{
-	2, // 0: tilelog.shardcheck.v1.ListShardsResponse.shards:type_name -> tilelog.shardcheck.v1.Shard
-	0, // 1: tilelog.shardcheck.v1.ShardCheck.ListShards:input_type -> tilelog.shardcheck.v1.ListShardsRequest
-	1, // 2: tilelog.shardcheck.v1.ShardCheck.ListShards:output_type -> tilelog.shardcheck.v1.ListShardsResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: tilelog.shardcheck.v1.ListShardsResponse.shards:type_name -> tilelog.shardcheck.v1.Shard
+	2, // 1: tilelog.shardcheck.v1.ListShardsResponse.storage_nodes:type_name -> tilelog.shardcheck.v1.StorageNode
+	0, // 2: tilelog.shardcheck.v1.ShardCheck.ListShards:input_type -> tilelog.shardcheck.v1.ListShardsRequest
+	1, // 3: tilelog.shardcheck.v1.ShardCheck.ListShards:output_type -> tilelog.shardcheck.v1.ListShardsResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_init() }
@@ -209,7 +276,7 @@ func file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc), len(file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ShardCheckClient interface {
-	// ListShards returns the shards in the callee's configuration that it knows to be created.
+	// ListShards returns the shards in the callee's configuration, created or not.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 }
 
@@ -52,7 +52,7 @@ func (c *shardCheckClient) ListShards(ctx context.Context, in *ListShardsRequest
 // All implementations must embed UnimplementedShardCheckServer
 // for forward compatibility.
 type ShardCheckServer interface {
-	// ListShards returns the shards in the callee's configuration that it knows to be created.
+	// ListShards returns the shards in the callee's configuration, created or not.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	mustEmbedUnimplementedShardCheckServer()
 }

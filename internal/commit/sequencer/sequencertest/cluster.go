@@ -76,16 +76,17 @@ func (c *Cluster) listNodes() []topology.Node { return c.nodes }
 
 func (c *Cluster) startNode(node *peertest.Peer) {
 	logger := slog.New(slog.DiscardHandler)
+	settings := map[ct.ShardName]protocol.Settings{c.Signer.Name: {WriteSetSize: len(c.nodes)}}
 	replicas, err := replica.Open(replica.Options{
 		Name: node.Name, Logs: []*ct.Log{c.Signer.Log}, FS: pebblefs.Adapt(vfs.NewMem()), Directory: "/wal",
-		WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
+		Settings: settings, WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
 	writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}}).RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
 		Name: node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
-		Settings:  map[ct.ShardName]protocol.Settings{c.Signer.Name: {WriteSetSize: len(c.nodes)}},
+		Settings:  settings,
 		Transport: transport, Nodes: c.listNodes, WallClock: time.Now, Logger: logger,
 	})
 	service.Register(node.Server)
@@ -109,7 +110,7 @@ func (c *Cluster) StopNode(name topology.NodeName) { c.stopNodes[name]() }
 func (c *Cluster) AddClient(name topology.NodeName, roles ...topology.Role) *Client {
 	client := &Client{Peer: c.Add(name, roles...), t: c.t}
 	client.WriteSets = writeset.NewClient(writeset.Options{
-		Transport: writeset.Transport{Pool: client.Pool}, Logs: []*ct.Log{c.Signer.Log}, Lock: &c.lock, Nodes: c.listNodes,
+		Transport: writeset.Transport{Pool: client.Pool}, Logs: []*ct.Log{c.Signer.Log}, Lock: &c.lock, Nodes: c.listNodes, WriteSetSize: len(c.nodes),
 	})
 	client.Sequencer = sequencer.NewClient(sequencer.ClientOptions{
 		Pool: client.Pool, Nodes: c.listNodes, Shards: []ct.ShardName{Shard}, WriteSets: client.WriteSets,
