@@ -33,7 +33,7 @@ func (s *Submission) parseLink(index int) (link, error) {
 		return link{}, wrapParseError(index, err)
 	}
 	if s.roots.IsBlocked(parsed) {
-		return link{}, newError(ReasonBlockedKey, index, "public key with SHA-256 hash %x is blocked", parsed.HashKey())
+		return link{}, newError(ReasonBlockedKey, index, "the certificate or its public key with SHA-256 hash %x is blocked", parsed.HashKey())
 	}
 	return link{Certificate: parsed, signature: signature}, nil
 }

@@ -70,7 +70,7 @@ func parseBlockedKeyBlock(blockType string, der []byte) (certificate.KeyHash, er
 		if err != nil {
 			return certificate.KeyHash{}, err
 		}
-		return parsed.HashKey(), nil
+		return parsed.ListKeyHashes()[0], nil
 	}
 	return certificate.KeyHash{}, fmt.Errorf("PEM block is %q, expected %q or %q", blockType, blockPublicKey, blockCertificate)
 }

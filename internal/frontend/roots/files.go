@@ -36,7 +36,10 @@ func Load(files Files) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewSet(certificates, blockedKeys)
+	published := records{}
+	published.addCertificates(certificatePrefix, certificates)
+	published.setNodeItems("", encodeItems(certificates, blockedKeys, 0))
+	return published.buildSet()
 }
 
 func (f Files) read() (certificates [][]byte, blockedKeys []certificate.KeyHash, err error) {
@@ -46,12 +49,18 @@ func (f Files) read() (certificates [][]byte, blockedKeys []certificate.KeyHash,
 	if blockedKeys, err = readFiles(f.BlockedKeys, parseBlockedKeys); err != nil {
 		return nil, nil, fmt.Errorf("read blocked keys: %w", err)
 	}
+	if count := len(encodeItems(certificates, blockedKeys, 0)) / itemLength; count > maxItemCount {
+		return nil, nil, fmt.Errorf("the files have %d distinct roots and blocked keys, expected at most %d", count, maxItemCount)
+	}
 	return certificates, blockedKeys, nil
 }
 
 func parseRootBlock(blockType string, der []byte) ([]byte, error) {
 	if blockType != blockCertificate {
 		return nil, fmt.Errorf("PEM block is %q, expected %q", blockType, blockCertificate)
+	}
+	if len(der) > maxRecordBytes {
+		return nil, fmt.Errorf("root certificate has %d bytes, expected at most %d", len(der), maxRecordBytes)
 	}
 	_, err := parseRoot(der)
 	return der, err

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,10 +25,18 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
+// ConfigurationRevision orders the files of different nodes. It is zero for a configuration without one.
+type ConfigurationRevision uint64
+
 // Options configures a Manager.
 type Options struct {
 	Node  topology.NodeName
 	Files Files
+	// ReadRevision, if set, is called at each poll. Files must be at least as new as its result.
+	ReadRevision func() ConfigurationRevision
+	// ListNodes, if set, returns the membership table. That may be outdated until IsRegistered is true.
+	ListNodes    func() []topology.Node
+	IsRegistered func() bool
 	// StatePath is a file in an existing data directory.
 	StatePath string
 	Lock      clientv3.KV
@@ -65,20 +74,23 @@ const (
 )
 
 // Manager keeps the Store of every submit node identical: the roots in the files
-// of any such node, and all that CCADB has ever listed, without the keys that any
-// such node blocks. An update that fails leaves the accepted roots unchanged.
+// of any node with the highest configuration revision, and all that CCADB has ever listed, without
+// the keys that any such node blocks. An update that fails leaves the accepted roots unchanged.
 type Manager struct {
 	options       Options
 	authenticator authenticator
 	store         *Store
 	hasExchanged  atomic.Bool
+	hasTriedCCADB atomic.Bool
 	failing       *prometheus.GaugeVec
 	// lastErrors maps each step to the text of its last result.
 	lastErrors sync.Map
 
 	// These fields belong to Run's goroutine.
-	polledFiles, loadedFiles [sha256.Size]byte
-	savedDigest              string
+	polledFiles, loadedFiles       [sha256.Size]byte
+	polledRevision, loadedRevision ConfigurationRevision
+	savedDigest                    string
+	firstExchangeTime              time.Time
 	// deferralCount is the number of consecutive polls that left records unpublished.
 	deferralCount int
 
@@ -104,7 +116,14 @@ func NewManager(options Options) (*Manager, error) {
 	options.CCADBInterval = cmp.Or(options.CCADBInterval, 15*time.Minute)
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	m := &Manager{options: options, authenticator: options.Signers, store: &Store{}, records: records{}}
+	if options.ReadRevision == nil {
+		options.ReadRevision = func() ConfigurationRevision { return 0 }
+	}
+	if options.ListNodes == nil {
+		options.ListNodes, options.IsRegistered = func() []topology.Node { return nil }, func() bool { return true }
+	}
+	m := &Manager{options: options, authenticator: options.Signers, store: &Store{synchronized: make(chan struct{})}, records: records{}}
+	m.polledRevision = options.ReadRevision()
 	if err := m.loadFiles(); err != nil {
 		return nil, err
 	}
@@ -128,23 +147,56 @@ func (m *Manager) Store() *Store { return m.store }
 // Waiting is not empty while the store may lack changes made on other nodes
 // before this one started.
 func (m *Manager) Waiting() []string {
-	if m.hasExchanged.Load() {
+	if m.store.IsSynchronized() {
 		return nil
 	}
-	return []string{"the accepted roots have not been read from the lock"}
+	return []string{ErrNotSynchronized.Error()}
+}
+
+func (m *Manager) usesCCADB() bool {
+	return m.options.CCADBURL != "" || m.options.CCADBApplicantsURL != ""
 }
 
 // Run follows the files, the lock and CCADB until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	if m.options.CCADBURL != "" || m.options.CCADBApplicantsURL != "" {
+	if m.usesCCADB() {
 		group.Go(func() {
-			runPeriodically(ctx, m.options.CCADBInterval, func() { m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx)) })
+			runPeriodically(ctx, m.options.CCADBInterval, func() {
+				m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx))
+				m.hasTriedCCADB.Store(true)
+			})
 		})
 	}
-	runPeriodically(ctx, m.options.PollInterval, func() { m.pollSources(ctx) })
+	runPeriodically(ctx, m.options.PollInterval, func() {
+		m.pollSources(ctx)
+		m.retrySynchronization(ctx)
+	})
 	return nil
+}
+
+// retrySynchronization fills one poll interval of a seed with attempts, because submissions wait for their success.
+func (m *Manager) retrySynchronization(ctx context.Context) {
+	const attemptCount = 20
+	deadline := time.Now().Add(m.options.PollInterval)
+	for !m.options.DefersWrites && !m.store.IsSynchronized() && time.Now().Before(deadline) && wait.Sleep(ctx, m.options.PollInterval/attemptCount) {
+		m.synchronizeStore(ctx)
+	}
+}
+
+func (m *Manager) synchronizeStore(ctx context.Context) {
+	err := m.pollLock(ctx)
+	if err == nil && !m.hasExchanged.Swap(true) {
+		m.firstExchangeTime = time.Now()
+	}
+	// Until the first exchange, Waiting reports the lock's absence.
+	if m.hasExchanged.Load() {
+		m.reportResult(stepExchange, err)
+	}
+	if err == nil && !m.store.IsSynchronized() && !m.awaitsRecords() {
+		close(m.store.synchronized)
+	}
 }
 
 func runPeriodically(ctx context.Context, interval time.Duration, operation func()) {
@@ -157,29 +209,27 @@ func runPeriodically(ctx context.Context, interval time.Duration, operation func
 
 func (m *Manager) pollSources(ctx context.Context) {
 	m.reportResult(stepReadFiles, m.pollFiles())
-	err := m.pollLock(ctx)
-	m.hasExchanged.CompareAndSwap(false, err == nil)
-	// Until the first exchange, Waiting reports the lock's absence.
-	if m.hasExchanged.Load() {
-		m.reportResult(stepExchange, err)
-	}
+	m.synchronizeStore(ctx)
+	withdrawalErr := m.withdrawFormerNodes()
 	m.reportResult(stepSaveState, m.saveState())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.reportResult(stepMerge, m.mergeErr)
+	m.reportResult(stepMerge, cmp.Or(m.mergeErr, withdrawalErr))
 }
 
 // pollFiles loads changed files once two consecutive polls see the same content,
 // so that a file that is being written does not remove roots.
 func (m *Manager) pollFiles() error {
 	previous := m.polledFiles
-	if m.polledFiles = m.options.Files.hashContents(); m.polledFiles != previous || m.polledFiles == m.loadedFiles {
+	m.polledRevision = m.options.ReadRevision()
+	m.polledFiles = m.options.Files.hashContents()
+	if m.polledFiles != previous || m.polledFiles == m.loadedFiles && m.polledRevision == m.loadedRevision {
 		return nil
 	}
 	if err := m.loadFiles(); err != nil {
 		return err
 	}
-	m.loadedFiles = m.polledFiles
+	m.loadedFiles, m.loadedRevision = m.polledFiles, m.polledRevision
 	return nil
 }
 
@@ -190,7 +240,7 @@ func (m *Manager) loadFiles() error {
 	}
 	return m.proposeChange(func(next records) {
 		next.addCertificates(certificatePrefix, certificates)
-		if items := encodeItems(certificates, blockedKeys); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
+		if items := encodeItems(certificates, blockedKeys, m.polledRevision); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
 			next.setNodeItems(m.options.Node, items)
 		}
 	})
@@ -205,28 +255,17 @@ func (m *Manager) addCCADBReport(ctx context.Context, url string) error {
 	if url == "" {
 		return nil
 	}
-	certificates, err := fetchCCADB(ctx, m.options.HTTPClient, url, func(err error) {
+	reportSkipped := func(err error) {
 		m.options.Logger.Warn("skipping an unusable root of a CCADB report", "url", url, "error", err)
-	})
+	}
+	certificates, err := fetchCCADB(ctx, m.options.HTTPClient, url, reportSkipped)
 	if err != nil {
 		return err
 	}
+	if certificates, err = m.store.Current().selectAdditions(certificates, reportSkipped); err != nil {
+		return err
+	}
 	return m.proposeChange(func(next records) { next.addCertificates(ccadbPrefix, certificates) })
-}
-
-// RemoveNode withdraws the roots and blocked keys in the files of another node,
-// which has left the cluster. They apply again if that node runs again.
-func (m *Manager) RemoveNode(ctx context.Context, node topology.NodeName) error {
-	if node == m.options.Node {
-		return fmt.Errorf("node %s cannot withdraw its own roots", node)
-	}
-	if err := m.exchangeRecords(ctx); err != nil {
-		return err
-	}
-	if err := m.proposeChange(func(next records) { next.setNodeItems(node, nil) }); err != nil {
-		return err
-	}
-	return m.exchangeRecords(ctx)
 }
 
 // proposeChange applies a change made on this node if it gives a valid set.
@@ -286,6 +325,12 @@ func (m *Manager) ListErrors() (descriptions []string) {
 		if text, _ := m.lastErrors.Load(name); text != nil && text != fmt.Sprint(nil) {
 			descriptions = append(descriptions, fmt.Sprintf("%s: %s", name, text))
 		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	own, revision := splitItems(m.localItems)
+	if newest, highest := m.records.listNewestItems(); revision < highest && !slices.ContainsFunc(newest, func(items []byte) bool { return bytes.Equal(items, own) }) {
+		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d are ignored, because another node has revision %d", stepMerge, revision, highest))
 	}
 	return descriptions
 }

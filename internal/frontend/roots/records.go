@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -19,15 +20,19 @@ const (
 	// certificatePrefix and a fingerprint name DER that node records refer to.
 	certificatePrefix = "certificates/"
 	// nodePrefix and a node name the content of that node's files: a big-endian
-	// revision, then items of one kind byte and a SHA-256 hash. Node records sort
-	// last, so they are published after their certificates.
+	// revision, then items of one kind byte and a SHA-256 hash, then an optional
+	// itemConfigurationRevision. Node records sort last, so they are published after their certificates.
 	nodePrefix = "nodes/"
 
 	revisionLength = 8
 	itemRoot       = 0
 	itemBlockedKey = 1
+	// itemConfigurationRevision precedes a big-endian number instead of a hash.
+	itemConfigurationRevision = 2
+	itemLength                = 1 + sha256.Size
+	configurationItemLength   = 1 + 8
 
-	// maxRecordBytes allows about 1,980 roots and blocked keys in a node's files.
+	maxItemCount   = (maxRecordBytes - revisionLength - configurationItemLength) / itemLength
 	maxRecordBytes = 64 << 10
 	maxTotalBytes  = 16 << 20
 
@@ -54,15 +59,66 @@ func (r records) addCertificates(prefix string, certificates [][]byte) {
 	}
 }
 
-func encodeItems(certificates [][]byte, blockedKeys []certificate.KeyHash) (items []byte) {
+func (r records) hasPrefix(prefix string) bool {
+	for key := range r {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// encodeItems omits repeated items.
+func encodeItems(certificates [][]byte, blockedKeys []certificate.KeyHash, revision ConfigurationRevision) (items []byte) {
+	isEncoded := map[string]bool{}
+	addItem := func(kind byte, hash [sha256.Size]byte) {
+		if item := string(append([]byte{kind}, hash[:]...)); !isEncoded[item] {
+			items, isEncoded[item] = append(items, item...), true
+		}
+	}
 	for _, der := range certificates {
-		fingerprint := sha256.Sum256(der)
-		items = append(append(items, itemRoot), fingerprint[:]...)
+		addItem(itemRoot, sha256.Sum256(der))
 	}
 	for _, hash := range blockedKeys {
-		items = append(append(items, itemBlockedKey), hash[:]...)
+		addItem(itemBlockedKey, hash)
+	}
+	if revision > 0 {
+		items = binary.BigEndian.AppendUint64(append(items, itemConfigurationRevision), uint64(revision))
 	}
 	return items
+}
+
+// splitItems separates the roots and blocked keys from the configuration revision.
+func splitItems(items []byte) (hashItems []byte, revision ConfigurationRevision) {
+	length := len(items) - len(items)%itemLength
+	if last := items[length:]; len(last) == configurationItemLength && last[0] == itemConfigurationRevision {
+		revision = ConfigurationRevision(binary.BigEndian.Uint64(last[1:]))
+	}
+	return items[:length], revision
+}
+
+func (r records) listNodeItems() iter.Seq2[topology.NodeName, []byte] {
+	return func(yield func(topology.NodeName, []byte) bool) {
+		for key, value := range r {
+			if name, isNode := strings.CutPrefix(key, nodePrefix); isNode && !yield(topology.NodeName(name), value[revisionLength:]) {
+				return
+			}
+		}
+	}
+}
+
+// listNewestItems returns the roots and blocked keys of each node with the highest configuration revision.
+func (r records) listNewestItems() (newest [][]byte, highest ConfigurationRevision) {
+	for _, items := range r.listNodeItems() {
+		hashItems, revision := splitItems(items)
+		if revision > highest {
+			newest, highest = nil, revision
+		}
+		if revision == highest {
+			newest = append(newest, hashItems)
+		}
+	}
+	return newest, highest
 }
 
 // setNodeItems supersedes the node's record unless it already holds items.
@@ -81,8 +137,8 @@ func (r records) setNodeItems(node topology.NodeName, items []byte) {
 // isRedundant reports whether maxEqualRecords nodes other than node hold items.
 func (r records) isRedundant(node topology.NodeName, items []byte) bool {
 	equalCount := 0
-	for key, value := range r {
-		if name, isNode := strings.CutPrefix(key, nodePrefix); isNode && name != string(node) && bytes.Equal(value[revisionLength:], items) {
+	for name, otherItems := range r.listNodeItems() {
+		if name != node && bytes.Equal(otherItems, items) {
 			equalCount++
 		}
 	}
@@ -97,7 +153,7 @@ func (r records) computeDigest() string {
 	return fmt.Sprintf("%x", hasher.Sum(nil))
 }
 
-// buildSet returns the union of all roots without the union of all blocked keys.
+// buildSet unites the roots of CCADB with the roots and blocked keys of listNewestItems.
 func (r records) buildSet() (*Set, error) {
 	var certificates [][]byte
 	var blockedKeys []certificate.KeyHash
@@ -109,17 +165,16 @@ func (r records) buildSet() (*Set, error) {
 		if totalBytes += len(value); totalBytes > maxTotalBytes {
 			return nil, fmt.Errorf("root records exceed %d bytes in total", maxTotalBytes)
 		}
-		switch {
-		case strings.HasPrefix(key, ccadbPrefix):
+		if strings.HasPrefix(key, ccadbPrefix) {
 			certificates = append(certificates, value)
-		case strings.HasPrefix(key, nodePrefix):
-			for item := range slices.Chunk(value[revisionLength:], 1+sha256.Size) {
-				if item[0] == itemBlockedKey {
-					blockedKeys = append(blockedKeys, certificate.KeyHash(item[1:]))
-				} else if der, found := r[fmt.Sprintf("%s%x", certificatePrefix, item[1:])]; found {
-					certificates = append(certificates, der)
-				}
-			}
+		}
+	}
+	newest, _ := r.listNewestItems()
+	for item := range slices.Chunk(slices.Concat(newest...), itemLength) {
+		if item[0] == itemBlockedKey {
+			blockedKeys = append(blockedKeys, certificate.KeyHash(item[1:]))
+		} else if der, found := r[fmt.Sprintf("%s%x", certificatePrefix, item[1:])]; found {
+			certificates = append(certificates, der)
 		}
 	}
 	return NewSet(certificates, blockedKeys)

@@ -4,10 +4,10 @@ package roots
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
@@ -40,11 +40,19 @@ func NewSet(certificates [][]byte, blockedKeys []certificate.KeyHash) (*Set, err
 	for _, hash := range blockedKeys {
 		set.blockedKeys[hash] = true
 	}
+	var parsed []Root
 	for _, der := range slices.CompactFunc(slices.SortedFunc(slices.Values(certificates), bytes.Compare), bytes.Equal) {
 		root, err := parseRoot(der)
 		if err != nil {
 			return nil, err
 		}
+		// A root's fingerprint identifies its key.
+		if set.blockedKeys[sha256.Sum256(der)] {
+			set.blockedKeys[root.ListKeyHashes()[0]] = true
+		}
+		parsed = append(parsed, root)
+	}
+	for _, root := range parsed {
 		if err := set.add(root); err != nil {
 			return nil, err
 		}
@@ -83,6 +91,24 @@ func (s *Set) add(root Root) error {
 	return nil
 }
 
+// selectAdditions returns the certificates with which s stays within maxKeysPerSubject.
+func (s *Set) selectAdditions(certificates [][]byte, reportSkipped func(error)) ([][]byte, error) {
+	extended, err := NewSet(s.certificates, nil)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(certificates, func(der []byte) bool {
+		root, err := parseRoot(der)
+		if err == nil {
+			err = extended.add(root)
+		}
+		if err != nil {
+			reportSkipped(err)
+		}
+		return err != nil
+	}), nil
+}
+
 // Certificates returns the DER roots, sorted. The caller must not modify them.
 func (s *Set) Certificates() [][]byte { return s.certificates }
 
@@ -101,23 +127,8 @@ func (s *Set) Find(der []byte) (root Root, found bool) {
 // FindBySubject returns one root for each key that has the given DER subject.
 func (s *Set) FindBySubject(subject []byte) []Root { return s.bySubject[string(subject)] }
 
-// IsBlocked reports whether the key of c is on the blocklist.
+// IsBlocked reports whether the fingerprint of c, or any encoding of its key, is on the blocklist.
 func (s *Set) IsBlocked(c *certificate.Certificate) bool {
-	return len(s.blockedKeys) > 0 && s.blockedKeys[c.HashKey()]
+	return len(s.blockedKeys) > 0 &&
+		slices.ContainsFunc(append(c.ListKeyHashes(), sha256.Sum256(c.DER)), func(hash certificate.KeyHash) bool { return s.blockedKeys[hash] })
 }
-
-// Store holds the current Set. It is safe for concurrent use.
-type Store struct{ current atomic.Pointer[Set] }
-
-// NewStore returns a store that holds set.
-func NewStore(set *Set) *Store {
-	store := &Store{}
-	store.Replace(set)
-	return store
-}
-
-// Current returns the same pointer until the next Replace.
-func (s *Store) Current() *Set { return s.current.Load() }
-
-// Replace applies set to every submission parsed from now on.
-func (s *Store) Replace(set *Set) { s.current.Store(set) }

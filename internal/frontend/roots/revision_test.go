@@ -1,0 +1,83 @@
+package roots
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func setRevision(m *Manager, revision ConfigurationRevision) {
+	m.options.ReadRevision = func() ConfigurationRevision { return revision }
+}
+
+func setPeer(m *Manager, peer topology.Node) {
+	m.options.ListNodes = func() []topology.Node { return []topology.Node{peer} }
+}
+
+var submitRole = []topology.Role{topology.RoleSubmit}
+
+func TestHighestRevisionSupersedesOlderFiles(t *testing.T) {
+	lock := startLock(t)
+	running, stopped := newTestManager(t, lock, "running", rootA, rootB, rootC), newTestManager(t, lock, "stopped", rootA, rootB, rootC)
+	writeFile(t, stopped.options.Files.BlockedKeys[0], chaintest.EncodePEM(rootC))
+	setRevision(running, 1)
+	setRevision(stopped, 1)
+	checkConvergence(t, []*Manager{running, stopped}, rootA, rootB)
+
+	// The revision may be installed any number of polls after the files.
+	writeFile(t, running.options.Files.Roots[0], chaintest.EncodePEM(rootA, rootC))
+	checkConvergence(t, []*Manager{running}, rootA, rootB)
+	setRevision(running, 2)
+	checkConvergence(t, []*Manager{running}, rootA, rootC)
+
+	restored := testutil.Must(NewManager(stopped.options))
+	checkConvergence(t, []*Manager{running, restored}, rootA, rootC)
+	require.Empty(t, running.ListErrors())
+	require.Equal(t, []string{"merge: its files of revision 1 are ignored, because another node has revision 2"}, restored.ListErrors())
+}
+
+func TestFormerSubmitNodeIsWithdrawn(t *testing.T) {
+	lock := startLock(t)
+	first, second := newTestManager(t, lock, "first", rootA), newTestManager(t, lock, "second", rootB)
+	for _, former := range []topology.Node{
+		{Name: "second", Roles: []topology.Role{topology.RoleStorage}},
+		{Name: "second", Roles: submitRole, State: topology.StateDown, Draining: true},
+	} {
+		setPeer(first, topology.Node{Name: "second", Roles: submitRole, State: topology.StateDown})
+		checkConvergence(t, []*Manager{first, second}, rootA, rootB)
+		setPeer(first, former)
+		checkConvergence(t, []*Manager{first}, rootA)
+	}
+}
+
+func TestEmptyLockDoesNotSynchronizeAnEmptyNode(t *testing.T) {
+	lock := startLock(t)
+	intact := newTestManager(t, lock, "intact", rootA, rootB)
+	intact.pollSources(t.Context())
+	require.Empty(t, intact.Waiting(), "a node without peers")
+	startEmptyNode := func() *Manager {
+		testutil.Must(lock.Delete(t.Context(), "/", clientv3.WithPrefix()))
+		empty := newTestManager(t, lock, "empty", rootA)
+		empty.options.PollInterval = time.Hour
+		setPeer(empty, topology.Node{Name: "intact", Roles: submitRole})
+		checkConvergence(t, []*Manager{empty}, rootA)
+		require.False(t, empty.Store().IsSynchronized())
+		return empty
+	}
+
+	empty := startEmptyNode()
+	checkConvergence(t, []*Manager{intact, empty}, rootA, rootB)
+	require.True(t, empty.Store().IsSynchronized())
+
+	// A peer that stays down delays the start only by a bounded number of polls.
+	empty = startEmptyNode()
+	empty.options.PollInterval = time.Nanosecond
+	empty.pollSources(t.Context())
+	require.True(t, empty.Store().IsSynchronized())
+}
