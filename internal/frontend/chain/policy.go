@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
@@ -15,6 +16,8 @@ type Policy struct {
 	// advance notice of them; turn them on if the log's application declares
 	// them. See journal/chain-validation.md.
 	RejectExpired, RequireServerAuth bool
+	// Now is the time with which RejectExpired compares. The default is the local clock's.
+	Now time.Time
 }
 
 func (p Policy) checkLeaf(leaf *certificate.Certificate, isPrecertificate bool) error {
@@ -29,7 +32,7 @@ func (p Policy) checkLeaf(leaf *certificate.Certificate, isPrecertificate bool) 
 	case leaf.NotAfter.Before(p.NotAfterStart) || !leaf.NotAfter.Before(p.NotAfterEnd):
 		return newError(ReasonNotAfterOutOfRange, 0, "NotAfter %s is outside this shard's range [%s, %s)",
 			formatTime(leaf.NotAfter), formatTime(p.NotAfterStart), formatTime(p.NotAfterEnd))
-	case p.RejectExpired && time.Now().Unix() > leaf.NotAfter.Unix():
+	case p.RejectExpired && cmp.Or(p.Now, time.Now()).Unix() > leaf.NotAfter.Unix():
 		return newError(ReasonExpired, 0, "expired at %s", formatTime(leaf.NotAfter))
 	case p.RequireServerAuth && !leaf.HasExtendedKeyUsage(certificate.UsageServerAuth):
 		return newError(ReasonMissingServerAuth, 0, "lacks the serverAuth extended key usage")

@@ -112,6 +112,13 @@ func (b *backend) Submit(ctx context.Context, _ ct.ShardName, submissions []sequ
 	return results, nil
 }
 
+func (b *backend) readKeys(_ context.Context, _ ct.ShardName, start ct.LeafIndex, limit int) (records []ct.KeyRecord, _ error) {
+	for index := int(start); index < min(b.GetSize(), int(start)+limit); index++ {
+		records = append(records, ct.KeyRecord{Key: b.GetLeaf(index).Key(), Timestamp: b.GetLeaf(index).Timestamp()})
+	}
+	return records, nil
+}
+
 func (*backend) IsInOutage(ct.ShardName) bool { return false }
 
 func (b *backend) describeShard(ctx context.Context, name ct.ShardName) (description writeset.Description, err error) {
@@ -145,15 +152,15 @@ const (
 
 func newFixture(test testing.TB) *fixture { return newProtocolFixture(test, plainHTTP1, nil) }
 
-func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler) *fixture {
-	f, handlers := newStartingFixture(test, protocol, routes)
+func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler, edits ...func(*submit.Options)) *fixture {
+	f, handlers := newStartingFixture(test, protocol, routes, edits...)
 	f.server.SetHandlers(handlers)
 	f.server.EndStartup()
 	return f
 }
 
 // newStartingFixture serves without handlers.
-func newStartingFixture(test testing.TB, protocol string, routes map[string]http.Handler) (*fixture, Handlers) {
+func newStartingFixture(test testing.TB, protocol string, routes map[string]http.Handler, edits ...func(*submit.Options)) (*fixture, Handlers) {
 	f := &fixture{
 		backend: &backend{Log: tilestest.NewLog(test), keys: map[ct.DedupKey]dedup.Result{}},
 		test:    test,
@@ -162,12 +169,16 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 	}
 	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
 	congestion := new(admission.Congestion)
-	f.submit = submit.NewHandler(submit.Options{
+	options := submit.Options{
 		Shards:      []submit.Shard{{Signer: f.Signer}},
-		GetSettings: getSettings,
-		Roots:       f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
+		GetSettings: getSettings, GetLatestCheckpoint: f.LatestCheckpoint, ReadKeys: f.readKeys,
+		Roots: f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
 		Congestion: congestion, DescribeShard: f.describeShard, GetDistance: func() time.Duration { return 0 },
-	})
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	f.submit = submit.NewHandler(options)
 	f.server = NewServer(refusals)
 	handlers := Handlers{
 		Submit: f.submit,

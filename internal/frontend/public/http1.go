@@ -3,6 +3,7 @@ package public
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -95,7 +96,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 		Body: http.NoBody, Host: cmp.Or(target.Host, string(header.Host())),
 	}
 	if body := exchange.RequestBodyStream(); body != nil {
-		request.Body, request.ContentLength = io.NopCloser(body), int64(header.ContentLength())
+		request.Body, request.ContentLength = http1Body{body, client}, int64(header.ContentLength())
 	}
 	if header.Peek(oversizedField) != nil {
 		request.ContentLength = math.MaxInt64
@@ -113,6 +114,22 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 		exchange.SetConnectionClose()
 	}
 }
+
+// http1Body tells fasthttp's decoding errors, which do not wrap their causes, from those of the transport.
+type http1Body struct {
+	stream io.Reader
+	client *socket
+}
+
+func (b http1Body) Read(buffer []byte) (int, error) {
+	count, err := b.stream.Read(buffer)
+	if _, isNetworkErr := errors.AsType[net.Error](err); err != nil && !errors.Is(err, io.EOF) && !isNetworkErr && !b.client.isDisconnected() {
+		err = fmt.Errorf("%w: %w", submit.ErrMalformedFraming, err)
+	}
+	return count, err
+}
+
+func (http1Body) Close() error { return nil }
 
 // releaseRequest drops the buffers that fasthttp would keep for the connection, which
 // grow to many times maxHeaderBytes.

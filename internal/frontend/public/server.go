@@ -53,6 +53,8 @@ type Handlers struct {
 	Read   *read.Handler
 	// Routes maps further exact paths, such as "/2027h1/log.v3.json", to handlers.
 	Routes map[string]http.Handler
+	// CheckShard, if set, fails for a shard that may exist although this node's configuration lacks it.
+	CheckShard func(context.Context, ct.ShardName) error
 	// ObserveHealthCheck, if set, is called for each request to a health endpoint.
 	ObserveHealthCheck func(*http.Request)
 }
@@ -144,6 +146,9 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		return admission.NotShed
 	}
 	timing, err := r.awaitHandlers(getHeaderTime(response))
+	if err == nil && r.CheckShard != nil && path != "" && !isHealthCheck {
+		err = r.CheckShard(request.Context(), ct.ShardName(shard))
+	}
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
 		return admission.NotShed

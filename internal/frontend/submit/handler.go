@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
@@ -51,6 +52,9 @@ type Sequencer interface {
 	IsInOutage(ct.ShardName) bool
 }
 
+// KeyReader returns the keys of at most limit published, unsealed entries from start.
+type KeyReader func(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error)
+
 // Shard is one shard's key and acceptance policy.
 type Shard struct {
 	Signer *ct.Signer
@@ -70,6 +74,9 @@ type Options struct {
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
 	// GetSettings returns a shard's replicated settings, normally without I/O.
 	GetSettings func(context.Context, ct.ShardName) (protocol.Settings, error)
+	// GetLatestCheckpoint returns the newest checkpoint that the node has seen, without I/O.
+	GetLatestCheckpoint func(ct.ShardName) ct.Checkpoint
+	ReadKeys            KeyReader
 	// GetDistance returns the network's round trip between nodes, without any queueing.
 	GetDistance func() time.Duration
 	Tiles       *tiles.Reader
@@ -94,9 +101,10 @@ type Handler struct {
 	metrics   metrics
 	traffic   traffic.Meter
 
-	prober        *tiles.Prober
-	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
-	getSettings   func(context.Context, ct.ShardName) (protocol.Settings, error)
+	prober              *tiles.Prober
+	describeShard       func(context.Context, ct.ShardName) (writeset.Description, error)
+	getSettings         func(context.Context, ct.ShardName) (protocol.Settings, error)
+	getLatestCheckpoint func(ct.ShardName) ct.Checkpoint
 
 	memory     *admission.Memory
 	processors *processorQueue
@@ -113,6 +121,7 @@ type shardState struct {
 	lookups      batcher[ct.DedupKey, dedup.Result]
 	submissions  batcher[sequencer.Submission, forwardResult]
 	window       *admission.Window
+	tail         tailIndex
 	progress     progress
 	reachability reachability
 }
@@ -133,6 +142,8 @@ func NewHandler(options Options) *Handler {
 		congestion:  options.Congestion,
 		processors:  newProcessorQueue(),
 		getSettings: options.GetSettings,
+
+		getLatestCheckpoint: options.GetLatestCheckpoint,
 	}
 	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProbedProgress), options.DescribeShard
 	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
@@ -140,6 +151,7 @@ func NewHandler(options Options) *Handler {
 		name := shard.Signer.Name
 		h.shards[name] = &shardState{
 			Shard:       shard,
+			tail:        tailIndex{shard: name, readKeys: options.ReadKeys, lock: semaphore.NewWeighted(1)},
 			window:      admission.NewWindow(options.GetDistance, maxCreditDelays[:]...),
 			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
 			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
@@ -211,16 +223,14 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	// as long as a batch retains it.
 	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
 	defer cancel()
-	policy, err := h.getPolicy(ctx, shard)
-	if err != nil {
+	pending.reservation, pending.certificates, pending.isPrecertificate = &reservation, certificates, isPrecertificate
+	if pending.parsed, err = h.validateChain(ctx, shard, certificates, isPrecertificate); err == nil {
+		pending.priority = selectPriority(isPrecertificate, timing.HeaderTime.Sub(pending.parsed.NotBefore()), h.reputation.IsSuspect(client))
+	} else if isRejection(err) {
+		pending.rejection, pending.priority = err, priorityDuplicate
+	} else {
 		return err
 	}
-	parsed, err := h.validator.Parse(certificates, isPrecertificate, policy)
-	if err != nil {
-		return err
-	}
-	pending.reservation, pending.parsed = &reservation, parsed
-	pending.priority = selectPriority(isPrecertificate, timing.HeaderTime.Sub(parsed.NotBefore()), h.reputation.IsSuspect(client))
 	if err := pending.checkAdmission(); err != nil {
 		return err
 	}

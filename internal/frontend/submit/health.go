@@ -8,11 +8,15 @@ import (
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/roots"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
-// maxCommitGap exceeds an idle shard's commit period of 1 s plus a takeover.
-const maxCommitGap = 5 * time.Second
+const (
+	idleCommitPeriod = time.Second
+	// maxCommitGap exceeds idleCommitPeriod plus a takeover.
+	maxCommitGap = 5 * time.Second
+)
 
 // Drain makes CheckHealth fail from now on. Submissions are still served.
 func (h *Handler) Drain() { h.isDraining.Store(true) }
@@ -22,6 +26,9 @@ func (h *Handler) Drain() { h.isDraining.Store(true) }
 func (h *Handler) CheckHealth(ctx context.Context) error {
 	if h.isDraining.Load() {
 		return errors.New("the node is shutting down")
+	}
+	if !h.roots.IsSynchronized() {
+		return roots.ErrNotSynchronized
 	}
 	var probes []*sequencerProbe
 	for _, shard := range h.shards {

@@ -29,6 +29,9 @@ const (
 var (
 	buffers = sync.Pool{New: func() any { return new([pooledBufferBytes]byte) }}
 
+	// ErrMalformedFraming marks the errors of a request body that its transport did not cause.
+	ErrMalformedFraming = errors.New("malformed chunked encoding")
+
 	errBodyTooLarge = refusal.BodyTooLarge.Errorf("the request body exceeds %d bytes", MaxBodyBytes)
 )
 
@@ -47,10 +50,26 @@ func readChain(request *http.Request, deadline time.Time, reservation *admission
 	if err != nil && !time.Now().Before(deadline) {
 		return nil, refusal.NewTimeout("body", deadline)
 	}
+	if err == nil && int64(len(body)) < request.ContentLength {
+		err = io.ErrUnexpectedEOF
+	}
 	if err != nil {
-		return nil, err
+		return nil, classifyBodyError(err)
 	}
 	return parseChain(body)
+}
+
+// classifyBodyError blames the request only for its own framing. A failure of the transport is retryable. That
+// includes a timeout before the handler's deadline, which net/http reports after a pause of the node.
+func classifyBodyError(err error) error {
+	if _, isClassified := errors.AsType[*refusal.Error](err); isClassified {
+		return err
+	}
+	kind := refusal.Unavailable
+	if errors.Is(err, ErrMalformedFraming) {
+		kind = refusal.MalformedRequest
+	}
+	return kind.Errorf("read request body: %w", err)
 }
 
 // readBody appends to body. It reserves memory as bytes arrive, so a large
@@ -65,7 +84,7 @@ func readBody(source io.Reader, body []byte, reservation *admission.Reservation)
 		case errors.Is(err, io.EOF):
 			return body, nil
 		case err != nil:
-			return nil, refusal.MalformedRequest.Errorf("read request body: %w", err)
+			return nil, err
 		case len(body) == cap(body):
 			// The decoded chain and a precertificate's entry take 2.25 times the body.
 			const expansion = 3

@@ -38,6 +38,9 @@ func (h *Handler) serveRoots(response http.ResponseWriter, request *http.Request
 	if err := refusal.RequireMethod(response, request, http.MethodGet); err != nil {
 		return err
 	}
+	if !h.roots.IsSynchronized() {
+		return roots.ErrNotSynchronized
+	}
 	set, cached := h.roots.Current(), h.rootsResponse.Load()
 	if cached == nil || cached.set != set {
 		body, err := json.Marshal(map[string][][]byte{"certificates": set.Certificates()})

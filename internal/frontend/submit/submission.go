@@ -36,7 +36,12 @@ type submission struct {
 	clientContext context.Context
 	reservation   *admission.Reservation
 	priority      admission.Priority
-	parsed        *chain.Submission
+
+	certificates     [][]byte
+	isPrecertificate bool
+	// parsed is valid unless rejection is set. That is the answer if the log lacks the entry.
+	parsed    *chain.Submission
+	rejection error
 	// hasCredit holds from the verification until the entry is logged or refused.
 	hasCredit bool
 	// batch is the last one that forwarded the entry, or nil.
@@ -125,14 +130,16 @@ func (s *submission) lookupKey(ctx context.Context, key ct.DedupKey) (dedup.Resu
 
 // logOnce resumes after the steps that earlier attempts completed.
 func (s *submission) logOnce(ctx context.Context) (receipt, error) {
+	if s.rejection != nil {
+		return s.answerRejectedChain(ctx)
+	}
 	if !s.isMiss {
-		key := s.parsed.Leaf().Key()
-		found, err := s.lookupKey(ctx, key)
+		found, err := s.lookupKey(ctx, s.parsed.Leaf().Key())
 		if err != nil {
 			return receipt{}, refusal.IndexUnavailable.Wrap(err)
 		}
 		if found.Found {
-			return s.verifyHit(ctx, key, found)
+			return s.verifyHit(ctx, s.parsed.Leaf(), found)
 		}
 		s.miss, s.isMiss = found, true
 	}
@@ -147,11 +154,24 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 			return receipt{}, err
 		}
 		s.hasCredit = true
-		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); err != nil {
+		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); isRejection(err) {
+			s.shard.window.ReleaseCredit(false)
+			s.hasCredit, s.rejection, s.priority = false, err, priorityDuplicate
+			return s.answerRejectedChain(ctx)
+		} else if err != nil {
 			return receipt{}, err
 		}
 	}
 	return s.forwardEntry(ctx)
+}
+
+// answerRejectedChain never forwards the entry.
+func (s *submission) answerRejectedChain(ctx context.Context) (receipt, error) {
+	logged, isFound, err := s.findLoggedEntry(ctx, s.handler.validator.ListPossibleEntries(s.certificates, s.isPrecertificate))
+	if isFound || err != nil {
+		return logged, err
+	}
+	return receipt{}, s.rejection
 }
 
 func (s *submission) verifySignatures() (err error) {
@@ -192,7 +212,7 @@ func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
 	return receipt{}, refusal.Unavailable.Errorf("unknown sequencer outcome %d", result.Outcome)
 }
 
-func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.Result) (receipt, error) {
+func (s *submission) verifyHit(ctx context.Context, leaf ct.Leaf, hit dedup.Result) (receipt, error) {
 	if !s.isVerified {
 		s.priority = priorityDuplicate
 		if err := s.checkAdmission(); err != nil {
@@ -200,9 +220,9 @@ func (s *submission) verifyHit(ctx context.Context, key ct.DedupKey, hit dedup.R
 		}
 		wait.Sleep(ctx, s.handler.duplicates.planDelay(s.handler.congestion.GetExcessLatency(), time.Since(hit.Timestamp.Time())))
 	}
-	logged, err := s.verifyDuplicate(ctx, s.parsed.Leaf(), hit.Index, hit.Timestamp)
+	logged, err := s.verifyDuplicate(ctx, leaf, hit.Index, hit.Timestamp)
 	if errors.Is(err, tiles.ErrNotIncluded) || errors.Is(err, tiles.ErrNotFound) {
-		s.handler.index.ReportFalseHit(s.shard.Signer.Name, key, hit)
+		s.handler.index.ReportFalseHit(s.shard.Signer.Name, leaf.Key(), hit)
 	}
 	return logged, err
 }

@@ -37,6 +37,8 @@ type Log struct {
 	HasNoMajority, AreSegmentsDown atomic.Bool
 	// IsLatestUnknown makes LatestCheckpoint return zero, as after a restart.
 	IsLatestUnknown atomic.Bool
+	// ClockOffset is the time.Duration by which timestamps are ahead of the local clock.
+	ClockOffset atomic.Int64
 	// TileReads counts the successful tile reads of both sources.
 	TileReads atomic.Int64
 	// ModifyTile, if set while no read is running, may modify each tile that is read.
@@ -88,7 +90,7 @@ func (l *Log) NewReader() *tiles.Reader {
 func (l *Log) AppendLeaves(leaves []ct.Leaf, issuers []ct.Issuer) (ct.LeafIndex, ct.Timestamp) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	first, timestamp := len(l.leaves), max(ct.NewTimestamp(time.Now()), l.checkpoint.Timestamp+1)
+	first, timestamp := len(l.leaves), l.readClock()
 	for _, leaf := range leaves {
 		leaf, _ = leaf.CopyTo(nil)
 		leaf.Assign(ct.LeafIndex(len(l.leaves)), timestamp)
@@ -104,6 +106,13 @@ func (l *Log) AppendLeaves(leaves []ct.Leaf, issuers []ct.Issuer) (ct.LeafIndex,
 	l.checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: ct.TreeSize(len(l.leaves)), Root: root, Timestamp: timestamp})
 	l.checkError(err)
 	return ct.LeafIndex(first), timestamp
+}
+
+func (l *Log) readClock() ct.Timestamp {
+	if offset := time.Duration(l.ClockOffset.Load()); offset != 0 {
+		return ct.NewTimestamp(time.Now().Add(offset))
+	}
+	return max(ct.NewTimestamp(time.Now()), l.checkpoint.Timestamp+1)
 }
 
 // GrowTo appends small entries that are not certificates until the log has size.

@@ -1,0 +1,60 @@
+package chain
+
+import (
+	"bytes"
+	"iter"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+)
+
+// ListPossibleEntries returns each entry as which a log may hold the leaf of chain. It applies
+// no acceptance rule, so the entries serve only to find a duplicate, and must never be logged.
+func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool) iter.Seq[ct.Leaf] {
+	return encodeEntries(func(yield func(ct.Entry) bool) {
+		if len(chain) == 0 {
+			return
+		}
+		leaf, err := certificate.Parse(chain[0])
+		if err != nil {
+			return
+		}
+		if !isPrecertificate {
+			yield(ct.Entry{Certificate: leaf.DER})
+			return
+		}
+		if hasPoison, err := leaf.CheckPoison(); err != nil || !hasPoison {
+			return
+		}
+		for _, issuer := range v.listPossibleIssuers(leaf, chain[1:]) {
+			if !yield(ct.Entry{IsPrecertificate: true, Certificate: leaf.RemovePoison(), IssuerKeyHash: issuer.HashKey(), Precertificate: leaf.DER}) {
+				return
+			}
+		}
+	})
+}
+
+// listPossibleIssuers returns the first of submitted that has the name of subject's issuer, and the accepted roots with that name.
+func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
+	for _, der := range submitted {
+		if parsed, err := certificate.Parse(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) {
+			issuers = append(issuers, parsed)
+			break
+		}
+	}
+	for _, root := range v.roots.Current().FindBySubject(subject.Issuer) {
+		issuers = append(issuers, root.Certificate)
+	}
+	return issuers
+}
+
+// encodeEntries omits an entry that is too long for any log.
+func encodeEntries(entries iter.Seq[ct.Entry]) iter.Seq[ct.Leaf] {
+	return func(yield func(ct.Leaf) bool) {
+		for entry := range entries {
+			if leaf, err := entry.Encode(); err == nil && !yield(leaf) {
+				return
+			}
+		}
+	}
+}
