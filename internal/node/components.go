@@ -276,6 +276,9 @@ func (n *node) openRoots(c *components) (err error) {
 	c.roots, err = roots.NewManager(roots.Options{
 		Node:               n.config.Name,
 		Files:              roots.Files{Roots: n.config.RootsFiles, BlockedKeys: n.config.BlockedKeysFiles},
+		ReadRevision:       n.newRevisionReader(),
+		ListNodes:          c.registry.Nodes,
+		IsRegistered:       c.registry.Synced,
 		StatePath:          n.joinDataPath(rootsFile),
 		Lock:               c.lock.Etcd(),
 		Signers:            n.keys.Signers,
@@ -346,9 +349,14 @@ func (n *node) openPublicAPI(c *components) error {
 			Congestion:    &c.congestion,
 			Refusals:      c.refusals,
 			Registerer:    n.metrics,
+			ReadKeys:      c.writeSets.ReadKeys,
+
+			GetLatestCheckpoint: c.writeSets.LatestCheckpoint,
 		})
 	}
-	c.publicHandlers = public.Handlers{Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), ObserveHealthCheck: n.recordHealthCheck}
+	c.publicHandlers = public.Handlers{
+		Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), ObserveHealthCheck: n.recordHealthCheck, CheckShard: n.newShardGuard(c),
+	}
 	return nil
 }
 

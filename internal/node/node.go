@@ -27,6 +27,8 @@ const (
 	handoverTimeout = time.Second
 	// requestTimeout exceeds the longest time for which a submission is held.
 	requestTimeout = 2 * time.Second
+	// downloadTimeout keeps a whole stop within the 15 s of the systemd unit.
+	downloadTimeout = 10 * time.Second
 )
 
 // node is one boot of a node.
@@ -151,6 +153,7 @@ func (c *components) handOver(ctx context.Context) {
 	}
 	if c.publicServer != nil {
 		runStep("finish requests", requestTimeout, c.publicServer.Shutdown)
+		runStep("finish downloads", downloadTimeout, c.publicServer.WaitForReads)
 	}
 }
 

@@ -48,6 +48,9 @@ func readKeyMaterial(files pki.Files, previous *keyMaterial) (*keyMaterial, erro
 			return nil, err
 		}
 		contents[i] = strings.TrimPrefix(string(content), "\ufeff")
+		if err := pki.CheckPEMBlocks([]byte(contents[i])); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	if previous != nil && previous.contents == contents {
 		return previous, nil

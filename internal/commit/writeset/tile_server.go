@@ -18,6 +18,9 @@ import (
 // get the same slices, so their cache and this one share that memory.
 const compressedCacheBytes = 32 << 20
 
+// maxDiskReadCount bounds the threads and buffers that a stalled disk retains.
+const maxDiskReadCount = 32
+
 // tileServer reads the local replicas. It compresses each full data tile once, however many
 // nodes read it. Partial tiles are left to the readers, because few ask for the same width.
 type tileServer struct {
@@ -26,6 +29,7 @@ type tileServer struct {
 	compressed *cache.Cache[tileKey, []byte]
 	// compressor limits compression to one core.
 	compressor *semaphore.Weighted
+	diskReads  *semaphore.Weighted
 }
 
 type tileKey struct {
@@ -34,7 +38,10 @@ type tileKey struct {
 }
 
 func newTileServer(shards map[ct.ShardName]*shard) *tileServer {
-	return &tileServer{shards: shards, compressed: cache.NewBytes[tileKey](compressedCacheBytes), compressor: semaphore.NewWeighted(1)}
+	return &tileServer{
+		shards: shards, compressed: cache.NewBytes[tileKey](compressedCacheBytes), compressor: semaphore.NewWeighted(1),
+		diskReads: semaphore.NewWeighted(maxDiskReadCount),
+	}
 }
 
 // ReadPage implements the Tiles service.
@@ -59,11 +66,24 @@ func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageReque
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	content, endOffset, err := s.local.ReadTilePage(tile, int(request.StartOffset), segment.PageBytes, s.listCommittedHeads())
+	content, endOffset, err := t.readUncompressed(ctx, s.local, tile, int(request.StartOffset), s.listCommittedHeads())
 	if errors.Is(err, ErrSealed) {
 		return &writesetpb.Page{IsSealed: true}, nil
 	}
 	return &writesetpb.Page{Content: content, EndOffset: uint32(endOffset)}, err
+}
+
+func (t *tileServer) readUncompressed(
+	ctx context.Context, local *replica.Replica, tile ct.Tile, startOffset int, committed []ct.TreeHead,
+) (content []byte, endOffset int, err error) {
+	// Hash tiles are in memory.
+	if tile.Kind == ct.DataTile {
+		if err := t.diskReads.Acquire(ctx, 1); err != nil {
+			return nil, 0, err
+		}
+		defer t.diskReads.Release(1)
+	}
+	return local.ReadTilePage(tile, startOffset, segment.PageBytes, committed)
 }
 
 // readCompressed returns nil unless tile is a full data tile of one page within the bounds of local.
@@ -75,14 +95,19 @@ func (t *tileServer) readCompressed(ctx context.Context, local *replica.Replica,
 		return nil, nil
 	}
 	return t.compressed.Get(ctx, tileKey{local, tile}, func() ([]byte, error) {
-		if err := t.compressor.Acquire(ctx, 1); err != nil {
+		// The permit also bounds the pages that wait for the compressor.
+		if err := t.diskReads.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer t.compressor.Release(1)
+		defer t.diskReads.Release(1)
 		content, endOffset, err := local.ReadTilePage(tile, 0, segment.PageBytes, nil)
 		if err != nil || endOffset < tile.Width {
 			return nil, err
 		}
+		if err := t.compressor.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer t.compressor.Release(1)
 		return segment.CompressTile(content), nil
 	})
 }

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
+
+// localReadDelay is the time after which a read of this node's disk is joined by one from the members.
+const localReadDelay = 200 * time.Millisecond
 
 // TilePage is a whole hash tile, or about segment.PageBytes of whole entries of a data tile.
 type TilePage struct {
@@ -58,23 +62,30 @@ func (c *Client) readPage(ctx context.Context, request *writesetpb.PageRequest) 
 	if err != nil {
 		return TilePage{}, err
 	}
-	if s.local != nil {
-		if page, err := c.tiles.ReadPage(ctx, request); err == nil {
-			return parsePage(page, nil)
-		}
+	if s.local == nil {
+		return parsePage(c.readPageFromMembers(ctx, s, request))
 	}
+	return parsePage(hedge.Read(ctx, []bool{true, false}, localReadDelay, func(ctx context.Context, isLocal bool) (*writesetpb.Page, error) {
+		if isLocal {
+			return c.tiles.ReadPage(ctx, request)
+		}
+		return c.readPageFromMembers(ctx, s, request)
+	}))
+}
+
+func (c *Client) readPageFromMembers(ctx context.Context, s *shard, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
 	delay := s.readDelay
 	if request.AcceptsGzip {
 		delay = &s.dataTileDelay
 	}
-	return parsePage(hedgeMembers(ctx, s, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
+	return hedgeMembers(ctx, s, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
 		startedAt := time.Now()
 		page, err := c.readMemberPage(ctx, member, request)
 		if len(page.GetContent()) > 0 {
 			delay.RecordLatency(time.Since(startedAt))
 		}
 		return page, err
-	}))
+	})
 }
 
 func (c *Client) readMemberPage(ctx context.Context, member topology.NodeName, request *writesetpb.PageRequest) (*writesetpb.Page, error) {

@@ -99,7 +99,7 @@ func TestMemoryLimits(t *testing.T) {
 		size, limitPercent int
 		expected           error
 	}{
-		{&a, 750, 100, nil}, {&a, 1, 100, errMemory}, {&b, 1, 70, errMemory}, {&b, 200, 100, nil},
+		{&a, 750, 100, nil}, {&a, 1, 100, errMemory}, {&b, 176, 70, errMemory}, {&b, 200, 100, nil},
 		{&a, 1, 100, errClientMemory}, {&b, 51, 100, errMemory}, {&b, 50, 100, nil},
 	} {
 		if err := step.reservation.Grow(step.size, step.limitPercent); !errors.Is(err, step.expected) {

@@ -11,7 +11,7 @@ const clientMemoryPercent = 75
 
 var (
 	errMemory       = refusal.MemoryLimit.Errorf("the node is overloaded: bytes in flight exceed the limit for this request's priority")
-	errClientMemory = refusal.ClientLimit.Errorf("this client's requests hold %d%% of the node's request memory", clientMemoryPercent)
+	errClientMemory = refusal.ClientLimit.Errorf("this client's requests hold %d%% of the request memory for this priority", clientMemoryPercent)
 )
 
 // Memory bounds the bytes that requests in flight retain.
@@ -21,6 +21,8 @@ type Memory struct {
 	mutex        sync.Mutex
 	used         int
 	usedByClient [bucketCount]int
+	// largestBucket is that of the last client to have grown beyond the previous largest one.
+	largestBucket uint64
 }
 
 // NewMemory returns a budget of capacity bytes.
@@ -47,20 +49,25 @@ func (m *Memory) NewReservation(client Client) Reservation {
 
 // Grow reserves size more bytes, unless usage would exceed limitPercent of the
 // capacity, or the client's share. With size 0 it only checks the limits.
+// Against other clients, one client counts for at most clientMemoryPercent of any limit.
 func (r *Reservation) Grow(size, limitPercent int) error {
 	m := r.memory
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.used+size > m.capacity/100*limitPercent {
+	limit, countedBytes, clientUsed := m.capacity/100*limitPercent, m.used, m.usedByClient[r.bucket]
+	if r.bucket != m.largestBucket {
+		countedBytes -= max(0, m.usedByClient[m.largestBucket]-limit*clientMemoryPercent/100)
+	}
+	if countedBytes+size > limit || clientUsed+size > m.capacity/100*clientMemoryPercent {
+		// Without competing clients, the limit is the node's.
+		if clientUsed < m.used && clientUsed+size > limit*clientMemoryPercent/100 {
+			return errClientMemory
+		}
 		return errMemory
 	}
-	if clientUsed := m.usedByClient[r.bucket]; clientUsed+size > m.capacity/100*clientMemoryPercent {
-		if clientUsed == m.used {
-			return errMemory // Without competing clients, the limit is the node's.
-		}
-		return errClientMemory
+	if r.addBytes(size); m.usedByClient[r.bucket] > m.usedByClient[m.largestBucket] {
+		m.largestBucket = r.bucket
 	}
-	r.addBytes(size)
 	return nil
 }
 

@@ -21,6 +21,9 @@ const (
 
 	// Reads leave a quarter of a pool to submissions, and one peer leaves a quarter to other readers.
 	readPercent, peerReadPercent = 75, 50
+	// Above unreservedReadPercent of a pool, only a peer with fewer than reservedReadCount reads starts
+	// another, so that a reader with several addresses cannot exclude the others.
+	unreservedReadPercent, reservedReadCount = 65, 8
 )
 
 var (
@@ -34,8 +37,9 @@ type requestKind int
 const (
 	noRequest requestKind = iota
 	readRequest
-	// submissionRequest includes health checks, on which submissions depend.
 	submissionRequest
+	// healthRequest is exempt from the limits of reads, because submissions depend on it.
+	healthRequest
 	requestKindCount
 )
 
@@ -72,6 +76,8 @@ type slot struct {
 	peer   admission.Client
 	// evict closes the connection.
 	evict func()
+	// hasSentWithin, if set, reports progress that the writer of a download cannot observe.
+	hasSentWithin func(time.Duration) bool
 
 	// protection is the slot's own; protectionCounts includes those of its streams.
 	protection       requestKind
@@ -161,8 +167,17 @@ func (p *pool) removeEvictable() *slot {
 }
 
 func (p *pool) admitsRead(s *slot) bool {
-	return s.protectionCounts[readRequest] > 0 ||
-		p.readCount < p.limit*readPercent/100 && p.peerReadCounts[s.peer] < p.limit*peerReadPercent/100
+	peerLimit := p.limit * peerReadPercent / 100
+	if p.readCount >= p.limit*unreservedReadPercent/100 {
+		peerLimit = min(peerLimit, reservedReadCount)
+	}
+	return s.protectionCounts[readRequest] > 0 || p.readCount < p.limit*readPercent/100 && p.peerReadCounts[s.peer] < peerLimit
+}
+
+func (l *limiter) countReadingConnections() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connections.readCount
 }
 
 // release frees the slot. It is idempotent.
@@ -197,7 +212,18 @@ func (s *slot) observeProgress() {
 	if s.stallTimer != nil {
 		s.stallTimer.Reset(stallTimeout)
 	} else if s.setProtection(readRequest) {
-		s.stallTimer = time.AfterFunc(stallTimeout, s.unprotect)
+		s.stallTimer = time.AfterFunc(stallTimeout, s.checkStall)
+	}
+}
+
+func (s *slot) checkStall() {
+	isSending := s.hasSentWithin != nil && s.hasSentWithin(stallTimeout)
+	s.limiter.mutex.Lock()
+	defer s.limiter.mutex.Unlock()
+	if s.stallTimer != nil && isSending {
+		s.stallTimer.Reset(time.Second)
+	} else if s.stallTimer != nil {
+		s.clearProtection()
 	}
 }
 

@@ -1,6 +1,7 @@
 package public
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 				client.acquireSlot(s.limiter)
 				s.throttle.RecordConnection(client.peer, client.isTrustedProxy)
 			case fasthttp.StateIdle:
+				client.isDownloading.Store(false)
 				client.slot.unprotect()
 			case fasthttp.StateClosed, fasthttp.StateHijacked:
 			case fasthttp.StateActive:
@@ -151,7 +153,7 @@ func (s *Server) refuseUnreadable(exchange *fasthttp.RequestCtx, err error) {
 	case isTimeout:
 		err = refusal.NewTimeout("header or body", client.getReadDeadline())
 	case isTooLarge:
-		err = refusal.HeaderTooLarge.Errorf("the request header exceeds %d bytes", maxHeaderBytes)
+		err = errHeaderTooLarge
 	default:
 		err = refusal.MalformedRequest.Errorf("invalid HTTP request: %.200q", err.Error())
 	}
@@ -196,8 +198,7 @@ func (r *http1Response) Write(body []byte) (int, error) { return r.exchange.Writ
 // WriteString sets the whole body. Unlike Write it makes no copy, which a stalled
 // client would retain.
 func (r *http1Response) WriteString(body string) (int, error) {
-	// The struct hides WriteTo, which would copy body.
-	r.exchange.SetBodyStream(struct{ io.Reader }{strings.NewReader(body)}, len(body))
+	r.exchange.SetBodyStream(observedString{strings.NewReader(body), getSocket(r.exchange.Conn())}, len(body))
 	return len(body), nil
 }
 
@@ -223,6 +224,30 @@ func (r *http1Response) SetReadDeadline(deadline time.Time) error {
 }
 
 func (r *http1Response) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
+	if length < 0 && !r.exchange.Request.Header.IsHTTP11() {
+		r.sendUntilClose(body)
+		return
+	}
 	r.exchange.Response.ImmediateHeaderFlush = isHeaderFlushed
 	r.exchange.SetBodyStream(body, length)
+}
+
+// sendUntilClose sends a body of unknown length to an HTTP/1.0 client, for which fasthttp would use chunks.
+func (r *http1Response) sendUntilClose(body io.ReadCloser) {
+	defer body.Close()
+	r.exchange.HijackSetNoResponse(true)
+	r.exchange.Hijack(func(net.Conn) {})
+	r.exchange.SetConnectionClose()
+	// Flush repeats the errors of these writes.
+	output := bufio.NewWriter(r.exchange.Conn())
+	_, _ = output.WriteString("HTTP/1.0 200 OK\r\n")
+	_ = r.header.Write(output)
+	_, _ = output.WriteString("\r\n")
+	err := output.Flush()
+	if err == nil && !r.exchange.IsHead() {
+		_, err = io.Copy(r.exchange.Conn(), body)
+	}
+	if err != nil {
+		getSocket(r.exchange.Conn()).abort() // Only a reset distinguishes a truncated body.
+	}
 }

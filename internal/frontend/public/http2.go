@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // These are the lowest values that a client may assume before it has read the server's
@@ -73,7 +74,7 @@ func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
+		MaxHeaderBytes: 2 * maxHeaderBytes, // Above this, net/http sends its own refusal.
 		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes},
 		ErrorLog:       logger,
 	}
@@ -85,7 +86,7 @@ func (s *Server) serveHTTP2(connection net.Conn) error {
 		return err
 	}
 	getSocket(connection).slot.doubleWeight()
-	source := &acceptedListener{connection: &http2Connection{Conn: connection, client: getSocket(connection)}}
+	source := &acceptedListener{connection: &http2Connection{Conn: &headerTimer{Conn: connection, remainingLength: prefaceLength}, client: getSocket(connection)}}
 	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
 	if err := s.http2.Serve(source); !source.isAccepted {
 		return err
@@ -111,11 +112,15 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 		panic(http.ErrAbortHandler) // Unlike a response, a reset does not wait for the client.
 	}
 	defer stream.release()
+	isOversized := measureHeader(request) > maxHeaderBytes
 	// A waiting stream retains only what the handlers read.
 	request.Header = http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
 	writer := &http2Response{response, stream, request.Body}
 	deadline, client := time.Now().Add(admission.HoldTimeout), connection.client
-	if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, s.router.serveRequest(writer, request, stream)) {
+	if isOversized {
+		allowAnyOrigin(writer)
+		s.router.refusals.Write(writer, refusal.OtherEndpoint, errHeaderTooLarge)
+	} else if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, s.router.serveRequest(writer, request, stream)) {
 		// Closing the connection would cost the peer all its streams. A late refusal costs it one.
 		wait.Sleep(request.Context(), time.Until(deadline))
 	}
@@ -146,7 +151,16 @@ func (r *http2Response) Write(body []byte) (int, error) {
 
 func (r *http2Response) WriteString(body string) (int, error) {
 	r.startResponse()
-	return io.WriteString(r.ResponseWriter, body)
+	total := 0
+	for len(body)-total > maxFrameBytes {
+		r.ObserveProgress()
+		count, err := io.WriteString(r.ResponseWriter, body[total:][:maxFrameBytes])
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	count, err := io.WriteString(r.ResponseWriter, body[total:])
+	return total + count, err
 }
 
 func (r *http2Response) ObserveProgress() {

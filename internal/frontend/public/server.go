@@ -42,8 +42,9 @@ var (
 	anyOrigin   = []string{"*"}
 	healthPaths = []string{"/health", "/health/read", "/health/tiles"}
 
-	errNoSubmitRole = refusal.RoleMissing.Errorf("this node does not have the submit role")
-	errNoReadRole   = refusal.RoleMissing.Errorf("this node does not have the read role")
+	errHeaderTooLarge = refusal.HeaderTooLarge.Errorf("the request header exceeds %d bytes", maxHeaderBytes)
+	errNoSubmitRole   = refusal.RoleMissing.Errorf("this node does not have the submit role")
+	errNoReadRole     = refusal.RoleMissing.Errorf("this node does not have the read role")
 )
 
 // Handlers answer a server's requests.
@@ -72,6 +73,8 @@ type Server struct {
 	throttle admission.Throttle
 	http1    *fasthttp.Server
 	http2    *http.Server
+	// servingLimiter publishes limiter to goroutines that Serve did not start.
+	servingLimiter atomic.Pointer[limiter]
 }
 
 // NewServer returns a server that is not yet listening. It may serve before SetHandlers.
@@ -92,6 +95,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 		connectionLimit = maxTLSConnections
 	}
 	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
+	s.servingLimiter.Store(s.limiter)
 	s.throttle.SetPassShares = (&synFilter{listener: tcp}).setPassShares
 	s.http1.NextProto("h2", s.serveHTTP2)
 	if s.TLSConfig != nil {
@@ -135,8 +139,8 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 	switch {
 	case isSubmission && request.Method == http.MethodPost:
 		request.Body = &submissionBody{request.Body, occupied}
-	case isSubmission || isHealthCheck:
-		occupied.protect(submissionRequest)
+	case isHealthCheck:
+		occupied.protect(healthRequest)
 	case !occupied.protect(readRequest):
 		r.refusals.Write(response, refusal.OtherEndpoint, errReadLimit)
 		return admission.NotShed
@@ -146,8 +150,8 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		return admission.NotShed
 	}
 	timing, err := r.awaitHandlers(getHeaderTime(response))
-	if err == nil && r.CheckShard != nil && path != "" && !isHealthCheck {
-		err = r.CheckShard(request.Context(), ct.ShardName(shard))
+	if err == nil && !isHealthCheck {
+		err = r.admitRequest(request, fullPath, timing)
 	}
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
@@ -175,6 +179,20 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
 	return admission.NotShed
+}
+
+// admitRequest applies the checks that belong to no single handler.
+func (r *router) admitRequest(request *http.Request, fullPath string, timing admission.Timing) error {
+	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
+	if r.Read != nil && (submit.IsReadEndpoint(path) || r.Routes[fullPath] != nil) {
+		if err := r.Read.AdmitRequest(request, ct.ShardName(shard), timing); err != nil {
+			return err
+		}
+	}
+	if r.CheckShard == nil || path == "" {
+		return nil
+	}
+	return r.CheckShard(request.Context(), ct.ShardName(shard))
 }
 
 // submissionBody protects its slot only once all of it has arrived, so that clients

@@ -40,6 +40,8 @@ type socket struct {
 	readDeadline atomic.Int64
 	// hasUnreadInput delays Close, whose reset could destroy the last response.
 	hasUnreadInput atomic.Bool
+	// isDownloading holds from ObserveProgress until the response has been sent.
+	isDownloading atomic.Bool
 
 	// clientContext ends on Close, or once disconnectTimer finds that the client is gone.
 	clientContext   context.Context
@@ -77,6 +79,7 @@ func (s *socket) acquireSlot(slots *limiter) {
 		s.abort()
 		return
 	}
+	s.slot.hasSentWithin = s.hasSentWithin
 	raw, _ := s.SyscallConn() // It fails only for a nil connection.
 	// These fail only for a closed connection.
 	_ = raw.Control(func(descriptor uintptr) {
@@ -95,6 +98,7 @@ func (s *socket) abort() {
 
 // ObserveProgress implements read.ProgressObserver.
 func (s *socket) ObserveProgress() {
+	s.isDownloading.Store(true)
 	s.slot.observeProgress()
 	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the next write.
 }

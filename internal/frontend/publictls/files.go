@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
 )
 
@@ -83,9 +84,17 @@ func (s *fileSource) readFiles() error {
 	if err := errors.Join(chainErr, keyErr); err != nil {
 		return err
 	}
+	if err := pki.CheckPEMBlocks(chain); err != nil {
+		return fmt.Errorf("%s: %w", s.certificateFile, err)
+	}
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
 		return fmt.Errorf("load %s and %s: %w", s.certificateFile, s.keyFile, err)
+	}
+	if previous := s.current.Load(); previous != nil && CheckValidity(previous.Leaf) == nil {
+		if err := CheckValidity(certificate.Leaf); err != nil {
+			return fmt.Errorf("%s: %w", s.certificateFile, err)
+		}
 	}
 	s.current.Store(&certificate)
 	return nil

@@ -97,6 +97,16 @@ func (h *Handler) CheckHealth(ctx context.Context) error { return h.prober.Probe
 // ReportTraffic describes the recent requests.
 func (h *Handler) ReportTraffic() traffic.Report { return h.traffic.BuildReport(time.Now()) }
 
+// AdmitRequest applies Options.ClientLimit to a read that another handler serves.
+func (h *Handler) AdmitRequest(request *http.Request, shard ct.ShardName, timing admission.Timing) error {
+	client := h.clients.IdentifyClient(request)
+	err := h.traffic.AdmitRequest(client, timing.HeaderTime)
+	if err != nil {
+		h.traffic.RecordRequest(client, timing.HeaderTime, shard, 0, err)
+	}
+	return err
+}
+
 // clientByteCounter also attributes the bytes that it counts to a client.
 type clientByteCounter struct {
 	prometheus.Counter

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
@@ -98,15 +99,8 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	end = min(end, start|(ct.TileWidth-1))
-	if ct.TreeSize(end) >= h.tiles.GetKnownSize(q.shard) {
-		checkpoint, err := h.tiles.ReadCheckpoint(ctx, q.shard)
-		if err != nil {
-			return resource{}, err
-		}
-		if end = min(end, int64(checkpoint.Size)-1); end < start {
-			return resource{}, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)
-		}
+	if end, err = h.limitRange(ctx, q.shard, start, min(end, start|(ct.TileWidth-1))); err != nil {
+		return resource{}, err
 	}
 	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: openOnePage(func(ctx context.Context) ([]byte, error) {
 		entries, err := h.readEntries(ctx, q.shard, start, end)
@@ -115,6 +109,26 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 		}
 		return encodeEntries(entries)
 	})}, nil
+}
+
+// limitRange lowers end to the last committed entry. Without a majority it uses the known size,
+// or else leaves the range to the sources, which serve only committed entries.
+func (h *Handler) limitRange(ctx context.Context, shard ct.ShardName, start, end int64) (int64, error) {
+	if ct.TreeSize(end) < h.tiles.GetKnownSize(shard) {
+		return end, nil
+	}
+	checkpoint, err := h.tiles.ReadCheckpoint(ctx, shard)
+	switch knownSize := int64(h.tiles.GetKnownSize(shard)); {
+	case err == nil && start >= int64(checkpoint.Size):
+		return 0, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)
+	case err == nil:
+		return min(end, int64(checkpoint.Size)-1), nil
+	case errors.Is(err, writeset.ErrNotCreated):
+		return 0, err
+	case start < knownSize:
+		return min(end, knownSize-1), nil
+	}
+	return end, nil
 }
 
 func (h *Handler) getEntryAndProof(_ context.Context, q query) (resource, error) {

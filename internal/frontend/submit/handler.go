@@ -168,6 +168,9 @@ func IsEndpoint(path string) bool {
 	return path == addPreChainPath || path == addChainPath || path == getRootsPath
 }
 
+// IsReadEndpoint reports whether path is the one endpoint here that counts as a read.
+func IsReadEndpoint(path string) bool { return path == getRootsPath }
+
 // ServeShard answers a request for path, which must satisfy IsEndpoint.
 func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) (shedding admission.Shedding) {
 	client := h.clients.IdentifyClient(request)

@@ -3,12 +3,23 @@ package tiles
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+// These are the delays after which a silent source of a tile is joined by the other one.
+const (
+	// likelySourceDelay fits into what checkpointTimeout leaves of a request's time.
+	likelySourceDelay   = 150 * time.Millisecond
+	unlikelySourceDelay = time.Second
 )
 
 // OpenTile reads a committed tile as it is served: data tiles are gzip. It never
@@ -143,37 +154,61 @@ func (c *cursor) openCompressed(ctx context.Context) (paged.Reader, error) {
 // fetchPage returns an uncompressed page at c.offset, or the gzip bytes of the full data
 // tile. It tries both sources, the likelier one first. The write set trims a segment
 // only after it is sealed, so sealing never hides a tile.
-func (c *cursor) fetchPage(ctx context.Context) (page writeset.TilePage, fullTile paged.Reader, err error) {
-	sealedSize := &c.reader.shards[c.shard].sealedSize
-	segmentEnd := uint64(c.tile.Start().Segment().End())
-	isSealable := c.tile.Level < ct.SegmentLevel
-	var segmentErr error
-	if isSealable && segmentEnd <= sealedSize.Load() {
-		if page, fullTile, segmentErr = c.fetchSealedPage(ctx); segmentErr == nil {
-			return page, fullTile, nil
-		}
+func (c *cursor) fetchPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
+	// A source that loses may still be running when the cursor advances.
+	position := *c
+	if c.tile.Level >= ct.SegmentLevel {
+		return position.fetchUnsealedPage(ctx)
 	}
-	switch page, err = c.reader.writeSet.ReadTilePage(ctx, c.shard, c.tile, c.offset); {
-	case err == nil && page.IsCompressed:
+	type source func(context.Context) (writeset.TilePage, paged.Reader, error)
+	type result struct {
+		page     writeset.TilePage
+		fullTile paged.Reader
+	}
+	sources, delay := []source{position.fetchUnsealedPage, position.fetchSealedPage}, unlikelySourceDelay
+	segmentEnd, knownSize := c.tile.Start().Segment().End(), c.reader.GetKnownSize(c.shard)
+	if uint64(segmentEnd) <= c.reader.shards[c.shard].sealedSize.Load() {
+		slices.Reverse(sources)
+	} else if isInLastSegment := c.tile.End() <= knownSize && knownSize < segmentEnd; !isInLastSegment {
+		delay = likelySourceDelay
+	}
+	first, err := hedge.Read(ctx, sources, delay, func(ctx context.Context, fetch source) (fetched result, err error) {
+		fetched.page, fetched.fullTile, err = fetch(ctx)
+		return fetched, err
+	})
+	if err != nil {
+		return writeset.TilePage{}, nil, fmt.Errorf("%s: %w", c.tile.Path(), singleLineError{err})
+	}
+	return first.page, first.fullTile, nil
+}
+
+// singleLineError formats a joined error for the body of a refusal.
+type singleLineError struct{ error }
+
+func (e singleLineError) Error() string { return strings.ReplaceAll(e.error.Error(), "\n", "; ") }
+func (e singleLineError) Unwrap() error { return e.error }
+
+func (c *cursor) fetchUnsealedPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
+	page, err := c.reader.writeSet.ReadTilePage(ctx, c.shard, c.tile, c.offset)
+	switch {
+	case err != nil:
+		return page, nil, fmt.Errorf("write set: %w", err)
+	case page.IsCompressed:
 		return writeset.TilePage{}, paged.Prepend(page.Content, true, nil), nil
-	case err == nil:
-		return page, nil, nil
-	case !isSealable:
-		return page, nil, fmt.Errorf("%s: %w", c.tile.Path(), err)
-	case segmentErr == nil:
-		if page, fullTile, segmentErr = c.fetchSealedPage(ctx); segmentErr == nil {
-			sealedSize.Store(max(segmentEnd, sealedSize.Load()))
-			return page, fullTile, nil
-		}
 	}
-	return page, nil, fmt.Errorf("%s: write set: %w; segments: %w", c.tile.Path(), err, segmentErr)
+	return page, nil, nil
 }
 
 func (c *cursor) fetchSealedPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
 	readPage := c.reader.segments.OpenTile(c.shard, c.tile.Full())
 	content, isLast, err := readPage(ctx)
-	if err != nil || c.tile.Kind == ct.HashTile {
-		return writeset.TilePage{Content: content}, nil, err
+	if err != nil {
+		return writeset.TilePage{}, nil, fmt.Errorf("segments: %w", err)
+	}
+	sealedSize := &c.reader.shards[c.shard].sealedSize
+	sealedSize.Store(max(uint64(c.tile.Start().Segment().End()), sealedSize.Load()))
+	if c.tile.Kind == ct.HashTile {
+		return writeset.TilePage{Content: content}, nil, nil
 	}
 	return writeset.TilePage{}, paged.Prepend(content, isLast, readPage), nil
 }

@@ -76,7 +76,7 @@ func (s *server) RemoveNode(ctx context.Context, request *operatorpb.RemoveNodeR
 	if !isKnown || node.State != topology.StateDown {
 		return nil, fmt.Errorf("node %q is unknown or is not down", name)
 	}
-	if s.options.Roots != nil && node.HasRole(topology.RoleSubmit) {
+	if s.options.Roots != nil {
 		if err := s.options.Roots.RemoveNode(ctx, name); err != nil {
 			return nil, fmt.Errorf("withdraw the roots of node %s: %w", name, err)
 		}

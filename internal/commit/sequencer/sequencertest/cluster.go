@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -44,12 +45,20 @@ var Issuer = ct.NewIssuer([]byte("issuer"))
 // Cluster has three nodes with every role.
 type Cluster struct {
 	*peertest.Cluster
-	Signer *ct.Signer
+	Signer  *ct.Signer
+	Members map[topology.NodeName]*Member
 
 	t         testing.TB
 	nodes     []topology.Node
 	lock      memoryLock
 	stopNodes map[topology.NodeName]func()
+}
+
+// Member is one node of a Cluster.
+type Member struct {
+	WriteSets *writeset.Client
+	// DiskReadLock stalls the reads of the node's files while it is locked.
+	DiskReadLock sync.RWMutex
 }
 
 // Client is a peer that runs no service.
@@ -63,7 +72,7 @@ type Client struct {
 
 // Start does not create the shard. The nodes stop when the test ends.
 func Start(t testing.TB) *Cluster {
-	c := &Cluster{Cluster: peertest.New(t, 3), t: t, stopNodes: map[topology.NodeName]func(){}}
+	c := &Cluster{Cluster: peertest.New(t, 3), Members: map[topology.NodeName]*Member{}, t: t, stopNodes: map[topology.NodeName]func(){}}
 	c.Signer = testutil.Must(ct.NewSigner(Shard, "log.example/2027h1", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
 	c.nodes = c.Nodes()
 	for _, node := range c.Peers {
@@ -77,13 +86,23 @@ func (c *Cluster) listNodes() []topology.Node { return c.nodes }
 func (c *Cluster) startNode(node *peertest.Peer) {
 	logger := slog.New(slog.DiscardHandler)
 	settings := map[ct.ShardName]protocol.Settings{c.Signer.Name: {WriteSetSize: len(c.nodes)}}
+	member := new(Member)
+	c.Members[node.Name] = member
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			member.DiskReadLock.RLock()
+			defer member.DiskReadLock.RUnlock()
+		}
+		return nil
+	}))
 	replicas, err := replica.Open(replica.Options{
-		Name: node.Name, Logs: []*ct.Log{c.Signer.Log}, FS: pebblefs.Adapt(vfs.NewMem()), Directory: "/wal",
+		Name: node.Name, Logs: []*ct.Log{c.Signer.Log}, FS: pebblefs.Adapt(disk), Directory: "/wal",
 		Settings: settings, WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
-	writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}}).RegisterServer(node.Server)
+	member.WriteSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}, Lock: &c.lock, Nodes: c.listNodes, WriteSetSize: len(c.nodes)})
+	member.WriteSets.RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
 		Name: node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
 		Settings:  settings,

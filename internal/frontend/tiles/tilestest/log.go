@@ -37,6 +37,8 @@ type Log struct {
 	HasNoMajority, AreSegmentsDown atomic.Bool
 	// IsLatestUnknown makes LatestCheckpoint return zero, as after a restart.
 	IsLatestUnknown atomic.Bool
+	// IsWriteSetSilent makes ReadTilePage wait until its context ends.
+	IsWriteSetSilent atomic.Bool
 	// ClockOffset is the time.Duration by which timestamps are ahead of the local clock.
 	ClockOffset atomic.Int64
 	// TileReads counts the successful tile reads of both sources.
@@ -203,6 +205,10 @@ func (l *Log) ReadIssuer(_ context.Context, _ ct.ShardName, fingerprint ct.Finge
 
 // ReadTilePage implements tiles.WriteSet. It compresses every second full data tile.
 func (l *Log) ReadTilePage(ctx context.Context, shard ct.ShardName, tile ct.Tile, startOffset int) (writeset.TilePage, error) {
+	if l.IsWriteSetSilent.Load() {
+		<-ctx.Done()
+		return writeset.TilePage{}, ctx.Err()
+	}
 	content, err := l.ReadTile(ctx, shard, tile)
 	if err != nil || tile.Kind == ct.HashTile {
 		return writeset.TilePage{Content: content, EndOffset: tile.Width}, err
