@@ -38,6 +38,10 @@ func (s *shard) listReadOrder() (members []topology.NodeName) {
 	if len(writeSet) == 0 {
 		writeSet = s.getLockHead().Membership.Members()
 	}
+	// A member knows the others without a query, and needs them while its own disk stalls.
+	if s.local != nil && s.local.IsFollowing() {
+		writeSet = slices.Concat(writeSet, s.local.Head().Membership.Members())
+	}
 	for _, member := range writeSet {
 		add(member)
 	}
