@@ -52,7 +52,7 @@ func (r CosignedReader) ReadNote(ctx context.Context, log *ct.Log) ([]byte, erro
 		return nil, fmt.Errorf("the sequencer does not answer: %w", err)
 	}
 	if len(response.Note) == 0 {
-		return nil, errors.New("no witness has answered the current sequencer yet")
+		return nil, errors.New("no witness has answered the current sequencer yet, or in the last 10 s")
 	}
 	return response.Note, nil
 }

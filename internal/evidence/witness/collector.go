@@ -18,6 +18,8 @@ const maxAge ct.Timestamp = 10_000
 type Collector struct {
 	mutex  sync.Mutex
 	recent []cosignedCheckpoint
+	// newestTimestamp is that of the newest checkpoint, cosigned or not.
+	newestTimestamp ct.Timestamp
 }
 
 type cosignedCheckpoint struct {
@@ -26,9 +28,12 @@ type cosignedCheckpoint struct {
 }
 
 func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string, line []byte) {
+	c.DiscardExpired(checkpoint.Timestamp)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recent = slices.DeleteFunc(c.recent, func(other cosignedCheckpoint) bool { return other.Timestamp+maxAge < checkpoint.Timestamp })
+	if checkpoint.Timestamp+maxAge < c.newestTimestamp {
+		return
+	}
 	for _, other := range c.recent {
 		if other.TreeHead == checkpoint.TreeHead {
 			other.linesByWitness[witnessName] = line
@@ -36,6 +41,14 @@ func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string,
 		}
 	}
 	c.recent = append(c.recent, cosignedCheckpoint{checkpoint, map[string][]byte{witnessName: line}})
+}
+
+// DiscardExpired discards the checkpoints that are more than maxAge older than timestamp.
+func (c *Collector) DiscardExpired(timestamp ct.Timestamp) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.newestTimestamp = max(c.newestTimestamp, timestamp)
+	c.recent = slices.DeleteFunc(c.recent, func(other cosignedCheckpoint) bool { return other.Timestamp+maxAge < timestamp })
 }
 
 // Clear discards all cosignatures.

@@ -62,6 +62,7 @@ func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 // Publish obtains a cosignature of checkpoint. A refusal wraps tree.ErrFork only if the
 // witness also serves a conflicting checkpoint with the log's signature.
 func (s *Shard) Publish(ctx context.Context, checkpoint ct.Checkpoint) error {
+	s.collector.DiscardExpired(checkpoint.Timestamp)
 	err := s.collectCosignature(ctx, checkpoint)
 	if errors.Is(err, ErrInconsistent) {
 		if comparisonErr := s.compareServedCheckpoint(ctx, checkpoint); comparisonErr != nil {
@@ -113,6 +114,9 @@ func (s *Shard) requestCosignature(ctx context.Context, checkpoint ct.Checkpoint
 		}
 	}
 	line, err := s.client.addCheckpoint(ctx, s.size, proof, checkpoint.Note)
+	if errors.Is(err, conflictError{s.size}) {
+		return fmt.Errorf("status 409 for the witness's own size %d: %w", s.size, ErrInconsistent)
+	}
 	if err == nil {
 		s.size, s.signatureLine, s.signatureTime = checkpoint.Size, line, time.Now()
 	}

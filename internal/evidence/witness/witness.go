@@ -128,6 +128,7 @@ func (c *Client) parseResponse(statusCode int, content, signedNote []byte) ([]by
 		if size, err := strconv.ParseUint(strings.TrimSuffix(string(content), "\n"), 10, 63); err == nil {
 			return nil, conflictError{ct.TreeSize(size)}
 		}
+		return nil, fmt.Errorf("status 409 without a size: %w", ErrInconsistent)
 	case http.StatusNotFound:
 		return nil, errors.New("status 404: the shard's origin is not registered with the witness, or the URL is wrong")
 	case http.StatusForbidden:
