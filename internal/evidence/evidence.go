@@ -13,7 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
@@ -32,11 +34,12 @@ type publication struct {
 // publishFunc succeeds once a source holds the checkpoint. Calls do not overlap.
 type publishFunc func(context.Context, publication) error
 
-// mirrorShard is the part of mirror.Shard that a cold start uses.
+// mirrorShard is the part of mirror.Shard that is no publishFunc.
 type mirrorShard interface {
 	ProbeService(context.Context)
 	ReadEvidence(context.Context) (machine.MirrorEvidence, error)
 	ClaimGeneration(context.Context, protocol.Generation) error
+	RepairIssuers(ctx context.Context, certificates [][]byte) error
 }
 
 // The mirror has two publishers, so that a long upload does not delay its generation record.
@@ -47,6 +50,7 @@ const (
 
 // Options configures a Service.
 type Options struct {
+	Name    topology.NodeName
 	Sources config.OutsideEvidence
 	Signers []*ct.Signer
 	Tiles   *tiles.Reader
@@ -54,6 +58,7 @@ type Options struct {
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
 	// DescribeShard queries a majority of the write set.
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	CallMember    func(context.Context, topology.NodeName, *protocolpb.Request) (*protocolpb.Response, error)
 	// HaltShard ends the shard's signing permanently, on every node.
 	HaltShard  func(shard ct.ShardName, reason string)
 	Registerer prometheus.Registerer
@@ -77,6 +82,8 @@ type shard struct {
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
 	takeovers  chan struct{}
+	// lastUpload is the mirror's newest complete publication, until repairIssuers takes it.
+	lastUpload atomic.Pointer[publication]
 
 	mutex sync.Mutex
 	// known merges every answer so far, so that a halted shard does not resume when
@@ -135,11 +142,16 @@ func (s *Service) addMirror(configured config.Mirror) error {
 		s.addSource(state, generationSource, func(ctx context.Context, p publication) error {
 			return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
 		})
-		s.addSource(state, mirrorSource, func(ctx context.Context, p publication) error {
+		s.addSource(state, mirrorSource, func(ctx context.Context, p publication) (err error) {
 			if p.head.IsPinned() {
-				return target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
+				err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
+			} else {
+				err = target.Publish(ctx, p.head.Generation, p.checkpoint)
 			}
-			return target.Publish(ctx, p.head.Generation, p.checkpoint)
+			if err == nil {
+				state.lastUpload.Store(&p)
+			}
+			return err
 		})
 	}
 	return nil
@@ -155,7 +167,7 @@ func (s *Service) addSource(state *shard, name string, publish publishFunc) {
 // names each source that did not answer.
 func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine.Evidence, error) {
 	state := s.shards[name]
-	evidence, answerCount := machine.Evidence{HasMirror: state.mirror != nil}, 0
+	evidence := machine.Evidence{HasMirror: state.mirror != nil}
 	var errs []error
 	addAnswer := func(sourceName string, head ct.TreeHead, err error) {
 		state.mutex.Lock()
@@ -164,7 +176,7 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 			errs = append(errs, fmt.Errorf("%s: %w", sourceName, err))
 		} else {
 			state.known = mergeHeads(state.known, head)
-			answerCount++
+			evidence.SourceHeads = append(evidence.SourceHeads, head)
 		}
 		evidence.Head = state.known
 	}
@@ -183,7 +195,7 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 	}
 	queries.Wait()
 	err := errors.Join(errs...)
-	if err != nil && answerCount > 0 && evidence.HasMirror == (evidence.Mirror != nil) {
+	if err != nil && len(evidence.SourceHeads) > 0 && evidence.HasMirror == (evidence.Mirror != nil) {
 		err = fmt.Errorf("%w: %w", machine.ErrPartialEvidence, err)
 	}
 	return evidence, err

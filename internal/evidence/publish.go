@@ -57,6 +57,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for name, state := range s.shards {
 		if state.mirror != nil {
 			shards.Go(func() { state.mirror.ProbeService(ctx) })
+			shards.Go(func() { s.repairIssuers(ctx, state) })
 		}
 		shards.Go(func() {
 			for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
@@ -113,6 +114,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 		if err == nil && !head.IsPinned() {
 			checkpoint, err = s.shards[name].signer.AddSignature(checkpoint)
 		}
+		s.shards[name].collector.DiscardExpired(checkpoint.Timestamp) // Every witness may be busy.
 		offered := publication{checkpoint, head}
 		for _, p := range publishers {
 			if p.beginAttempt(err) {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path"
+	"strings"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -16,6 +19,7 @@ func (n *node) openEvidence(c *components) (err error) {
 		return nil
 	}
 	c.evidence, err = evidence.NewService(evidence.Options{
+		Name:    n.config.Name,
 		Sources: n.config.OutsideEvidence,
 		Signers: n.keys.Signers,
 		Tiles:   c.tiles,
@@ -28,6 +32,7 @@ func (n *node) openEvidence(c *components) (err error) {
 			return protocol.Head{}, false
 		},
 		DescribeShard: c.writeSets.Describe,
+		CallMember:    writeset.Transport{Pool: c.pool, Replicas: c.replicas}.Call,
 		HaltShard:     c.sequencer.HaltShard,
 		Registerer:    n.metrics,
 		Logger:        slog.Default(),
@@ -38,6 +43,21 @@ func (n *node) openEvidence(c *components) (err error) {
 	c.evidence.Register(c.peerServer)
 	c.tasks["outside evidence"] = c.evidence.Run
 	return nil
+}
+
+// listEvidenceSources identifies the mirror by its location, and each witness by its key.
+func (n *node) listEvidenceSources() machine.EvidenceSources {
+	configured, sources := n.config.OutsideEvidence, machine.EvidenceSources{Revision: protocol.Revision(n.config.Revision)}
+	if mirror := configured.Mirror; configured.HasMirror() {
+		sources.Names = append(sources.Names, "mirror "+strings.TrimSuffix(mirror.Endpoint, "/")+path.Join("/", mirror.Bucket, mirror.Prefix))
+	}
+	for _, witness := range configured.Witnesses {
+		// An ML-DSA-44 key has 1,312 bytes, so its name and ID stand for it.
+		name, rest, _ := strings.Cut(witness.VerifierKey, "+")
+		keyID, _, _ := strings.Cut(rest, "+")
+		sources.Names = append(sources.Names, "witness "+name+"+"+keyID)
+	}
+	return sources
 }
 
 func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (machine.Evidence, error) {

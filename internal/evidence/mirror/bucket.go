@@ -16,10 +16,12 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/config"
@@ -46,10 +48,11 @@ type Bucket struct {
 	client, unquotingClient *minio.Client
 	name, prefix            string
 	tileMemory              *semaphore.Weighted
+	uploads                 *uploadLimiter
 
-	// probeLock guards conditionalClient, which is nil until a probe has succeeded.
-	probeLock         *semaphore.Weighted
-	conditionalClient *minio.Client
+	// conditionalClient is nil until one of probes has succeeded.
+	probes            singleflight.Group
+	conditionalClient atomic.Pointer[minio.Client]
 }
 
 // entityTag identifies an object's content. It is empty for an absent object.
@@ -75,7 +78,7 @@ func OpenBucket(options config.Mirror) (*Bucket, error) {
 			Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region, Transport: transport, MaxRetries: maxAttempts,
 		})
 	}
-	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), tileMemory: semaphore.NewWeighted(tileMemoryBytes), probeLock: semaphore.NewWeighted(1)}
+	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), tileMemory: semaphore.NewWeighted(tileMemoryBytes), uploads: newUploadLimiter()}
 	if b.client, err = newClient(transport); err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", options.Endpoint, err)
 	}
@@ -124,6 +127,13 @@ func (b *Bucket) writeObject(ctx context.Context, key string, content []byte, op
 	return b.putObject(ctx, b.client, key, content, options)
 }
 
+func (b *Bucket) writeImmutableObject(ctx context.Context, key string, content []byte, options minio.PutObjectOptions) error {
+	return b.uploads.runUpload(ctx, int64(len(content)), func() error {
+		_, err := b.writeObject(ctx, key, content, options)
+		return err
+	})
+}
+
 func (b *Bucket) putObject(ctx context.Context, client *minio.Client, key string, content []byte, options minio.PutObjectOptions) (entityTag, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -135,12 +145,14 @@ func (b *Bucket) putObject(ctx context.Context, client *minio.Client, key string
 
 // writeDataTile allows requestTimeout for each page. It retries only if body is an io.Seeker.
 func (b *Bucket) writeDataTile(ctx context.Context, key string, body io.Reader, length int64, md5Digest []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout*time.Duration(1+length/segment.PageBytes))
-	defer cancel()
-	options := dataTileHeaders
-	options.DisableContentSha256 = true
-	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, key, body, length, base64.StdEncoding.EncodeToString(md5Digest), "", options)
-	return b.wrapError("PUT", key, err)
+	return b.uploads.runUpload(ctx, length, func() error {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout*time.Duration(1+length/segment.PageBytes))
+		defer cancel()
+		options := dataTileHeaders
+		options.DisableContentSha256 = true
+		_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, key, body, length, base64.StdEncoding.EncodeToString(md5Digest), "", options)
+		return b.wrapError("PUT", key, err)
+	})
 }
 
 func (b *Bucket) deleteObject(ctx context.Context, key string) error {

@@ -31,37 +31,51 @@ func (b *Bucket) writeIfMatch(ctx context.Context, client *minio.Client, key str
 }
 
 // selectConditionalClient returns the client whose conditional writes the service
-// honors. Until it has succeeded once, it overwrites probeKey.
+// honors. Until it has succeeded once, it overwrites probeKey. The probe continues after ctx
+// ends, because its requests together may take longer than any caller waits.
 func (b *Bucket) selectConditionalClient(ctx context.Context, probeKey string) (*minio.Client, error) {
-	if err := b.probeLock.Acquire(ctx, 1); err != nil {
+	if client := b.conditionalClient.Load(); client != nil {
+		return client, nil
+	}
+	results := b.probes.DoChan("", func() (any, error) {
+		client, err := b.probeConditionalWrites(context.WithoutCancel(ctx), probeKey)
+		b.conditionalClient.CompareAndSwap(nil, client)
 		return nil, err
+	})
+	select {
+	case result := <-results:
+		return b.conditionalClient.Load(), result.Err
+	case <-ctx.Done():
+		return nil, b.wrapError("PUT", probeKey, ctx.Err())
 	}
-	defer b.probeLock.Release(1)
-	var err error
-	if b.conditionalClient == nil {
-		b.conditionalClient, err = b.probeConditionalWrites(ctx, probeKey)
-	}
-	return b.conditionalClient, err
 }
 
 // probeConditionalWrites requires that the correct tag passes and wrong ones fail. Some
 // services ignore conditions, and some match a tag only without its quotes.
 func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio.Client, error) {
 	content := []byte("tilelog tests conditional writes with this object.\n")
-	tag, err := b.writeObject(ctx, key, content, mutableHeaders)
+	writeConditionally := func(client *minio.Client, expected entityTag) error {
+		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+		defer cancel()
+		_, err := b.writeIfMatch(ctx, client, key, expected, content)
+		return err
+	}
+	writeContext, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	tag, err := b.writeObject(writeContext, key, content, mutableHeaders)
 	if err != nil {
 		return nil, err
 	}
 	client := b.client
-	if _, err = b.writeIfMatch(ctx, client, key, tag, content); isConflict(err) {
+	if err = writeConditionally(client, tag); isConflict(err) {
 		client = b.unquotingClient
-		_, err = b.writeIfMatch(ctx, client, key, tag, content)
+		err = writeConditionally(client, tag)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the S3 service refuses If-Match with the correct tag: %w", err)
 	}
 	for _, wrongTag := range []entityTag{"", entityTag(strings.Repeat("0", 32))} {
-		if _, err := b.writeIfMatch(ctx, client, key, wrongTag, content); err == nil {
+		if err := writeConditionally(client, wrongTag); err == nil {
 			return nil, errors.New("the S3 service ignores If-Match or If-None-Match on PUT, so the checkpoint could move back")
 		} else if !isConflict(err) {
 			return nil, err

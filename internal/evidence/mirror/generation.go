@@ -15,8 +15,8 @@ import (
 const (
 	generationPath    = "mirror/generation.json"
 	generationVersion = 1
-	// recordTimeout lets a sequencer reach a mirror that has returned before a copy of
-	// the cluster ends its wait for machine.maxContactInterval.
+	// recordTimeout bounds each read and write of the record. It lets a sequencer reach a mirror
+	// that has returned before a copy of the cluster ends its wait for machine.maxContactInterval.
 	recordTimeout = 2500 * time.Millisecond
 )
 
@@ -72,6 +72,8 @@ func (s *Shard) readRecord(ctx context.Context) (generationRecord, error) {
 
 // swapRecord replaces the object that has record.tag, and updates that tag.
 func (s *Shard) swapRecord(ctx context.Context, record *generationRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
 	record.Version = generationVersion
 	record.MAC = record.computeMAC(s.signer)
 	content, err := json.Marshal(record)
@@ -100,8 +102,6 @@ func (s *Shard) ClaimGeneration(ctx context.Context, generation protocol.Generat
 // that this process wrote. It fails with a *protocol.SupersededError, a *tree.AheadError
 // or tree.ErrFork if the record holds anything else than a predecessor.
 func (s *Shard) RecordCheckpoint(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
 	if err := s.recordLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -125,6 +125,8 @@ func (s *Shard) RecordCheckpoint(ctx context.Context, generation protocol.Genera
 }
 
 func (s *Shard) readPrecedingRecord(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) (*generationRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
 	record, err := s.readRecord(ctx)
 	if err != nil {
 		return nil, err

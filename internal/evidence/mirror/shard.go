@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -24,6 +25,8 @@ const (
 
 	progressVersion  = 1
 	maxCachedIssuers = 1 << 14
+	// fastStepDuration is the duration below which the next step of an upload is twice as large.
+	fastStepDuration = 15 * time.Second
 )
 
 // Shard uploads one shard. Calls to Publish and Upload must not overlap.
@@ -37,22 +40,28 @@ type Shard struct {
 	lastRecord *generationRecord
 
 	// state is nil after a failure.
-	state           *state
+	state *state
+	// uploadedIssuers are those written since state was read.
 	uploadedIssuers *lru.Cache[ct.Fingerprint, struct{}]
 	partialTiles    []partialTile
+	// stepSize entries are uploaded between two progress records.
+	stepSize ct.TreeSize
+
+	// checkedIssuers belongs to RepairIssuers.
+	checkedIssuers *lru.Cache[ct.Fingerprint, struct{}]
 }
 
 // state is what the bucket held after this uploader's last request.
 type state struct {
-	head ct.TreeHead
-	tag  entityTag
+	head             ct.TreeHead
+	tag, progressTag entityTag
 	// uploadedSize is at least head.Size. The bucket has every full tile below it,
 	// and their issuers.
 	uploadedSize ct.TreeSize
 }
 
 // progress stores uploadedSize during a long upload, which has no signed checkpoints
-// to mark its steps. A delayed write can lower it, which only repeats work.
+// to mark its steps. It changes by compare-and-swap, which fails if the bucket was restored meanwhile.
 type progress struct {
 	Version int         `json:"version"`
 	Size    ct.TreeSize `json:"size"`
@@ -62,7 +71,11 @@ type progress struct {
 // OpenShard returns the uploader of a shard, which reader must include.
 func (b *Bucket) OpenShard(signer *ct.Signer, reader *tiles.Reader) *Shard {
 	issuers, _ := lru.New[ct.Fingerprint, struct{}](maxCachedIssuers) // The size is positive.
-	return &Shard{bucket: b, signer: signer, recordLock: semaphore.NewWeighted(1), tiles: reader, uploadedIssuers: issuers}
+	checkedIssuers, _ := lru.New[ct.Fingerprint, struct{}](maxCachedIssuers)
+	return &Shard{
+		bucket: b, signer: signer, recordLock: semaphore.NewWeighted(1), tiles: reader,
+		uploadedIssuers: issuers, checkedIssuers: checkedIssuers, stepSize: ct.SegmentSize,
+	}
 }
 
 func (s *Shard) formatKey(objectPath string) string {
@@ -88,8 +101,6 @@ func (s *Shard) ReadEvidence(ctx context.Context) (evidence machine.MirrorEviden
 // ProbeService tests conditional writes in advance, so that a cold start need not. After
 // a failure, the first conditional write repeats the test and reports the error.
 func (s *Shard) ProbeService(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
 	_, _ = s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
 }
 
@@ -131,8 +142,10 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 	}
 	current := s.state
 	s.state = nil
-	// After a long gap, another uploader has probably done the work.
-	if current == nil || checkpoint.Size > current.uploadedSize+ct.SegmentSize {
+	// After a long gap, another uploader has probably done the work. Without a new
+	// checkpoint, no swap would reveal a restored bucket.
+	if current == nil || checkpoint.Size > current.uploadedSize+ct.SegmentSize || checkpoint.Timestamp <= current.head.Timestamp {
+		s.uploadedIssuers.Purge()
 		if current, err = s.readState(ctx, checkpoint, hashes); err != nil {
 			return err
 		}
@@ -145,7 +158,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 		if err != nil {
 			return err
 		}
-		current = &state{head: checkpoint.TreeHead, tag: tag, uploadedSize: checkpoint.Size}
+		current.head, current.tag, current.uploadedSize = checkpoint.TreeHead, tag, checkpoint.Size
 	}
 	s.state = current
 	s.deletePartialTiles(ctx, current.head)
@@ -160,16 +173,16 @@ func (s *Shard) readState(ctx context.Context, checkpoint ct.Checkpoint, hashes 
 	if err := tree.VerifyPredecessor(head, checkpoint.TreeHead, hashes); err != nil {
 		return nil, err
 	}
-	uploadedSize, err := s.readProgress(ctx, checkpoint.Size, hashes)
-	return &state{head: head, tag: tag, uploadedSize: max(head.Size, uploadedSize)}, err
+	content, progressTag, err := s.bucket.readObject(ctx, s.formatKey(progressPath), maxObjectBytes)
+	if err != nil {
+		return nil, err
+	}
+	uploadedSize, err := s.parseProgress(content, checkpoint.Size, hashes)
+	return &state{head: head, tag: tag, progressTag: progressTag, uploadedSize: max(head.Size, uploadedSize)}, err
 }
 
-// readProgress returns 0 unless the record describes a prefix of the tree.
-func (s *Shard) readProgress(ctx context.Context, treeSize ct.TreeSize, hashes tlog.HashReader) (ct.TreeSize, error) {
-	content, _, err := s.bucket.readObject(ctx, s.formatKey(progressPath), maxObjectBytes)
-	if err != nil {
-		return 0, err
-	}
+// parseProgress returns 0 unless content describes a prefix of the tree.
+func (s *Shard) parseProgress(content []byte, treeSize ct.TreeSize, hashes tlog.HashReader) (ct.TreeSize, error) {
 	var record progress
 	isWellFormed := json.Unmarshal(content, &record) == nil
 	if record.Version > progressVersion {
@@ -186,30 +199,49 @@ func (s *Shard) readProgress(ctx context.Context, treeSize ct.TreeSize, hashes t
 
 // uploadInSteps uploads everything that a checkpoint of treeSize needs.
 func (s *Shard) uploadInSteps(ctx context.Context, hashes tlog.HashReader, current *state, treeSize ct.TreeSize) error {
-	start := current.uploadedSize
-	for ; start+ct.SegmentSize < treeSize; start += ct.SegmentSize {
-		end := start + ct.SegmentSize
-		fullTiles := listFullTiles(start, end)
-		if err := s.uploadTiles(ctx, hashes, fullTiles); err != nil {
+	for current.uploadedSize+s.stepSize < treeSize {
+		end := current.uploadedSize + s.stepSize
+		if err := s.uploadStep(ctx, hashes, listFullTiles(current.uploadedSize, end)); err != nil {
 			return err
 		}
-		root, err := tlog.TreeHash(int64(end), hashes)
-		if err != nil {
-			return err
-		}
-		content, err := json.Marshal(progress{Version: progressVersion, Size: end, Root: root})
-		if err != nil {
-			return err
-		}
-		if _, err := s.bucket.writeObject(ctx, s.formatKey(progressPath), content, mutableHeaders); err != nil {
+		if err := s.swapProgress(ctx, hashes, current, end); err != nil {
 			return err
 		}
 	}
-	fullTiles := listFullTiles(start, treeSize)
 	partialTiles := listPartialTiles(current.head.Size, treeSize)
-	if err := s.uploadTiles(ctx, hashes, append(fullTiles, partialTiles...)); err != nil {
+	if err := s.uploadStep(ctx, hashes, append(listFullTiles(current.uploadedSize, treeSize), partialTiles...)); err != nil {
 		return err
 	}
 	s.trackPartialTiles(partialTiles)
-	return nil
+	if current.uploadedSize == current.head.Size {
+		return nil
+	}
+	return s.swapProgress(ctx, hashes, current, treeSize) // The checkpoint's swap would not reveal the loss of earlier steps.
+}
+
+// uploadStep adapts s.stepSize, so that steps complete also on a slow or unreliable link.
+func (s *Shard) uploadStep(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
+	startTime := time.Now()
+	err := s.uploadTiles(ctx, hashes, list)
+	if err != nil {
+		// Each TileWidth entries have a hash tile and a data tile.
+		s.stepSize = max(ct.TileWidth, min(s.stepSize, ct.TreeSize(len(list)/2)*ct.TileWidth)/2)
+	} else if time.Since(startTime) < fastStepDuration {
+		s.stepSize = min(2*s.stepSize, ct.SegmentSize)
+	}
+	return err
+}
+
+func (s *Shard) swapProgress(ctx context.Context, hashes tlog.HashReader, current *state, uploadedSize ct.TreeSize) error {
+	root, err := tlog.TreeHash(int64(uploadedSize), hashes)
+	if err != nil {
+		return err
+	}
+	content, err := json.Marshal(progress{Version: progressVersion, Size: uploadedSize, Root: root})
+	if err != nil {
+		return err
+	}
+	current.uploadedSize = uploadedSize
+	current.progressTag, err = s.swapObject(ctx, progressPath, current.progressTag, content)
+	return err
 }

@@ -95,8 +95,7 @@ func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.
 	if tile.Kind == ct.DataTile {
 		return s.uploadDataTile(ctx, tile, expected, visitIssuer)
 	}
-	_, err = s.bucket.writeObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
-	return err
+	return s.bucket.writeImmutableObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
 }
 
 func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
@@ -104,7 +103,7 @@ func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) er
 	if err != nil {
 		return err
 	}
-	if _, err := s.bucket.writeObject(ctx, s.formatKey(fingerprint.Path()), der, issuerHeaders); err != nil {
+	if err := s.bucket.writeImmutableObject(ctx, s.formatKey(fingerprint.Path()), der, issuerHeaders); err != nil {
 		return err
 	}
 	s.uploadedIssuers.Add(fingerprint, struct{}{})

@@ -17,8 +17,10 @@ var errMirrorDown = errors.New("the mirror is down")
 // mirror is the generation record of the first shard.
 type mirror struct {
 	machine.MirrorEvidence
-	isDown    bool
-	readCount int
+	// sourceHeads answers FetchEvidence.
+	sourceHeads []ct.TreeHead
+	isDown      bool
+	readCount   int
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
 }
@@ -37,7 +39,7 @@ func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback fu
 			return
 		} else if evidence.HasMirror {
 			m.readCount++
-			evidence.Mirror = new(m.MirrorEvidence)
+			evidence.Mirror, evidence.SourceHeads = new(m.MirrorEvidence), m.sourceHeads
 		}
 		callback(evidence, p.world.evidenceError)
 	})

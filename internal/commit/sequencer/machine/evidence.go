@@ -18,6 +18,8 @@ var ErrPartialEvidence = errors.New("the sources that answer lag too far behind 
 type Evidence struct {
 	// Head is the newest tree head of any source, or zero. Its root is zero if only the size is known.
 	Head ct.TreeHead
+	// SourceHeads has the head of each source that has answered.
+	SourceHeads []ct.TreeHead
 	// HasMirror reports whether a mirror is configured. Mirror is nil unless it has answered.
 	HasMirror bool
 	Mirror    *MirrorEvidence
@@ -34,6 +36,9 @@ type MirrorEvidence struct {
 // answers, also if its previous request timed out.
 const maxContactInterval = 4 * time.Second
 
+// claimTimeout covers a read and a write of the mirror.
+const claimTimeout = 2 * callTimeout
+
 // A source that was healthy when the tail was written is within these limits of it.
 const (
 	maxEvidenceLagMilliseconds = 10_000
@@ -46,6 +51,11 @@ func isEvidenceRecent(evidence, adopted ct.TreeHead) bool {
 		return true
 	}
 	return evidence.Root == ct.Hash{} && evidence.Size > 0 && evidence.Size+maxEvidenceLagEntries >= adopted.Size
+}
+
+func (e Evidence) hasRecentSource(adopted ct.TreeHead) bool {
+	isRecent := func(head ct.TreeHead) bool { return isEvidenceRecent(head, adopted) }
+	return isRecent(e.Head) || slices.ContainsFunc(e.SourceHeads, isRecent)
 }
 
 // checkOutsideEvidence refuses a cold start on a tail that a witness or the mirror is ahead
@@ -72,7 +82,7 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 		return fmt.Errorf("waiting for the mirror, which alone can show that no copy of this cluster is running: %w", err)
 	}
 	// A source that stopped following long ago must not replace a silent one.
-	if err != nil && (!errors.Is(err, ErrPartialEvidence) || !isEvidenceRecent(evidence.Head, adopted.TreeHead)) {
+	if err != nil && (!errors.Is(err, ErrPartialEvidence) || !evidence.hasRecentSource(adopted.TreeHead)) {
 		return fmt.Errorf("waiting for a witness to answer: %w", err)
 	}
 	if evidence.Mirror == nil {
@@ -146,7 +156,7 @@ func (t *term) claimGeneration(generation protocol.Generation) bool {
 	}
 	if generation == claim.current && !claim.isGranted && !claim.isPending {
 		claim.isPending = true
-		t.env.ClaimGeneration(t.signer.Name, generation, callTimeout, t.finishClaim)
+		t.env.ClaimGeneration(t.signer.Name, generation, claimTimeout, t.finishClaim)
 	}
 	return generation == claim.proposed && claim.isGranted
 }

@@ -324,11 +324,14 @@ func (t *term) awaitService() error {
 	return t.loadWindow()
 }
 
-// waitWhileCopying waits for condition, for as long as the followers' copies of the tail make progress.
+// waitWhileCopying waits for condition, for as long as the followers' copies of the tail make
+// progress, or a claim of a generation is pending.
 func (t *term) waitWhileCopying(condition func() bool) error {
 	for !condition() {
 		progress := t.countCopiedChunks()
-		if !t.waitUntil(2*callTimeout, func() bool { return condition() || t.countCopiedChunks() > progress }) {
+		claim := t.claim
+		hasProgressed := t.waitUntil(2*callTimeout, func() bool { return condition() || t.countCopiedChunks() > progress || t.claim != claim })
+		if !hasProgressed && (!claim.isPending || t.err != nil) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
 		}
 	}
