@@ -99,8 +99,9 @@ func TestSuppliedProofOfAForkHalts(t *testing.T) {
 
 	// The newer checkpoint must not hide the older one.
 	newer := cluster.writeTemporaryFile(cluster.readCheckpoint(cluster.Nodes[0]).Text)
-	_, err = cluster.runRecover("--checkpoint", lost, "--checkpoint", newer)
+	output, err := cluster.runRecover("--checkpoint", lost, "--checkpoint", newer)
 	require.ErrorContains(t, err, "does not extend the supplied checkpoint")
+	require.Contains(t, output, "is permanently halted")
 	cluster.submitRefusedChains(3, cluster.Nodes...)
 	cluster.requireDurableHalt("the log has forked")
 }

@@ -110,13 +110,20 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	return err
 }
 
-// haltShard returns once the lock holds reason.
+// haltShard returns once the lock and a majority of the write set hold the halt.
 func (c *Connection) haltShard(ctx context.Context, output io.Writer, log *ct.Log, reason string) error {
 	err := retryCommand(ctx, output, func(ctx context.Context) error {
-		if record, _ := c.ReadLockRecord(ctx, log); record.ForkReason != "" {
-			return nil
+		record, _ := c.ReadLockRecord(ctx, log)
+		if record.ForkReason == "" {
+			return cmp.Or(c.Sequencer.Halt(ctx, log.Name, reason), errors.New("the lock does not hold the halt yet"))
 		}
-		return cmp.Or(c.Sequencer.Halt(ctx, log.Name, reason), errors.New("the lock does not hold the halt yet"))
+		reports := c.queryStorageNodes(ctx, log)
+		if !record.Head.Membership.HasMajority(func(member topology.NodeName) bool {
+			return protocol.ParseRestriction(reports.Get(member).EncodedRestriction).ForkReason != ""
+		}) {
+			return fmt.Errorf("the lock holds the halt, but no majority of the write set %v has stored it yet", record.Head.Membership.Members())
+		}
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("shard %s is not halted, so stop every node now: %w", log.Name, err)

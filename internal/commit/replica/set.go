@@ -98,6 +98,8 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		response.CopyProgress, err = replica.fence(operation.Fence)
 	case *protocolpb.Request_Append:
 		err = replica.append(operation.Append)
+	case *protocolpb.Request_StoreRestriction:
+		err = replica.storeRestriction(operation.StoreRestriction)
 	case *protocolpb.Request_ReadTail:
 		response.Chunk, err = replica.readTail(operation.ReadTail)
 	case *protocolpb.Request_Publish:
