@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
@@ -26,18 +27,42 @@ func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool) i
 		if hasPoison, err := leaf.CheckPoison(); err != nil || !hasPoison {
 			return
 		}
-		for _, issuer := range v.listPossibleIssuers(leaf, chain[1:]) {
-			if !yield(ct.Entry{IsPrecertificate: true, Certificate: leaf.RemovePoison(), IssuerKeyHash: issuer.HashKey(), Precertificate: leaf.DER}) {
-				return
+		for _, signer := range v.listPossibleIssuers(leaf, chain[1:]) {
+			issuers := []*certificate.Certificate{signer}
+			if signer.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning) {
+				issuers = v.listPossibleIssuers(signer, chain[1:])
+			}
+			for _, tbs := range leaf.ListTBSEncodings(signer) {
+				for _, issuer := range issuers {
+					if !yield(ct.Entry{IsPrecertificate: true, Certificate: tbs, IssuerKeyHash: issuer.HashKey(), Precertificate: leaf.DER}) {
+						return
+					}
+				}
 			}
 		}
 	})
 }
 
-// listPossibleIssuers returns the first of submitted that has the name of subject's issuer, and the accepted roots with that name.
+// ListOtherEncodings returns the entries besides Leaf as which an imported log may hold the
+// certificate. There are none unless a precertificate is not canonical DER. It must follow Verify.
+func (s *Submission) ListOtherEncodings() []ct.Leaf {
+	if !s.entry.IsPrecertificate {
+		return nil
+	}
+	return slices.Collect(encodeEntries(func(yield func(ct.Entry) bool) {
+		entry := s.entry
+		for _, entry.Certificate = range s.certificate.ListTBSEncodings(nil)[1:] {
+			if !yield(entry) {
+				return
+			}
+		}
+	}))
+}
+
+// listPossibleIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
 func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
 	for _, der := range submitted {
-		if parsed, err := certificate.Parse(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) {
+		if parsed, err := certificate.Parse(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
 			issuers = append(issuers, parsed)
 			break
 		}

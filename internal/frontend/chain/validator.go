@@ -59,9 +59,9 @@ type Submission struct {
 	// verified follows unverified. It is nil until an omitted root is found.
 	verified *issuerChain
 
-	notBefore time.Time
-	entry     ct.Entry
-	leaf      ct.Leaf
+	certificate *certificate.Certificate
+	entry       ct.Entry
+	leaf        ct.Leaf
 }
 
 // Parse checks chain, a list of DER certificates starting with the leaf, which
@@ -82,7 +82,7 @@ func (v *Validator) Parse(chain [][]byte, isPrecertificate bool, policy Policy) 
 	if err := policy.checkLeaf(leaf.Certificate, isPrecertificate); err != nil {
 		return nil, err
 	}
-	s.notBefore, s.entry = leaf.NotBefore, ct.Entry{Certificate: leaf.DER}
+	s.certificate, s.entry = leaf.Certificate, ct.Entry{Certificate: leaf.DER}
 	if err := s.parseIssuers(leaf); err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (s *Submission) encodeLeaf() (err error) {
 func (s *Submission) Leaf() ct.Leaf { return s.leaf }
 
 // NotBefore returns the start of the leaf certificate's validity period.
-func (s *Submission) NotBefore() time.Time { return s.notBefore }
+func (s *Submission) NotBefore() time.Time { return s.certificate.NotBefore }
 
 // Verify verifies the signatures. It returns the entry to log and its issuers up
 // to the root. The issuers are shared and must not be modified.

@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
@@ -52,6 +53,8 @@ type submission struct {
 	miss               dedup.Result
 	forwarded          sequencer.Submission
 	isMiss, isVerified bool
+	// otherEncodings must be absent from the log before the entry is forwarded.
+	otherEncodings []ct.Leaf
 }
 
 // receipt is an entry that a published checkpoint contains.
@@ -162,6 +165,10 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 			return receipt{}, err
 		}
 	}
+	if logged, isFound, err := s.findLoggedEntry(ctx, slices.Values(s.otherEncodings)); isFound || err != nil {
+		return logged, err
+	}
+	s.otherEncodings = nil
 	return s.forwardEntry(ctx)
 }
 
@@ -176,7 +183,9 @@ func (s *submission) answerRejectedChain(ctx context.Context) (receipt, error) {
 
 func (s *submission) verifySignatures() (err error) {
 	s.forwarded.Leaf, s.forwarded.Issuers, err = s.parsed.Verify()
-	s.isVerified = err == nil
+	if s.isVerified = err == nil; s.isVerified {
+		s.otherEncodings = s.parsed.ListOtherEncodings()
+	}
 	s.handler.reputation.RecordRequest(s.client, s.isVerified)
 	return err
 }

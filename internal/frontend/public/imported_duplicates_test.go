@@ -1,0 +1,69 @@
+package public
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
+	"navarretrust.example/tilelog/internal/storage/dedup"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func TestImportedPrecertificateKeepsItsIndex(t *testing.T) {
+	usage := pkix.Extension{Id: []int{2, 5, 29, 37}, Value: testutil.Must(asn1.Marshal([]asn1.ObjectIdentifier{{1, 3, 6, 1, 4, 1, 11129, 2, 4, 4}}))}
+	root := chaintest.IssueCA(nil, "root")
+	issuer := chaintest.IssueCA(root, "issuer")
+	for name, test := range map[string]struct {
+		issuers     []*chaintest.Certificate
+		finalIssuer *chaintest.Certificate
+	}{
+		"without an empty list of extensions":    {[]*chaintest.Certificate{issuer}, issuer},
+		"signing certificate":                    {[]*chaintest.Certificate{chaintest.IssueCA(issuer, "signer", chaintest.WithExtensions(usage)), issuer}, issuer},
+		"signing certificate with its CA's name": {[]*chaintest.Certificate{chaintest.IssueCA(issuer, "issuer", chaintest.WithExtensions(usage)), issuer}, issuer},
+		"signing certificate of an omitted root": {[]*chaintest.Certificate{chaintest.IssueCA(root, "signer", chaintest.WithExtensions(usage))}, root},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.setRoots(root)
+			f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+			issuePrecertificate := func() (chaintest.TBS, string) {
+				leaf := chaintest.Issue(test.issuers[0], "leaf", chaintest.WithExtensions(chaintest.Poison))
+				return leaf.TBS, encodeCertificates(append([]*chaintest.Certificate{leaf}, test.issuers...)...)
+			}
+			tbs, body := issuePrecertificate()
+			tbs.Issuer, tbs.Extensions = test.finalIssuer.Subject, nil
+			imported := ct.Entry{
+				IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: []byte{0},
+				IssuerKeyHash: sha256.Sum256(test.finalIssuer.PublicKeyInfo.FullBytes),
+			}
+			f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
+
+			f.expectSuccess("POST", addPreChainPath, body)
+			require.Equal(t, 1, f.GetSize())
+			if _, body = issuePrecertificate(); test.issuers[0] == issuer {
+				f.expectSuccess("POST", addPreChainPath, body)
+				require.Equal(t, 2, f.GetSize())
+			} else {
+				f.expectRefusal("POST", addPreChainPath, body, newRejection(chain.ReasonPrecertificateSigner))
+			}
+		})
+	}
+}
+
+// The entry's key covers the issuer's public key, which such a request does not identify.
+func TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	issuer := chaintest.IssueCA(root, "issuer")
+	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	expected := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, issuer)).body
+	actual := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf)).body
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
