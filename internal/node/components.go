@@ -199,6 +199,7 @@ func (n *node) openWriteSets(c *components) error {
 			Transport:       transport,
 			Nodes:           c.registry.ListJoinedNodes,
 			WallClock:       n.options.Now,
+			EvidenceSources: n.listEvidenceSources(),
 			FetchEvidence:   c.fetchEvidence,
 			ClaimGeneration: c.claimGeneration,
 			NotifyTakeover:  c.notifyTakeover,
