@@ -8,6 +8,7 @@ import (
 	ct "github.com/google/certificate-transparency-go"
 	cttls "github.com/google/certificate-transparency-go/tls"
 	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/crypto/cryptobyte/asn1"
 	"golang.org/x/mod/sumdb/note"
 )
 
@@ -31,9 +32,16 @@ func (extractor signatureExtractor) Verify(_, signature []byte) bool {
 	return input.ReadUint64(&extractor.head.Timestamp) && parseSignature(input, &extractor.head.TreeHeadSignature)
 }
 
+// parseSignature requires strict DER of an ECDSA signature, because ct.SignatureVerifier ignores trailing bytes.
 func parseSignature(encoded []byte, signature *ct.DigitallySigned) bool {
 	rest, err := cttls.Unmarshal(encoded, signature)
-	return err == nil && len(rest) == 0
+	return err == nil && len(rest) == 0 && (signature.Algorithm.Signature != cttls.ECDSA || isIntegerPair(signature.Signature))
+}
+
+func isIntegerPair(der cryptobyte.String) bool {
+	var pair cryptobyte.String
+	var r, s []byte
+	return der.ReadASN1(&pair, asn1.SEQUENCE) && der.Empty() && pair.ReadASN1Integer(&r) && pair.ReadASN1Integer(&s) && pair.Empty()
 }
 
 // parseCheckpoint converts a checkpoint to a tree head whose signature is not yet verified.
