@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,6 +71,8 @@ type Endpoint struct {
 	monitor *Monitor
 	log     Log
 	source  staticlog.Source
+	// statusMutex guards log.Status, which follows the latest metadata.
+	statusMutex sync.Mutex
 
 	isFailing     map[string]bool
 	nextRootsTime time.Time
@@ -79,6 +82,18 @@ type Endpoint struct {
 func (m *Monitor) AddEndpoint(log Log) (*Endpoint, error) {
 	source, err := staticlog.Open(log.MonitoringURL)
 	return &Endpoint{monitor: m, log: log, source: source, isFailing: map[string]bool{}}, err
+}
+
+func (e *Endpoint) setStatus(status metadata.Status) {
+	e.statusMutex.Lock()
+	defer e.statusMutex.Unlock()
+	e.log.Status = status
+}
+
+func (e *Endpoint) isActive() bool {
+	e.statusMutex.Lock()
+	defer e.statusMutex.Unlock()
+	return e.log.Status == metadata.Active
 }
 
 // URL returns the monitoring prefix.
@@ -108,7 +123,9 @@ func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ e
 			e.runCheck(ctx, "consistency", func(ctx context.Context) error { return e.monitor.history.addView(ctx, view{checkpoint, e.source}) }),
 			e.runCheck(ctx, "tiles", func(ctx context.Context) error { return e.checkNewestTiles(ctx, checkpoint) }))
 	}
-	if e.log.Status == metadata.Active && (e.isFailing["get-roots"] || time.Now().After(e.nextRootsTime)) {
+	if !e.isActive() {
+		e.monitor.up.DeleteLabelValues(e.URL(), "get-roots")
+	} else if e.isFailing["get-roots"] || time.Now().After(e.nextRootsTime) {
 		e.nextRootsTime = time.Now().Add(rootsInterval)
 		err = errors.Join(err, e.runCheck(ctx, "get-roots", func(ctx context.Context) error {
 			_, err := sendRequest(ctx, http.MethodGet, e.log.SubmissionURL+"ct/v1/get-roots", nil)
@@ -154,7 +171,7 @@ func (e *Endpoint) runCheck(ctx context.Context, name string, check func(context
 func (e *Endpoint) checkFreshness(checkpoint ct.Checkpoint) error {
 	age, maxAge := time.Since(checkpoint.Timestamp.Time()), e.monitor.options.MaxAge
 	e.monitor.checkpointAge.WithLabelValues(e.log.MonitoringURL).Set(age.Seconds())
-	if age.Abs() > maxAge && e.log.Status == metadata.Active {
+	if age.Abs() > maxAge && e.isActive() {
 		return fmt.Errorf("the checkpoint's age is %v, expected at most %v in either direction", age.Round(time.Millisecond), maxAge)
 	}
 	return nil

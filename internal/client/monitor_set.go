@@ -22,22 +22,26 @@ const defaultCatalogInterval = time.Minute
 type MonitorSet struct {
 	source          CatalogSource
 	options         MonitorOptions
-	origins         map[string]bool
+	origins         map[string][]*Endpoint
 	catalogInterval time.Duration
 }
 
 // NewMonitorSet performs no I/O.
 func NewMonitorSet(source CatalogSource, options MonitorOptions) *MonitorSet {
-	return &MonitorSet{source: source, options: options, origins: map[string]bool{}, catalogInterval: defaultCatalogInterval}
+	return &MonitorSet{source: source, options: options, origins: map[string][]*Endpoint{}, catalogInterval: defaultCatalogInterval}
 }
 
-// addLogs returns the endpoints of the new origins. A known origin keeps its first key.
+// addLogs returns the endpoints of the new origins. A known origin keeps its first key, and follows the status listed with that key.
 func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
 	for _, log := range catalog.Logs {
-		if s.origins[log.Origin] {
+		if known := s.origins[log.Origin]; known != nil {
+			for _, endpoint := range known {
+				if endpoint.log.ID == log.ID {
+					endpoint.setStatus(log.Status)
+				}
+			}
 			continue
 		}
-		s.origins[log.Origin] = true
 		monitor, err := NewMonitor(log.Log, s.options)
 		if err != nil {
 			return nil, err
@@ -50,7 +54,7 @@ func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			endpoints = append(endpoints, endpoint)
+			endpoints, s.origins[log.Origin] = append(endpoints, endpoint), append(s.origins[log.Origin], endpoint)
 		}
 	}
 	return endpoints, nil
