@@ -61,16 +61,16 @@ func newSubmitCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
-		catalog, err := logs.ReadCatalog(ctx)
-		if err != nil {
-			return err
-		}
-		log, err := catalog.FindByNotAfter(submission.NotAfter)
-		if *shard != "" {
-			log, err = catalog.FindByName(*shard)
-		} else if err != nil && submission.IsCA {
-			err = fmt.Errorf("%w; the first certificate is a CA, so check that the chain starts with its leaf", err)
-		}
+		log, err := logs.FindLog(ctx, func(catalog client.Catalog) (client.Log, error) {
+			if *shard != "" {
+				return catalog.FindByName(*shard)
+			}
+			log, err := catalog.FindByNotAfter(submission.NotAfter)
+			if err != nil && submission.IsCA {
+				err = fmt.Errorf("%w; the first certificate is a CA, so check that the chain starts with its leaf", err)
+			}
+			return log, err
+		})
 		if err != nil {
 			return err
 		}
@@ -114,11 +114,10 @@ func newGetEntryCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("INDEX is %q, expected an integer from 0 to 2^40-1", arguments[1])
 		}
-		catalog, err := logs.ReadCatalog(command.Context())
-		if err != nil {
-			return err
-		}
-		log, err := catalog.FindByName(arguments[0])
+		const catalogTimeout = 30 * time.Second
+		ctx, cancel := context.WithTimeout(command.Context(), catalogTimeout)
+		defer cancel()
+		log, err := logs.FindLog(ctx, func(catalog client.Catalog) (client.Log, error) { return catalog.FindByName(arguments[0]) })
 		if err != nil {
 			return err
 		}

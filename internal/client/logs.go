@@ -58,6 +58,8 @@ type Catalog struct {
 	// Unreadable names the listed logs that are missing from Logs, or is nil. One halted
 	// shard must not keep a client from the others.
 	Unreadable error
+	// transientError is the failure of a request that may succeed later, or nil.
+	transientError error
 }
 
 // ReadCatalog reads an operator list or one log's metadata from location, a URL or a
@@ -72,7 +74,7 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	}
 	var content []byte
 	if strings.Contains(location, "://") {
-		content, err = sendRequest(ctx, http.MethodGet, location, nil)
+		content, err = catalog.fetchDocument(ctx, location)
 	} else {
 		content, err = config.ReadTextFile(location)
 	}
@@ -97,7 +99,7 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 			}
 			logURL = joinURL(nodeURL, path.Join(url.PathEscape(name), metadata.LogPath))
 		}
-		if content, err := sendRequest(ctx, http.MethodGet, logURL, nil); err != nil {
+		if content, err := catalog.fetchDocument(ctx, logURL); err != nil {
 			errs = append(errs, err)
 		} else if err := catalog.addLog(content, nodeURL); err != nil {
 			errs = append(errs, fmt.Errorf("%q: %w", logURL, err))
@@ -110,25 +112,61 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	return catalog, nil
 }
 
+func (c *Catalog) fetchDocument(ctx context.Context, documentURL string) ([]byte, error) {
+	if err := checkURL(documentURL); err != nil {
+		return nil, err
+	}
+	content, err := sendRequest(ctx, http.MethodGet, documentURL, nil)
+	if err != nil && !isPermanentFailure(err) {
+		c.transientError = err
+	}
+	return content, err
+}
+
 // CatalogSource holds the arguments of ReadCatalog, with any number of nodes.
 type CatalogSource struct {
 	Location string
 	NodeURLs []string
 }
 
-// ReadCatalog uses the first node that answers. After an error, the catalog has no Logs.
+// ReadCatalog uses the first node whose catalog is complete, or else the one with the most logs. After an error, the catalog has no Logs.
 func (s CatalogSource) ReadCatalog(ctx context.Context) (catalog Catalog, err error) {
 	if len(s.NodeURLs) == 0 {
 		return ReadCatalog(ctx, s.Location, "")
 	}
 	var errs []error
 	for _, nodeURL := range s.NodeURLs {
-		if catalog, err = ReadCatalog(ctx, s.Location, nodeURL); err == nil {
-			return catalog, nil
+		candidate, err := ReadCatalog(ctx, s.Location, nodeURL)
+		if err == nil && candidate.Unreadable == nil {
+			return candidate, nil
 		}
-		errs = append(errs, err)
+		transientError := cmp.Or(catalog.transientError, candidate.transientError)
+		if len(candidate.Logs)+len(candidate.InactiveOrigins) > len(catalog.Logs)+len(catalog.InactiveOrigins) {
+			catalog = candidate
+		}
+		catalog.transientError, errs = transientError, append(errs, err)
+	}
+	if len(catalog.Logs) > 0 {
+		return catalog, nil
 	}
 	return catalog, errors.Join(errs...)
+}
+
+// FindLog returns the log that selectLog chooses. While a transient failure may hide that log,
+// it reads the catalog again, until ctx ends.
+func (s CatalogSource) FindLog(ctx context.Context, selectLog func(Catalog) (Log, error)) (log Log, _ error) {
+	var lastError error
+	_ = retryUntilDone(ctx, func() (bool, error) { // lastError includes its result.
+		catalog, err := s.ReadCatalog(ctx)
+		if err == nil {
+			log, err = selectLog(catalog)
+		}
+		if err == nil || lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		return err == nil, catalog.transientError
+	})
+	return log, lastError
 }
 
 // addLog skips a log that has another API.
