@@ -48,18 +48,22 @@ func (l Log) ReadEntry(ctx context.Context, index ct.LeafIndex) (Entry, error) {
 	leaf := leaves[index%ct.TileWidth]
 	content := leaf.Entry()
 	chain := [][]byte{content.Certificate}
-	if content.IsPrecertificate {
-		chain[0] = content.Precertificate
-		if !staticlog.MatchesPrecertificate(content) {
-			return Entry{}, fmt.Errorf("entry %d: the precertificate differs from the logged TBSCertificate", index)
-		}
-	}
 	for _, fingerprint := range content.Chain {
 		issuer, err := source.ReadIssuer(ctx, fingerprint)
 		if err != nil {
 			return Entry{}, err
 		}
 		chain = append(chain, issuer)
+	}
+	if content.IsPrecertificate {
+		chain[0] = content.Precertificate
+		var issuer []byte
+		if len(chain) > 1 {
+			issuer = chain[1]
+		}
+		if !staticlog.MatchesPrecertificate(content, issuer) {
+			return Entry{}, fmt.Errorf("entry %d: the precertificate differs from the logged TBSCertificate", index)
+		}
 	}
 	return Entry{Leaf: leaf, Checkpoint: checkpoint, Chain: chain}, nil
 }

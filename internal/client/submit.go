@@ -23,6 +23,8 @@ type Submission struct {
 	IsCA  bool
 	chain [][]byte
 	entry ct.Entry
+	// otherEncodings are what a log may sign instead of entry.Certificate.
+	otherEncodings [][]byte
 }
 
 // NewSubmission takes DER certificates, the leaf first.
@@ -49,6 +51,7 @@ func NewSubmission(chain [][]byte) (*Submission, error) {
 		return nil, errors.New("precertificate signing certificates are not supported")
 	}
 	submission.entry = ct.Entry{IsPrecertificate: true, Certificate: leaf.RemovePoison(), IssuerKeyHash: issuer.HashKey()}
+	submission.otherEncodings = leaf.ListTBSEncodings(issuer)[1:]
 	return submission, nil
 }
 
@@ -64,8 +67,14 @@ type Receipt struct {
 // Submit retries transient failures until ctx ends. It returns the verified receipt
 // and the leaf that it promises; see WaitForInclusion.
 func (l Log) Submit(ctx context.Context, submission *Submission) (receipt Receipt, leaf ct.Leaf, err error) {
-	if leaf, err = submission.entry.Encode(); err != nil {
-		return receipt, leaf, err
+	var candidates []ct.Leaf
+	for _, encoding := range append([][]byte{submission.entry.Certificate}, submission.otherEncodings...) {
+		entry := submission.entry
+		entry.Certificate = encoding
+		if leaf, err = entry.Encode(); err != nil {
+			return receipt, leaf, err
+		}
+		candidates = append(candidates, leaf)
 	}
 	body, err := json.Marshal(map[string][][]byte{"chain": submission.chain})
 	if err != nil {
@@ -83,7 +92,12 @@ func (l Log) Submit(ctx context.Context, submission *Submission) (receipt Receip
 		if err := json.Unmarshal(content, &receipt); err != nil {
 			return true, fmt.Errorf("the response of %s is no SCT: %w", url, err)
 		}
-		return true, l.verifyReceipt(receipt, leaf)
+		for _, leaf = range candidates {
+			if err = l.verifyReceipt(receipt, leaf); err == nil {
+				break
+			}
+		}
+		return true, err
 	})
 	return receipt, leaf, err
 }
@@ -92,7 +106,7 @@ func isPermanentFailure(err error) bool {
 	if refused, isRefused := errors.AsType[*statusError](err); isRefused {
 		return refused.code < http.StatusInternalServerError && refused.code != http.StatusTooManyRequests && refused.code != http.StatusRequestTimeout
 	}
-	return errors.As(err, new(*tls.CertificateVerificationError))
+	return errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(*http.MaxBytesError)) || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // verifyReceipt assigns the receipt's index and timestamp to leaf.

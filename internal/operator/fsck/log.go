@@ -12,7 +12,6 @@ import (
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -44,14 +43,15 @@ type Summary struct {
 
 type checker struct {
 	Options
-	source staticlog.Source
-	tree   *staticlog.Tree
+	source          staticlog.Source
+	tree            *staticlog.Tree
+	precertificates *staticlog.PrecertificateChecker
 
 	mutex    sync.Mutex
 	summary  Summary
 	problems map[string]bool
 	// issuers holds, for each fingerprint, the one call of checkIssuer.
-	issuers map[ct.Fingerprint]func() (signsPrecertificates bool, err error)
+	issuers map[ct.Fingerprint]func() error
 	// digests is nil unless a deduplication index is checked.
 	digests *keystore.Digests
 }
@@ -67,7 +67,8 @@ func CheckLog(ctx context.Context, source staticlog.Source, options Options) (Su
 }
 
 func newChecker(ctx context.Context, source staticlog.Source, options Options) (c *checker, err error) {
-	c = &checker{Options: options, source: source, problems: map[string]bool{}, issuers: map[ct.Fingerprint]func() (bool, error){}}
+	c = &checker{Options: options, source: source, problems: map[string]bool{}, issuers: map[ct.Fingerprint]func() error{}}
+	c.precertificates = staticlog.NewPrecertificateChecker(source)
 	if c.summary.Checkpoint, err = source.ReadCheckpoint(ctx, options.Log); err == nil {
 		c.tree, err = staticlog.OpenTree(ctx, source, c.summary.Checkpoint.TreeHead, func(damage *staticlog.ObjectError) { c.addProblem(damage) })
 	}
@@ -158,31 +159,22 @@ func (c *checker) checkTile(ctx context.Context, tile ct.Tile) error {
 
 // checkUnhashedFields checks the chain and the precertificate, which no leaf hash covers.
 func (c *checker) checkUnhashedFields(ctx context.Context, tile ct.Tile, leaf ct.Leaf) error {
-	entry, isRewritten := leaf.Entry(), false
-	for _, fingerprint := range entry.Chain {
-		signsPrecertificates, err := c.checkIssuerOnce(ctx, fingerprint)
-		if err != nil {
+	for fingerprint := range leaf.Fingerprints() {
+		if err := c.checkIssuerOnce(ctx, fingerprint); err != nil {
 			return err
 		}
-		// The log has then replaced the issuer name and key identifier in the TBSCertificate.
-		isRewritten = isRewritten || signsPrecertificates
 	}
-	if !entry.IsPrecertificate || staticlog.MatchesPrecertificate(entry) {
-		return nil
+	if err := c.precertificates.CheckLeaves(ctx, tile, leaf); err != nil {
+		return c.reportObjectErrors(err)
 	}
-	if parsed, err := certificate.Parse(entry.Precertificate); err == nil {
-		if hasPoison, _ := parsed.CheckPoison(); hasPoison && isRewritten {
-			return nil
-		}
-	}
-	return c.reportObjectErrors(&staticlog.ObjectError{Path: tile.Path(), Err: fmt.Errorf("entry %d: pre_certificate does not match the logged TBSCertificate", leaf.Index())})
+	return nil
 }
 
-func (c *checker) checkIssuerOnce(ctx context.Context, fingerprint ct.Fingerprint) (signsPrecertificates bool, err error) {
+func (c *checker) checkIssuerOnce(ctx context.Context, fingerprint ct.Fingerprint) error {
 	c.mutex.Lock()
 	check := c.issuers[fingerprint]
 	if check == nil {
-		check = sync.OnceValues(func() (bool, error) { return c.checkIssuer(ctx, fingerprint) })
+		check = sync.OnceValue(func() error { return c.checkIssuer(ctx, fingerprint) })
 		c.issuers[fingerprint] = check
 		c.summary.IssuerCount++
 	}
@@ -190,11 +182,7 @@ func (c *checker) checkIssuerOnce(ctx context.Context, fingerprint ct.Fingerprin
 	return check()
 }
 
-func (c *checker) checkIssuer(ctx context.Context, fingerprint ct.Fingerprint) (signsPrecertificates bool, err error) {
-	der, err := c.source.ReadIssuer(ctx, fingerprint)
-	if err != nil {
-		return false, c.reportObjectErrors(err)
-	}
-	parsed, parseErr := certificate.Parse(der)
-	return parseErr == nil && parsed.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning), nil
+func (c *checker) checkIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
+	_, err := c.source.ReadIssuer(ctx, fingerprint)
+	return c.reportObjectErrors(err)
 }
