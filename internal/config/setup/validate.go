@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -30,6 +32,11 @@ var (
 	derivedFieldPattern = regexp.MustCompile(`^(seeds|advertise|host)\b`)
 )
 
+func isRemotePlaintextURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Scheme == "http" && parsed.Hostname() != "localhost" && !net.ParseIP(parsed.Hostname()).IsLoopback()
+}
+
 // validate needs a plan with the file's nodes and all of its shards, in order.
 func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	p.Require(f.Version == config.Version, "version", "is %d, expected %d", f.Version, config.Version)
@@ -39,6 +46,10 @@ func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 		`is required: without witnesses or a mirror, a rollback of every machine cannot be detected; "none" accepts that`)
 	p.Require(len(f.OutsideEvidence.Witnesses) == 0 || f.OutsideEvidence.HasMirror() || f.OutsideEvidence.DeclinesMirror(), "outside_evidence",
 		`needs a mirror: witnesses cannot stop a copy of the running cluster from forking the log; "mirror: none" accepts that`)
+	for i, witness := range f.OutsideEvidence.Witnesses {
+		p.Require(!isRemotePlaintextURL(witness.URL), fmt.Sprintf("outside_evidence.witnesses[%d].url", i),
+			"must use https, or a loopback address: only TLS authenticates the tree size that a witness reports")
+	}
 	for i, name := range f.Operators {
 		field := fmt.Sprintf("operators[%d]", i)
 		p.RequireSuccess(field, pki.CheckName(name))
