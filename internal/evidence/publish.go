@@ -21,6 +21,8 @@ import (
 
 const (
 	publishInterval = time.Second
+	// No witness skips the checkpoint of every commonTickPeriod-th tick, so that slow ones cosign the same.
+	commonTickPeriod = 4
 	// publishTimeout ends a stalled attempt. A long upload resumes in the next one.
 	publishTimeout  = 5 * time.Minute
 	warningLag      = 10 * time.Second
@@ -96,18 +98,19 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 			continue // They may have later checkpoints.
 		}
 		publishers = append(publishers, &publisher{
-			name:     sourceName,
-			publish:  target,
-			lag:      s.metrics.lag.WithLabelValues(string(name), sourceName),
-			failures: s.metrics.failures.WithLabelValues(string(name), sourceName),
-			logger:   s.options.Logger.With("shard", name, "source", sourceName),
-			readTime: time.Now(),
-			warnings: rate.Sometimes{Interval: warningInterval},
+			name:      sourceName,
+			publish:   target,
+			isWitness: s.shards[name].sizeReaders[sourceName] != nil,
+			lag:       s.metrics.lag.WithLabelValues(string(name), sourceName),
+			failures:  s.metrics.failures.WithLabelValues(string(name), sourceName),
+			logger:    s.options.Logger.With("shard", name, "source", sourceName),
+			readTime:  time.Now(),
+			warnings:  rate.Sometimes{Interval: warningInterval},
 		})
 	}
 	s.shards[name].publishers.Store(&publishers)
 	defer s.shards[name].publishers.Store(nil)
-	ticks := time.Tick(publishInterval)
+	ticks, tickCount := time.Tick(publishInterval), 0
 	for isSequencer := true; isSequencer; head, isSequencer = s.options.GetServedHead(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
@@ -115,12 +118,18 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 			checkpoint, err = s.shards[name].signer.AddSignature(checkpoint)
 		}
 		s.shards[name].collector.DiscardExpired(checkpoint.Timestamp) // Every witness may be busy.
-		offered := publication{checkpoint, head}
+		latest := &offer{publication{checkpoint, head}, readTime}
 		for _, p := range publishers {
+			if p.isWitness && err == nil && tickCount%commonTickPeriod == 0 {
+				p.commonOffer = latest
+			}
 			if p.beginAttempt(err) {
-				attempts.Go(func() { p.runAttempt(ctx, offered, readTime) })
+				next := cmp.Or(p.commonOffer, latest)
+				p.commonOffer = nil
+				attempts.Go(func() { p.runAttempt(ctx, next.publication, next.readTime) })
 			}
 		}
+		tickCount++
 		if !wait.Receive(ctx, ticks) {
 			return
 		}
@@ -147,6 +156,12 @@ func (s *Service) ListLaggingSources() (descriptions []string) {
 	return descriptions
 }
 
+// offer is a publication whose checkpoint was read at readTime.
+type offer struct {
+	publication
+	readTime time.Time
+}
+
 // publisher tracks the attempts for one source.
 type publisher struct {
 	name     string
@@ -154,6 +169,10 @@ type publisher struct {
 	lag      prometheus.Gauge
 	failures prometheus.Counter
 	logger   *slog.Logger
+
+	isWitness bool
+	// commonOffer, if not nil, is the next attempt's. Only publishShard uses it.
+	commonOffer *offer
 
 	mutex  sync.Mutex
 	isBusy bool
