@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 )
@@ -49,7 +50,7 @@ func sendRequest(ctx context.Context, method, url string, body []byte) ([]byte, 
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpclient.Default.Do(request)
 	if err != nil {
 		return nil, err
 	}

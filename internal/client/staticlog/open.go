@@ -15,6 +15,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -41,7 +42,7 @@ func Open(location string) (Source, error) {
 	if err != nil || prefix.Scheme != "http" && prefix.Scheme != "https" || prefix.Host == "" {
 		return nil, fmt.Errorf("%q is not an http or https URL", location)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := httpclient.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	client := &http.Client{Transport: transport, Timeout: requestTimeout}
 	return func(ctx context.Context, path string) ([]byte, error) {

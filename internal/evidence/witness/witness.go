@@ -19,6 +19,7 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -48,7 +49,7 @@ func NewClient(witness config.Witness) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("verifier_key of witness %s: %w", witness.URL, err)
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := httpclient.NewTransport()
 	transport.MaxIdleConnsPerHost = maxIdleConnections
 	return &Client{
 		submissionPrefix: strings.TrimSuffix(witness.URL, "/"),

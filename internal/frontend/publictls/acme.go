@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -69,7 +70,7 @@ type acmeSource struct {
 func NewACME(options ACMEOptions) (Source, error) {
 	accountKey, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	placeholder, placeholderErr := createPlaceholder()
-	s := &acmeSource{options: options, client: &acme.Client{Key: accountKey, DirectoryURL: options.DirectoryURL, UserAgent: "tilelog"}}
+	s := &acmeSource{options: options, client: &acme.Client{Key: accountKey, DirectoryURL: options.DirectoryURL, UserAgent: "tilelog", HTTPClient: httpclient.Default}}
 	content, _ := os.ReadFile(options.File) // A missing or damaged file is replaced from another node.
 	s.current.Store(s.decodeKeyPair(content))
 	if s.current.CompareAndSwap(nil, placeholder) {

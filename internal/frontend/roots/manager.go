@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -54,7 +55,7 @@ type Options struct {
 	CCADBURL string
 	// CCADBApplicantsURL is a second report, of the roots that browsers are considering.
 	CCADBApplicantsURL string
-	// CCADBInterval defaults to 15 minutes, and HTTPClient to http.DefaultClient.
+	// CCADBInterval defaults to 15 minutes, and HTTPClient to httpclient.Default.
 	CCADBInterval time.Duration
 	HTTPClient    *http.Client
 
@@ -114,7 +115,7 @@ func NewManager(options Options) (*Manager, error) {
 	}
 	options.PollInterval = cmp.Or(options.PollInterval, time.Second)
 	options.CCADBInterval = cmp.Or(options.CCADBInterval, 15*time.Minute)
-	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	options.HTTPClient = cmp.Or(options.HTTPClient, httpclient.Default)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadRevision == nil {
 		options.ReadRevision = func() ConfigurationRevision { return 0 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -77,7 +78,7 @@ func FetchStatus(ctx context.Context, adminURL string) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpclient.Default.Do(request)
 	if err != nil {
 		return Status{}, err
 	}
