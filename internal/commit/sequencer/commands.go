@@ -99,7 +99,7 @@ func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Comma
 	return sendCommand(ctx, c.options.Pool, target, command)
 }
 
-// sendToStandby sends command to the shard's first reachable standby.
+// sendToStandby sends command to the shard's first standby that is reachable and has the shard.
 func (c *Client) sendToStandby(ctx context.Context, command *sequencerpb.Command) error {
 	return c.callStandby(ct.ShardName(command.Shard), func(node topology.NodeName) error { return sendCommand(ctx, c.options.Pool, node, command) })
 }
@@ -111,7 +111,7 @@ func (c *Client) callStandby(shard ct.ShardName, call func(topology.NodeName) er
 	err := errors.New("no node has the sequencer role")
 	standbys, _ := policy.ListStandbys(c.options.Nodes())
 	for _, standby := range standbys {
-		if err = call(standby); status.Code(err) != codes.Unavailable {
+		if err = call(standby); status.Code(err) != codes.Unavailable && status.Code(err) != codes.NotFound {
 			break
 		}
 	}

@@ -79,6 +79,7 @@ func (e environment) QueryNodeStatus(node topology.NodeName, timeout time.Durati
 			Uptime: time.Duration(status.GetUptimeNanoseconds()), ShardCount: int(status.GetShardCount()),
 			IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
 			EvidenceSources: parseEvidenceSources(status.GetEvidenceSources()),
+			Shards:          convertNames[ct.ShardName](status.GetShards()), UnreachableMembers: convertNames[topology.NodeName](status.GetUnreachableMembers()),
 		}, err
 	})
 }

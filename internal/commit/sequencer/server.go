@@ -28,6 +28,7 @@ var errorsByCode = map[codes.Code]error{
 	codes.FailedPrecondition: ErrNotSequencer,
 	codes.DataLoss:           ErrHalted,
 	codes.InvalidArgument:    ErrInvalidImport,
+	codes.NotFound:           machine.ErrNotConfigured,
 }
 
 // Register serves submissions and commands from other nodes.
@@ -64,8 +65,16 @@ func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusReq
 		respond(&sequencerpb.NodeStatus{
 			UptimeNanoseconds: int64(own.Uptime), ShardCount: uint32(own.ShardCount), IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
 			EvidenceSources: &sequencerpb.EvidenceSources{Revision: uint64(own.EvidenceSources.Revision), Names: own.EvidenceSources.Names},
+			Shards:          convertNames[string](own.Shards), UnreachableMembers: convertNames[string](own.UnreachableMembers),
 		}, nil)
 	})
+}
+
+func convertNames[To, From ~string](names []From) (converted []To) {
+	for _, name := range names {
+		converted = append(converted, To(name))
+	}
+	return converted
 }
 
 func encodeCommandError(err error) error {

@@ -1248,9 +1248,11 @@ func (x *Promises) GetEpochs() map[string]*Epoch {
 }
 
 type Poll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Poll_Shard          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	Caller        string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Poll_Shard          `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Caller string                 `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Tests whether the path carries full packets. The member ignores it.
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1297,6 +1299,13 @@ func (x *Poll) GetCaller() string {
 		return x.Caller
 	}
 	return ""
+}
+
+func (x *Poll) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type Fence struct {
@@ -2016,10 +2025,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\v2).tilelog.protocol.v1.Promises.EpochsEntryR\x06epochs\x1aU\n" +
 	"\vEpochsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05value:\x028\x01\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05value:\x028\x01\"\x87\x02\n" +
 	"\x04Poll\x127\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1f.tilelog.protocol.v1.Poll.ShardR\x06shards\x12\x16\n" +
-	"\x06caller\x18\x02 \x01(\tR\x06caller\x1a\x93\x01\n" +
+	"\x06caller\x18\x02 \x01(\tR\x06caller\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x1a\x93\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\theartbeat\x12<\n" +

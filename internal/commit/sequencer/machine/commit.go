@@ -213,7 +213,7 @@ func (t *term) delegatePublications() {
 		isHolder := t.holdsCheckpoint(b.head)
 		b.requests = slices.DeleteFunc(b.requests, func(r *request) bool {
 			f := t.findFollower(r.member)
-			if f == nil || f.acceptedTimestamp == 0 ||
+			if !t.machine.includesCurrentBoot(t.followers, r.member) || f.acceptedTimestamp == 0 ||
 				!b.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) }) {
 				return false
 			}

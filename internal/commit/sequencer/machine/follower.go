@@ -111,12 +111,6 @@ func (t *term) keepsRefusing(name topology.NodeName) bool {
 	return f == nil || f.mismatchCount >= maxMismatchCount || !t.machine.isReachable(name)
 }
 
-// isStalled reports whether the named node answers polls but has long stopped writing.
-func (t *term) isStalled(name topology.NodeName) bool {
-	f := t.findFollower(name)
-	return f != nil && !f.pendingTime.IsZero() && t.lastBatchTime.Sub(f.pendingTime) >= policy.OutageTimeout
-}
-
 func (t *term) countCopiedChunks() (count int) {
 	for _, f := range t.followers {
 		count += f.copiedChunkCount
@@ -386,6 +380,7 @@ func (t *term) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.He
 	t.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
 		if t.finishCall(&f.replicationCount, err) {
 			f.pendingTime = time.Time{}
+			delete(t.stalls, f.name)
 			onSuccess()
 			return
 		}

@@ -24,6 +24,8 @@ func (s *shard) reviewTerm() {
 	default:
 		if t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember()); !t.unboundTime.IsZero() {
 			s.advanceRenewal()
+		} else {
+			s.setProblem("")
 		}
 	}
 }
@@ -53,7 +55,7 @@ func (t *term) hasBrokenLink() bool {
 	return slices.ContainsFunc(t.plan.suspects, func(name topology.NodeName) bool {
 		duration, _ := t.machine.getFailureDuration(name)
 		duration = min(duration, t.env.Now().Sub(t.startTime), t.env.Now().Sub(t.machine.peers[name].downTime))
-		return duration > 2*policy.OutageTimeout && slices.Contains(t.head.Membership.Current, name)
+		return duration > policy.BrokenLinkTimeout && slices.Contains(t.head.Membership.Current, name)
 	})
 }
 
@@ -65,8 +67,9 @@ func (s *shard) rankStandbys() []policy.Standby {
 		status := m.statuses[name]
 		standbys[i] = policy.Standby{
 			Name: name, ShardCount: status.ShardCount, IsImpaired: m.isKnownAsImpaired(name),
-			IsAvailable: i < s.plan.healthyStandbyCount && !m.isSilent(name, standbyStagger),
-			HoldsTail:   report.Recovered && slices.Contains(s.latestHead.Membership.Current, name),
+			IsAvailable:   i < s.plan.healthyStandbyCount && !s.isMissingOn(name) && !m.isSilent(name, standbyStagger) && (m.isReachable(name) || !status.isFailing),
+			HasBrokenLink: slices.ContainsFunc(status.UnreachableMembers, func(member topology.NodeName) bool { return slices.Contains(s.plan.suspects, member) }),
+			HoldsTail:     report.Recovered && slices.Contains(s.latestHead.Membership.Current, name),
 			// A node that has just started has not compared its clock yet.
 			HasReported: status.queryTime.After(s.epochTime) && status.Uptime > pollTimeout,
 		}

@@ -86,7 +86,7 @@ func New(options Options) *Machine {
 	for _, signer := range options.Signers {
 		m.shards = append(m.shards, &shard{
 			machine: m, env: options.Environment, signer: signer,
-			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(),
+			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
 		})
 	}
 	m.Environment.After(0, m.tick)
@@ -111,8 +111,12 @@ func (m *Machine) tick() {
 		if p.isPolling {
 			p.pendingDuration += pollInterval
 		}
+		if p.isPolling || !p.failureTime.IsZero() {
+			p.silenceDuration += pollInterval
+		}
 	}
 	for _, s := range m.shards {
+		s.refreshStalls()
 		s.refreshPlan()
 		s.refreshHint()
 		s.replicateRestriction()
@@ -137,13 +141,16 @@ func (m *Machine) IsRemoteMember(name topology.NodeName) bool {
 	return name != m.Name && slices.ContainsFunc(m.shards, func(s *shard) bool { return slices.Contains(s.latestHead.Membership.Current, name) })
 }
 
+// ErrNotConfigured refuses a request for a shard that this node's file lacks.
+var ErrNotConfigured = errors.New("not configured")
+
 func (m *Machine) findShard(name ct.ShardName) (*shard, error) {
 	for _, s := range m.shards {
 		if s.signer.Name == name {
 			return s, nil
 		}
 	}
-	return nil, fmt.Errorf("shard %q is not configured on node %s", name, m.Name)
+	return nil, fmt.Errorf("shard %q is %w on node %s", name, ErrNotConfigured, m.Name)
 }
 
 // ShardStatus is this node's view of one shard.

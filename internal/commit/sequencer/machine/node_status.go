@@ -1,12 +1,13 @@
 package machine
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 const (
@@ -26,6 +27,10 @@ type NodeStatus struct {
 	HasWrongClock bool
 	// EvidenceSources is nil if the node's release reports none.
 	EvidenceSources *EvidenceSources
+	// Shards are those of the node's configuration.
+	Shards []ct.ShardName
+	// UnreachableMembers have failed the node's polls for policy.OutageTimeout.
+	UnreachableMembers []topology.NodeName
 }
 
 // statusExchange holds this node's status and those of the other standbys.
@@ -42,6 +47,10 @@ type receivedStatus struct {
 	NodeStatus
 	// queryTime is zero if a later query has failed.
 	queryTime time.Time
+	// isPending and isFailing concern the last query that was sent, and the last that has ended.
+	isPending, isFailing bool
+	// silenceDuration grows with each tick while either is set, until a query succeeds.
+	silenceDuration time.Duration
 }
 
 func newStatusExchange(now time.Time) statusExchange {
@@ -61,17 +70,27 @@ func (m *Machine) ReportNodeStatus() NodeStatus {
 		if s.isLeading() && !s.term.isPinned {
 			status.ShardCount++
 		}
+		status.Shards = append(status.Shards, s.signer.Name)
+		for _, member := range s.latestHead.Membership.Current {
+			if p := m.peers[member]; p != nil && p.silenceDuration >= policy.OutageTimeout && !slices.Contains(status.UnreachableMembers, member) {
+				status.UnreachableMembers = append(status.UnreachableMembers, member)
+			}
+		}
 	}
 	return status
 }
 
 // exchangeStatus refreshes this node's status, and queries each other standby once per statusInterval.
+// A sequencer that no poll reaches is queried at every tick.
 func (m *Machine) exchangeStatus() {
 	now := m.Environment.Now()
-	var standbys, members protocol.WriteSet
+	var standbys, members, owners protocol.WriteSet
 	for _, s := range m.shards {
 		if s.term != nil || s.isStandby() {
 			standbys, members = s.plan.standbys, members.Union(s.latestHead.Membership.Current)
+			if s.latestEpoch.Owner != "" && !s.isOwnerPolled() {
+				owners = append(owners, s.latestEpoch.Owner)
+			}
 		}
 	}
 	if offsets := m.listClockOffsets(members, m.Environment.WallClock()); len(offsets) >= members.Majority() {
@@ -79,23 +98,56 @@ func (m *Machine) exchangeStatus() {
 		m.hasWrongClock = offsets[(len(offsets)-1)/2] > maxClockOffset || offsets[len(offsets)/2] < -maxClockOffset
 	}
 	m.impairmentTime = updateStartTime(m.impairmentTime, now, m.hasWrongClock || now.Before(m.slowEndTime))
+	for name, status := range m.statuses {
+		if !slices.Contains(standbys, name) && !slices.Contains(owners, name) {
+			delete(m.statuses, name)
+		} else if status.isPending || status.isFailing {
+			status.silenceDuration += pollInterval
+			m.statuses[name] = status
+		}
+	}
 	if now.Before(m.nextQueryTime) {
+		standbys = nil
+	} else {
+		m.nextQueryTime = now.Add(statusInterval)
+	}
+	for _, name := range slices.Concat(standbys, owners) {
+		m.queryStatus(name)
+	}
+}
+
+func (m *Machine) queryStatus(name topology.NodeName) {
+	previous, now := m.statuses[name], m.Environment.Now()
+	if name == m.Name || previous.isPending {
 		return
 	}
-	m.nextQueryTime = now.Add(statusInterval)
-	maps.DeleteFunc(m.statuses, func(name topology.NodeName, _ receivedStatus) bool { return !slices.Contains(standbys, name) })
-	for _, name := range standbys {
-		if name == m.Name {
-			continue
+	previous.isPending = true
+	m.statuses[name] = previous
+	m.Environment.QueryNodeStatus(name, statusInterval, func(status NodeStatus, err error) {
+		if last := m.statuses[name]; err != nil {
+			m.statuses[name] = receivedStatus{NodeStatus: last.NodeStatus, isFailing: true, silenceDuration: last.silenceDuration}
+		} else {
+			m.statuses[name] = receivedStatus{NodeStatus: status, queryTime: now}
 		}
-		m.Environment.QueryNodeStatus(name, statusInterval, func(status NodeStatus, err error) {
-			if err == nil {
-				m.statuses[name] = receivedStatus{status, now}
-			} else {
-				m.statuses[name] = receivedStatus{NodeStatus: m.statuses[name].NodeStatus}
+	})
+}
+
+// isMissingOn reports whether the standby has listed its shards, without this one.
+func (s *shard) isMissingOn(standby topology.NodeName) bool {
+	shards := s.machine.statuses[standby].Shards
+	return len(shards) > 0 && !slices.Contains(shards, s.signer.Name)
+}
+
+// isFailureConfirmed reports whether some other standby answers, and none of those reaches member.
+func (m *Machine) isFailureConfirmed(member topology.NodeName) (isConfirmed bool) {
+	for name, status := range m.statuses {
+		if name != member && !status.queryTime.IsZero() {
+			if isConfirmed = slices.Contains(status.UnreachableMembers, member); !isConfirmed {
+				break
 			}
-		})
+		}
 	}
+	return isConfirmed
 }
 
 // isKnownAsImpaired reports whether the standbys know that the node is slow or has a wrong clock.

@@ -25,6 +25,10 @@ type peer struct {
 	// pendingDuration is the age of the unanswered poll. It grows only with ticks, so a
 	// pause of this process does not count.
 	pendingDuration time.Duration
+	// silenceDuration also includes the polls that have failed since the last success.
+	silenceDuration time.Duration
+	// needsPadding is set from an overdue write until the next successful poll that had padding.
+	needsPadding bool
 	// roundTrip is the duration of the last successful poll, and minRoundTrip that of the shortest to its boot.
 	roundTrip, minRoundTrip time.Duration
 	// answerTime and completionTime are those of the last successful poll and of
@@ -143,6 +147,9 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	}
 	p.isPolling = true
 	poll := &protocolpb.Poll{Caller: string(m.Name)}
+	if p.needsPadding {
+		poll.Padding = pollPadding
+	}
 	for _, s := range shards {
 		poll.Shards = append(poll.Shards, &protocolpb.Poll_Shard{Name: string(s.signer.Name), Heartbeat: s.encodeHeartbeat(), Unreachable: s.encodeSuspicion()})
 	}
@@ -165,6 +172,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			p.returnTime = now
 		}
 		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
+		p.silenceDuration, p.needsPadding = 0, p.needsPadding && poll.Padding == nil
 		if p.roundTrip < p.minRoundTrip || p.bootID != protocol.BootID(response.BootId) {
 			p.minRoundTrip = p.roundTrip
 		}

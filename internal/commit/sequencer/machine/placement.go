@@ -53,7 +53,7 @@ func (s *shard) refreshPlan() {
 func (s *shard) selectWriteSet(current protocol.WriteSet) protocol.WriteSet {
 	contacts := map[topology.NodeName]policy.Contact{}
 	for name := range s.machine.peers {
-		contact := policy.Contact{IsReachable: s.machine.isReachable(name), IsStalled: s.term != nil && s.term.isStalled(name)}
+		contact := policy.Contact{IsReachable: s.machine.isReachable(name), IsStalled: s.isStalled(name), IsFailureConfirmed: s.machine.isFailureConfirmed(name)}
 		contact.FailureDuration, contact.IsFailing = s.machine.getFailureDuration(name)
 		contacts[name] = contact
 	}

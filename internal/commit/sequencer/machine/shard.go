@@ -43,6 +43,8 @@ type shard struct {
 	clock agreedClock
 
 	plan plan
+	// stalls outlive a term, because the replacement of a member starts a new one.
+	stalls map[topology.NodeName]stall
 	// hint is the record that refreshHint last read, at hintTime.
 	hint                   protocol.LockRecord
 	hintTime, nextHintTime time.Time

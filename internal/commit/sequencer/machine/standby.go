@@ -9,6 +9,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 const (
@@ -44,14 +45,36 @@ func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
 	return s.term.epoch.Encode()
 }
 
-// encodeSuspicion returns the latest epoch if its owner fails this node's polls, or
+// encodeSuspicion returns the latest epoch if its owner does not answer this node, or
 // nil. A sequencer that accepts no connections can still send heartbeats.
 func (s *shard) encodeSuspicion() *protocolpb.Epoch {
-	owner := s.latestEpoch.Owner
-	if duration, _ := s.machine.getFailureDuration(owner); duration < heartbeatTimeout || !slices.Contains(s.latestHead.Membership.Current, owner) {
+	if s.getOwnerSilence() <= s.machine.extendTimeout(heartbeatTimeout) {
 		return nil
 	}
 	return s.latestEpoch.Encode()
+}
+
+// getOwnerSilence returns for how long the latest epoch's owner has not answered this node.
+func (s *shard) getOwnerSilence() time.Duration {
+	if p := s.machine.peers[s.latestEpoch.Owner]; p != nil && s.isOwnerPolled() {
+		return p.silenceDuration
+	}
+	return s.machine.statuses[s.latestEpoch.Owner].silenceDuration
+}
+
+func (s *shard) isOwnerPolled() bool {
+	return slices.Contains(s.latestHead.Membership.Current, s.latestEpoch.Owner)
+}
+
+// countRequiredSuspicions returns a majority of the nodes that can run the shard. Of two, the standby
+// suffices. The fault may then be in their link, so it waits before it replaces an owner that it has never reached.
+func (s *shard) countRequiredSuspicions() int {
+	nodes := protocol.WriteSet{s.machine.Name}.Union(protocol.WriteSet{s.latestEpoch.Owner}).Union(s.plan.standbys[:s.plan.healthyStandbyCount])
+	nodeCount, epochAge := len(nodes)-nodes.Count(s.isMissingOn), s.env.Now().Sub(s.epochTime)
+	if nodeCount == 2 && epochAge > min(s.getOwnerSilence(), policy.BrokenLinkTimeout) {
+		return 1
+	}
+	return nodeCount/2 + 1
 }
 
 func (s *shard) isStandby() bool {
@@ -61,10 +84,7 @@ func (s *shard) isStandby() bool {
 // watchSequencer starts a takeover once a majority of the write set misses the
 // heartbeats and the standbys ahead of this one have had their turn.
 func (s *shard) watchSequencer() {
-	if !s.isStandby() {
-		return
-	}
-	if s.latestHead.Lifecycle == protocol.Importing {
+	if !s.isStandby() || s.latestHead.Lifecycle == protocol.Importing {
 		s.setProblem("")
 		return
 	}
@@ -125,7 +145,7 @@ func (s *shard) isSequencerMissing() bool {
 	}
 	return s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool {
 		report, isKnown := s.getReport(member)
-		return isKnown && (report.HeartbeatAge > s.machine.extendTimeout(timeout) || report.SuspicionCount > len(s.plan.standbys)/2)
+		return isKnown && (report.HeartbeatAge > s.machine.extendTimeout(timeout) || report.SuspicionCount > 0 && report.SuspicionCount >= s.countRequiredSuspicions())
 	})
 }
 
@@ -202,7 +222,7 @@ func (s *shard) recordFailure(t *term) {
 	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
 	if errors.Is(t.err, errSuperseded) {
 		s.logger.Info("standing by", "reason", t.err)
-	} else if t.cause != CauseCreation {
+	} else if t.cause != CauseCreation && s.latestHead.IsCreated() {
 		s.setProblem(t.err.Error())
 	}
 }

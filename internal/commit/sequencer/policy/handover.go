@@ -9,10 +9,12 @@ import (
 // Standby is one node's view of a node that may sequence a shard.
 type Standby struct {
 	Name topology.NodeName
-	// IsAvailable means that it answers, and is neither down nor draining.
+	// IsAvailable means that it answers, has the shard, and is neither down nor draining.
 	IsAvailable bool
 	// IsImpaired means that it is slow or has a wrong clock.
 	IsImpaired bool
+	// HasBrokenLink means that it cannot reach a member that is up.
+	HasBrokenLink bool
 	// HoldsTail means that it is a recovered member of the write set.
 	HoldsTail bool
 	// HasReported means that it has reported its status since the shard's last takeover.
@@ -66,7 +68,7 @@ func SelectHandover(own Sequencer, standbys []Standby) Handover {
 		case standby.Name == own.Name || !standby.IsAvailable:
 		case own.IsLeaving:
 			return Handover{standby.Name, "node is stopping or draining"}
-		case own.HasBrokenLink:
+		case own.HasBrokenLink && !standby.HasBrokenLink:
 			return Handover{standby.Name, "a member that is up is unreachable from this node"}
 		case standby.IsImpaired || !standby.HasReported:
 		case own.IsImpaired:

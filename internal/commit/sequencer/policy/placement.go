@@ -19,6 +19,8 @@ const (
 	minSeparationHostCount = 3 * standbyCount
 	// OutageTimeout is how long a member may be unreachable before it is replaced.
 	OutageTimeout = 10 * time.Second
+	// BrokenLinkTimeout exceeds the time that the other nodes take to confirm a member's failure.
+	BrokenLinkTimeout = 2 * OutageTimeout
 )
 
 // health orders nodes from the most to the least eligible.
@@ -121,7 +123,9 @@ type Contact struct {
 	// IsFailing means that every poll has failed for FailureDuration.
 	IsFailing       bool
 	FailureDuration time.Duration
-	// IsStalled means that it has not written for OutageTimeout.
+	// IsFailureConfirmed means that the other standbys cannot reach it either.
+	IsFailureConfirmed bool
+	// IsStalled means that it has not written for OutageTimeout, while a majority has.
 	IsStalled bool
 }
 
@@ -134,11 +138,14 @@ func SelectWriteSet(nodes []topology.Node, contacts map[topology.NodeName]Contac
 	for i := range candidates {
 		c := &candidates[i]
 		c.isMember = slices.Contains(current, c.Name)
-		// A member has failed only if the polls and the table agree. One broken link
-		// must not shrink the set, which would then not survive this node.
-		if contact := contacts[c.Name]; contact.IsFailing && !c.isMember || contact.IsStalled {
+		// An unreachable member has failed only if the table or the other standbys agree. One broken
+		// link must not shrink the set, which would then not survive this node, so only a spare replaces it.
+		switch contact := contacts[c.Name]; {
+		case contact.IsFailing && (!c.isMember || contact.IsFailureConfirmed), contact.IsStalled:
 			c.health = failed
-		} else if c.health == failed && c.isMember && contact.FailureDuration < OutageTimeout {
+		case contact.FailureDuration > BrokenLinkTimeout:
+			c.health = max(c.health, draining)
+		case c.health == failed && c.isMember && contact.FailureDuration < OutageTimeout:
 			c.health = healthy
 		}
 	}
@@ -152,8 +159,10 @@ func SelectWriteSet(nodes []topology.Node, contacts map[topology.NodeName]Contac
 	}
 	slices.Sort(writeSet)
 	// A table that lacks members must not reduce the redundancy.
-	reachableCount := current.Count(func(member topology.NodeName) bool { return contacts[member].IsReachable })
-	keepsTwoSurvivors := len(current) == 3 && len(writeSet) == 2 && reachableCount <= 2
+	workingCount := current.Count(func(member topology.NodeName) bool {
+		return contacts[member].IsReachable && !contacts[member].IsStalled
+	})
+	keepsTwoSurvivors := len(current) == 3 && len(writeSet) == 2 && workingCount <= 2
 	if len(writeSet) < min(len(current), size) && !keepsTwoSurvivors {
 		return current
 	}

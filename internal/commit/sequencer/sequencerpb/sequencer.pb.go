@@ -483,14 +483,16 @@ func (*NodeStatusRequest) Descriptor() ([]byte, []int) {
 
 // See machine.NodeStatus.
 type NodeStatus struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	ShardCount        uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	IsSlow            bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HasWrongClock     bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
-	EvidenceSources   *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds  int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	ShardCount         uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	IsSlow             bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock      bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	Shards             []string               `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	UnreachableMembers []string               `protobuf:"bytes,6,rep,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
+	EvidenceSources    *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -549,6 +551,20 @@ func (x *NodeStatus) GetHasWrongClock() bool {
 		return x.HasWrongClock
 	}
 	return false
+}
+
+func (x *NodeStatus) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnreachableMembers() []string {
+	if x != nil {
+		return x.UnreachableMembers
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetEvidenceSources() *EvidenceSources {
@@ -928,14 +944,16 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\"\x13\n" +
-	"\x11NodeStatusRequest\"\xef\x01\n" +
+	"\x11NodeStatusRequest\"\xb8\x02\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12\x17\n" +
 	"\ais_slow\x18\x03 \x01(\bR\x06isSlow\x12&\n" +
-	"\x0fhas_wrong_clock\x18\x04 \x01(\bR\rhasWrongClock\x12P\n" +
+	"\x0fhas_wrong_clock\x18\x04 \x01(\bR\rhasWrongClock\x12\x16\n" +
+	"\x06shards\x18\x05 \x03(\tR\x06shards\x12/\n" +
+	"\x13unreachable_members\x18\x06 \x03(\tR\x12unreachableMembers\x12P\n" +
 	"\x10evidence_sources\x18\n" +
 	" \x01(\v2%.tilelog.sequencer.v1.EvidenceSourcesR\x0fevidenceSources\"C\n" +
 	"\x0fEvidenceSources\x12\x1a\n" +
