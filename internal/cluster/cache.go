@@ -26,18 +26,22 @@ type cache struct {
 	RemovalsChecksum      uint32                     `json:"removals_checksum"`
 	RemovalCounts         map[topology.NodeName]int  `json:"removal_counts,omitempty"`
 	RemovalCountsChecksum uint32                     `json:"removal_counts_checksum"`
+	// DrainCounts has each nonzero record.DrainCount. It is optional too.
+	DrainCounts         map[topology.NodeName]int `json:"drain_counts,omitempty"`
+	DrainCountsChecksum uint32                    `json:"drain_counts_checksum"`
 }
 
 func (c cache) hasValidChecksums() bool {
 	return c.Checksum == computeChecksum(c.Nodes) &&
 		(len(c.Removals) == 0 || c.RemovalsChecksum == computeChecksum(c.Removals)) &&
+		(len(c.DrainCounts) == 0 || c.DrainCountsChecksum == computeChecksum(c.DrainCounts)) &&
 		(len(c.RemovalCounts) == 0 || c.RemovalCountsChecksum == computeChecksum(c.RemovalCounts))
 }
 
-// loadKnownNodes returns the seeds and the cached nodes; later elements override
+// loadKnownNodes returns the seeds, and the cached nodes and tombstones; later elements override
 // earlier ones. The cache overrides a seed unless the seed was edited since.
 // It also loads r.removals.
-func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
+func (r *Registry) loadKnownNodes() (known []record, _ error) {
 	var cached cache
 	content, err := os.ReadFile(r.options.CacheFile)
 	if err == nil {
@@ -49,19 +53,27 @@ func (r *Registry) loadKnownNodes() ([]topology.Node, error) {
 	switch {
 	case errors.Is(err, errNewerFormat):
 		return nil, err
-	case errors.Is(err, fs.ErrNotExist):
-		return r.options.Seeds, nil
-	case err != nil:
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		r.options.Logger.Warn("ignoring the cached membership table", "file", r.options.CacheFile, "error", err)
-		return r.options.Seeds, nil
+		cached = cache{}
 	}
 	for name, isRemoved := range cached.Removals {
 		r.removals[name] = removalState{count: max(cached.RemovalCounts[name], 1), isRemoved: isRemoved}
 	}
-	known := slices.Concat(r.options.Seeds, cached.Nodes)
+	addNode := func(node topology.Node) {
+		known = append(known, record{Node: node, RemovalCount: r.removals[node.Name].count, DrainCount: cached.DrainCounts[node.Name]})
+	}
+	for _, node := range slices.Concat(r.options.Seeds, cached.Nodes) {
+		addNode(node)
+	}
+	for name, state := range r.removals {
+		if state.isRemoved {
+			known = append(known, record{Node: topology.Node{Name: name}, Removed: true, RemovalCount: state.count})
+		}
+	}
 	for _, seed := range r.options.Seeds {
 		if !slices.ContainsFunc(cached.Seeds, func(old topology.Node) bool { return equalNodes(old, seed) }) {
-			known = append(known, seed)
+			addNode(seed)
 		}
 	}
 	return known, nil
@@ -74,7 +86,7 @@ func (r *Registry) keepCache(ctx context.Context) error {
 		changed := r.Changed()
 		if r.Synced() {
 			nodes := r.Nodes()
-			if err := r.writeCache(nodes); err != nil {
+			if err := r.writeCache(slices.Clone(nodes)); err != nil {
 				r.options.Logger.Warn("cannot cache the membership table", "error", err)
 			}
 			r.waitForRemoval(ctx, nodes, r.getProbeInterval()+20*r.getSpread())
@@ -105,10 +117,18 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 	for name, state := range r.copyRemovals() {
 		removals[name], counts[name] = state.isRemoved, state.count
 	}
+	drainCounts := map[topology.NodeName]int{}
+	for i, node := range nodes {
+		// The published table may be older, and a flag must have its own count.
+		if known := r.getRow(node.Name); known.DrainCount > 0 {
+			nodes[i].Draining, drainCounts[node.Name] = known.Draining, known.DrainCount
+		}
+	}
 	content, err := json.Marshal(cache{
 		Version: formatVersion, Seeds: r.options.Seeds, Nodes: nodes, Checksum: computeChecksum(nodes),
 		Removals: removals, RemovalsChecksum: computeChecksum(removals),
 		RemovalCounts: counts, RemovalCountsChecksum: computeChecksum(counts),
+		DrainCounts: drainCounts, DrainCountsChecksum: computeChecksum(drainCounts),
 	})
 	if err != nil {
 		return err

@@ -88,8 +88,8 @@ func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable b
 		time.AfterFunc(timeout, r.schedulePublish)
 	}
 	for _, next := range records {
-		r.table.applyRecord(next)
-		r.removals.applyRecord(next)
+		r.table.applyRecord(next, isWholeTable)
+		r.removals.applyRecord(r.table[next.Name].record)
 		hasOwnRecord = hasOwnRecord || next.Name == r.options.Self.Name
 	}
 	r.mutex.Unlock()

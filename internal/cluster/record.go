@@ -39,8 +39,24 @@ type record struct {
 	Removed bool `json:"removed,omitempty"`
 	// RemovalCount is how often the name has been removed. It orders the records that caches restore.
 	RemovalCount int `json:"removal_count,omitempty"`
+	// DrainCount is how often an operator has set or cleared Draining.
+	DrainCount int `json:"drain_count,omitempty"`
 
 	revision int64 // the key's ModRevision; 0 if the key is absent
+}
+
+// mergeDecisions adds to stored the removal or drain that r has, if a restore of the lock has lost it.
+func (r record) mergeDecisions(stored record) (merged record, isChanged bool) {
+	switch {
+	case r.Removed && stored.RemovalCount < r.RemovalCount:
+		r.revision = stored.revision
+		return r, true
+	case !stored.Removed && stored.RemovalCount <= r.RemovalCount && stored.DrainCount < r.DrainCount:
+		stored.Draining, stored.DrainCount = r.Draining, r.DrainCount
+		return stored, true
+	default:
+		return stored, false
+	}
 }
 
 // decodeVersioned decodes a JSON object that has a "version" field.
@@ -98,6 +114,7 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 			if current, err = decodeRecord(convertPair(response.Kvs[0])); err != nil {
 				return err
 			}
+			current, _ = r.getRow(name).mergeDecisions(current)
 			exists = !current.Removed
 		}
 		if !exists {
@@ -115,7 +132,7 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 // SetDraining stores a node's draining flag, which outlasts its restarts.
 func (r *Registry) SetDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {
 	return r.updateRecord(ctx, name, func(current *record) error {
-		current.Draining = isDraining
+		current.Draining, current.DrainCount = isDraining, max(current.DrainCount, r.getRow(name).DrainCount)+1
 		return nil
 	})
 }

@@ -65,7 +65,8 @@ func (r *Registry) getWriteDelay(stored, actual record) time.Duration {
 
 // writeOwnRecord returns the delay before the next attempt. It fails only with ErrClone.
 func (r *Registry) writeOwnRecord(ctx context.Context, stored, actual record) (time.Duration, error) {
-	if !isSameBoot(stored, actual) && stored.Address != actual.Address {
+	// A clone may advertise the address of its original, which then answers there.
+	if !isSameBoot(stored, actual) {
 		if err := r.checkNoOtherBoot(ctx, actual.Name, stored.Address, r.bootID); err != nil {
 			return 0, err
 		}
@@ -84,6 +85,6 @@ func (r *Registry) getOwnRecords() (stored, actual record) {
 	defer r.mutex.Unlock()
 	stored = r.table[r.self.Name].record
 	actual = record{Node: r.self, BootID: r.bootID, RemovalCount: r.removals[r.self.Name].count, revision: stored.revision}
-	actual.Draining = stored.Draining
+	actual.Draining, actual.DrainCount = stored.Draining, stored.DrainCount
 	return stored, actual
 }

@@ -114,7 +114,7 @@ func New(options Options) (*Registry, error) {
 	}
 	for _, node := range known {
 		node.State = topology.StateRecovering // A cached state may be of any age.
-		r.table.applyRecord(record{Node: node})
+		r.table.applyRecord(node, false)
 	}
 	r.snapshot.Store(&snapshot{changed: make(chan struct{})})
 	r.publishSnapshot()
@@ -130,6 +130,13 @@ func (r *Registry) Run(ctx context.Context) error {
 		group.Go(func() error { return loop(ctx) })
 	}
 	return group.Wait()
+}
+
+// FollowTable replaces Run on a node that must receive no work: it keeps the table current, but does not register.
+func (r *Registry) FollowTable(ctx context.Context) {
+	if err := r.followTable(ctx); err != nil {
+		r.options.Logger.Error("cannot read the membership table", "error", err)
+	}
 }
 
 // Nodes returns every node, down ones included, sorted by name. The caller must

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -50,12 +51,23 @@ func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
 	})
 }
 
+// restoreDecisions rewrites the records that a restore of the lock has reverted, and reports whether there were none.
+func (r *Registry) restoreDecisions(ctx context.Context) (isComplete bool) {
+	r.mutex.Lock()
+	rows := slices.DeleteFunc(slices.Collect(maps.Values(r.table)), func(known row) bool { return !known.needsRewrite })
+	r.mutex.Unlock()
+	for _, known := range rows {
+		_, _ = r.swapRecord(ctx, known.record) // The next call repeats a failed write.
+	}
+	return len(rows) == 0
+}
+
 // restoreRemovals writes the tombstones that the lock has lost, so that a stale cache
 // or seed list cannot restore a removed node. It replaces only superseded records. Those
 // of nodes that joined again are written first, which blocks a stale cache's tombstones.
 func (r *Registry) restoreRemovals(ctx context.Context) {
 	for includesTombstones := false; wait.SleepPeriod(ctx, r.options.DownAfter/4); includesTombstones = true {
-		isComplete := true
+		isComplete := r.restoreDecisions(ctx)
 		for name, state := range r.copyRemovals() {
 			known := r.getRow(name)
 			restored := record{Node: known.Node, Removed: state.isRemoved, RemovalCount: state.count, revision: known.revision}

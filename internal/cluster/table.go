@@ -25,6 +25,8 @@ type row struct {
 	// It is zero until the lock has been read.
 	registerBy time.Time
 	announced  announcement
+	// needsRewrite means that the lock's record lacks an operator's decision that this one has.
+	needsRewrite bool
 }
 
 // resolve returns the node as consumers see it, and its boot ID.
@@ -46,9 +48,13 @@ func (r row) resolve(now time.Time) (topology.Node, BootID) {
 // table merges the sources of membership. It performs no I/O.
 type table map[topology.NodeName]row
 
-func (t table) applyRecord(next record) {
+// applyRecord trusts each change of the lock. The whole table may instead come from a restored lock.
+func (t table) applyRecord(next record, isWholeTable bool) {
 	previous := t[next.Name]
 	updated := row{record: next}
+	if isWholeTable {
+		updated.record, updated.needsRewrite = previous.mergeDecisions(next)
+	}
 	if next.BootID == previous.BootID {
 		updated.announced = previous.announced
 	}

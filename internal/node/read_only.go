@@ -25,6 +25,7 @@ func (n *node) serveWhileDiskIsFull(ctx context.Context, fault error) {
 	n.components.Store(nil)
 	c.publicServer.RefuseSubmissions(errReadOnly)
 	n.stopTasks()
+	go c.registry.FollowTable(ctx)
 	go c.peerServer.Stop() // A handler that reported the fault never returns.
 	for err := fault; isOutOfSpace(err) && wait.Sleep(ctx, diskProbeInterval); err = probeDisk(n.options.FS, n.config.DataDirectory) {
 		n.setDiskStep(err)
@@ -34,7 +35,7 @@ func (n *node) serveWhileDiskIsFull(ctx context.Context, fault error) {
 func (n *node) setDiskStep(err error) { n.setStartupStep(fmt.Sprintf("a working disk: %v", err)) }
 
 // serveFromPeers starts the public server of a boot that cannot use its data directory. It opens
-// the components of the read role, and runs none, so the node stays down for its peers.
+// the components of the read role, and only follows the membership table, so the node stays down for its peers.
 func (n *node) serveFromPeers(ctx context.Context) error {
 	readOnly := *n.config
 	readOnly.Roles = []topology.Role{topology.RoleRead}
@@ -44,6 +45,7 @@ func (n *node) serveFromPeers(ctx context.Context) error {
 		return err
 	}
 	c.publicServer.RefuseSubmissions(errReadOnly)
+	go c.registry.FollowTable(ctx)
 	c.publicServer.SetHandlers(c.publicHandlers)
 	c.publicServer.EndStartup()
 	return nil
