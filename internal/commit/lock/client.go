@@ -31,9 +31,9 @@ type Client struct {
 	etcd *clientv3.Client
 	kv   etcdserverpb.KVClient
 	// local is nil unless this node runs an embedded member.
-	local LocalMember
-	// router and getMember are nil for an external lock.
-	router    *router
+	local  LocalMember
+	router *router
+	// getMember is nil for an external lock.
 	getMember func(index int) topology.NodeName
 	isHedged  bool
 }
@@ -45,21 +45,34 @@ type LocalMember interface {
 	RunTransaction(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error)
 }
 
-// NewExternalClient connects to an etcd cluster that the operator runs.
+func newClient(connection *router) *Client {
+	c := &Client{etcd: clientv3.NewCtxClient(context.Background()), kv: etcdserverpb.NewKVClient(connection), router: connection}
+	c.etcd.KV = clientv3.NewKVFromKVClient(c.kv, c.etcd)
+	c.etcd.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), c.etcd)
+	return c
+}
+
+// NewExternalClient connects to an etcd cluster that the operator runs. Each endpoint has its own
+// connection, because etcd's balancer keeps using a member that has lost its peers.
 func NewExternalClient(endpoints []string, tlsConfig *tls.Config) (*Client, error) {
-	etcd, err := clientv3.New(clientv3.Config{
-		Endpoints: endpoints, TLS: tlsConfig, Logger: zap.NewNop(),
-		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second,
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}, MinConnectTimeout: 2 * time.Second,
-		})},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("connect to the external lock: %w", err)
+	var connections []grpc.ClientConnInterface
+	c := newClient(&router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return connections[index%len(connections)] }})
+	for _, endpoint := range endpoints {
+		member, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{endpoint}, TLS: tlsConfig, Logger: zap.NewNop(),
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second,
+			DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}, MinConnectTimeout: 2 * time.Second,
+			})},
+		})
+		if err != nil {
+			_ = c.etcd.Close() // It reports its own cancellation as an error.
+			return nil, fmt.Errorf("connect to the external lock: %w", err)
+		}
+		context.AfterFunc(c.etcd.Ctx(), func() { _ = member.Close() })
+		connections = append(connections, member.ActiveConnection())
 	}
-	return &Client{etcd: etcd, kv: etcdserverpb.NewKVClient(&router{policy: FastRetries, getConnection: func(int) grpc.ClientConnInterface {
-		return etcd.ActiveConnection() // It balances consecutive calls over the endpoints.
-	}})}, nil
+	return c, nil
 }
 
 // NewEmbeddedClient reaches the embedded members through the peer port of the nodes
@@ -77,10 +90,8 @@ func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local L
 		})
 		return names[index%len(names)]
 	}
-	connection := &router{policy: policy, getConnection: func(index int) grpc.ClientConnInterface { return pool.Conn(getMember(index), peer.Commit) }}
-	c := &Client{etcd: clientv3.NewCtxClient(context.Background()), kv: etcdserverpb.NewKVClient(connection), local: local, router: connection, getMember: getMember}
-	c.etcd.KV = clientv3.NewKVFromKVClient(c.kv, c.etcd)
-	c.etcd.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(connection), c.etcd)
+	c := newClient(&router{policy: policy, getConnection: func(index int) grpc.ClientConnInterface { return pool.Conn(getMember(index), peer.Commit) }})
+	c.local, c.getMember = local, getMember
 	return c
 }
 
@@ -89,17 +100,17 @@ func NewEmbeddedClient(pool *peer.Pool, getNodes func() []topology.Node, local L
 func (c *Client) HoldCallsUntil(start <-chan struct{}) { c.router.start = start }
 
 // WithHedging returns a client for a sequencer, whose transactions do not wait for a silent
-// embedded member. Thousands of other clients must not multiply the load of a slow lock.
+// member. Thousands of other clients must not multiply the load of a slow lock.
 func (c *Client) WithHedging() *Client {
 	hedged := *c
-	hedged.isHedged = c.router != nil
+	hedged.isHedged = true
 	return &hedged
 }
 
 // SelectMember returns the embedded member that gets this client's calls, after moving
 // them to the next one if it is failed. It returns "" for an external lock.
 func (c *Client) SelectMember(failed topology.NodeName) topology.NodeName {
-	if c.router == nil {
+	if c.getMember == nil {
 		return ""
 	}
 	if index := c.router.index.Load(); c.getMember(int(index)) == failed {

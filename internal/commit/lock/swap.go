@@ -71,7 +71,7 @@ func (c *Client) SwapRecords(ctx context.Context, swaps []Swap) ([][]byte, error
 	for i, swap := range swaps {
 		records[i] = swap.getRecord(response.Responses[i].GetResponseTxn())
 	}
-	if c.router == nil {
+	if c.getMember == nil {
 		c.compactIfDue(response.Header.Revision)
 	}
 	return records, nil

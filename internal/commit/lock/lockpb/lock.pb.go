@@ -73,8 +73,10 @@ type Status struct {
 	ClusterAgeNanoseconds int64  `protobuf:"varint,7,opt,name=cluster_age_nanoseconds,json=clusterAgeNanoseconds,proto3" json:"cluster_age_nanoseconds,omitempty"`
 	RaftTerm              uint64 `protobuf:"varint,8,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	AppliedIndex          uint64 `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The leader receives nothing from a majority of the voters, and will step down.
+	IsIsolated    bool `protobuf:"varint,11,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -175,6 +177,13 @@ func (x *Status) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *Status) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -631,7 +640,7 @@ var File_internal_commit_lock_lockpb_lock_proto protoreflect.FileDescriptor
 const file_internal_commit_lock_lockpb_lock_proto_rawDesc = "" +
 	"\n" +
 	"&internal/commit/lock/lockpb/lock.proto\x12\x0ftilelog.lock.v1\"\x0f\n" +
-	"\rStatusRequest\"\xc9\x02\n" +
+	"\rStatusRequest\"\xea\x02\n" +
 	"\x06Status\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x17\n" +
 	"\ais_idle\x18\x02 \x01(\bR\x06isIdle\x12\x1f\n" +
@@ -646,7 +655,9 @@ const file_internal_commit_lock_lockpb_lock_proto_rawDesc = "" +
 	"\ais_open\x18\x06 \x01(\bR\x06isOpen\x126\n" +
 	"\x17cluster_age_nanoseconds\x18\a \x01(\x03R\x15clusterAgeNanoseconds\x12\x1b\n" +
 	"\traft_term\x18\b \x01(\x04R\braftTerm\x12#\n" +
-	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\"A\n" +
+	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vis_isolated\x18\v \x01(\bR\n" +
+	"isIsolated\"A\n" +
 	"\vJoinRequest\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x19\n" +
 	"\bpeer_url\x18\x02 \x01(\tR\apeerUrl\"\x88\x01\n" +

@@ -125,6 +125,14 @@ func (i *instance) describeCluster() *lockpb.Status {
 		ClusterId: uint64(i.Server.Cluster().ID()), IsLeader: i.isLeader(), IsOpen: i.isOpen.Load(),
 		ClusterAgeNanoseconds: int64(time.Since(i.foundingTime)), RaftTerm: i.Server.Term(), AppliedIndex: i.Server.AppliedIndex(),
 	}
+	if status.IsLeader {
+		voters := i.listVoters()
+		voterCount := len(voters)
+		silent := slices.DeleteFunc(voters, func(voter *membership.Member) bool {
+			return voter.ID == i.Server.MemberID() || !i.raftNode.isSilent(uint64(voter.ID))
+		})
+		status.IsIsolated = voterCount-len(silent) <= voterCount/2
+	}
 	for _, member := range i.Server.Cluster().Members() {
 		status.MemberIds = append(status.MemberIds, uint64(member.ID))
 	}

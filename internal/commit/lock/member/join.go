@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
 )
 
@@ -109,7 +108,7 @@ func (m *Member) admitLearner(ctx context.Context, name topology.NodeName, peerU
 		}); err != nil {
 			return err
 		}
-		if err := m.removeMembers(ctx, current, len(lock.ListNodes(m.options.Nodes()))/2+1, func(member *membership.Member) bool {
+		if err := m.removeMembers(ctx, current, m.computeMajority(), func(member *membership.Member) bool {
 			return !m.peers.isWorking(topology.NodeName(member.Name), appliedIndex)
 		}); err != nil {
 			return err

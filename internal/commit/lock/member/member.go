@@ -130,7 +130,7 @@ func (m *Member) runStep(ctx context.Context) error {
 	m.lifecycleMutex.Lock()
 	defer m.lifecycleMutex.Unlock()
 
-	current, majority := m.current.Load(), len(names)/2+1
+	current, majority := m.current.Load(), m.computeMajority()
 	if current != nil {
 		current.refreshState(majority)
 	}
@@ -167,6 +167,18 @@ func (m *Member) runStep(ctx context.Context) error {
 	m.yieldCount.Store(0)
 	m.joinDelay = 0
 	return nil
+}
+
+// computeMajority counts the lock nodes, except the drained ones that do not answer. Nodes
+// that disagree may found two clusters, which storage treats as a rollback of the lock.
+func (m *Member) computeMajority() int {
+	nodeCount := 0
+	for _, node := range m.options.Nodes() {
+		if node.HasRole(topology.RoleLock) && (!node.Draining || !m.peers.isFailing(node.Name)) {
+			nodeCount++
+		}
+	}
+	return nodeCount/2 + 1
 }
 
 // isPollDue spares a follower the polls of the nodes that it has seen in its own cluster.

@@ -99,6 +99,12 @@ func (t *peerTable) getLongestRoundTrip() (longest time.Duration) {
 	return longest
 }
 
+func (t *peerTable) isFailing(name topology.NodeName) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.getView(name).failureTime.IsZero()
+}
+
 // isWorking reports whether the node answers, and is not stalled below appliedIndex
 // as a member with a stalled disk is.
 func (t *peerTable) isWorking(name topology.NodeName, appliedIndex uint64) bool {

@@ -19,6 +19,10 @@ import (
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
+// isolationTickCount is the silence after which a leader counts a voter as absent. A standby's takeover
+// starts after the same time, and would otherwise wait for Raft's own check of 1 to 2 s.
+const isolationTickCount = 7
+
 // raftObserver is etcd's Raft node. It records what the other members send.
 type raftObserver struct {
 	raft.Node
@@ -37,6 +41,8 @@ type raftObserver struct {
 	backoff policy.Backoff
 	// requesters are the members that have forwarded a proposal or a read within probeTimeout, with the time of their last one.
 	requesters map[uint64]time.Time
+	// messageTicks has the tick of each member's last message, for isolationTickCount ticks.
+	messageTicks map[uint64]int
 }
 
 // installRaftHooks changes unexported fields of server, which must not have started. etcd exports neither its vote, nor a way to
@@ -47,7 +53,7 @@ func installRaftHooks(server *etcdserver.EtcdServer) *raftObserver {
 		prober := getField[probing.Prober](*transport, name)
 		*prober = disabledProber{*prober}
 	}
-	observer := &raftObserver{Node: *node, ticker: *getField[*time.Ticker](server, "r", "ticker"), requesters: map[uint64]time.Time{}}
+	observer := &raftObserver{Node: *node, ticker: *getField[*time.Ticker](server, "r", "ticker"), requesters: map[uint64]time.Time{}, messageTicks: map[uint64]int{}}
 	*node, *transport = observer, &commitFilter{Transporter: haltFilter{*transport, observer}, hasRecentRequest: observer.hasRecentRequest}
 	return observer
 }
@@ -66,12 +72,14 @@ func (o *raftObserver) Tick() {
 	o.mutex.Lock()
 	o.tickCount, o.backoff = o.tickCount+1, o.backoff.Decay()
 	maps.DeleteFunc(o.requesters, func(_ uint64, requestTime time.Time) bool { return time.Since(requestTime) > probeTimeout })
+	maps.DeleteFunc(o.messageTicks, func(_ uint64, tick int) bool { return o.tickCount-tick > isolationTickCount })
 	o.mutex.Unlock()
 	o.Node.Tick()
 }
 
 func (o *raftObserver) Step(ctx context.Context, message *raftpb.Message) error {
 	o.mutex.Lock()
+	o.messageTicks[message.GetFrom()] = o.tickCount
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() == o.leaderTerm {
@@ -107,6 +115,12 @@ func (o *raftObserver) computeLeaderSilence() time.Duration {
 		return tickedDuration
 	}
 	return silence
+}
+
+func (o *raftObserver) isSilent(memberID uint64) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.tickCount-o.messageTicks[memberID] > isolationTickCount
 }
 
 func (o *raftObserver) hasRecentRequest(memberID uint64) bool {

@@ -47,7 +47,7 @@ func (inertNode) Step(context.Context, *raftpb.Message) error { return nil }
 
 func TestOwnPauseDoesNotCountAsSilenceOfLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		observer := &raftObserver{Node: inertNode{}, ticker: time.NewTicker(heartbeatInterval)}
+		observer := &raftObserver{Node: inertNode{}, ticker: time.NewTicker(heartbeatInterval), messageTicks: map[uint64]int{}}
 		require.NoError(t, observer.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()}))
 		time.Sleep(time.Minute)
 		observer.Tick()

@@ -82,7 +82,7 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	// A node that has restarted or resigned answers, but is no longer the leader.
 	leader, err := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
 	isOnlyLate := status.Code(err) == codes.DeadlineExceeded && backoff > 0 && current.raftNode.getLeaderSilence() < silenceTimeout+backoff
-	return &lockpb.ProbeResponse{HasFailed: !leader.GetIsLeader() && !isOnlyLate}, nil
+	return &lockpb.ProbeResponse{HasFailed: !leader.GetIsLeader() && !isOnlyLate || leader.GetIsIsolated()}, nil
 }
 
 func (s *memberServer) StartElection(ctx context.Context, request *lockpb.ElectionRequest) (*lockpb.ElectionResponse, error) {
