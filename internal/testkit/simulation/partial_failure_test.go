@@ -88,7 +88,9 @@ func TestSequencerThatAcceptsNoConnectionsIsReplacedWithAnyRoles(t *testing.T) {
 			w := startWorldWithRoles(t, 5, roles[0], roles[1])
 			w.hosts[0].refusesConnections = true
 			w.expectSuccessorWithin(1500*time.Millisecond, w.hosts[0])
-			w.expect(!w.runUntil(30*time.Second, func() bool { return w.hosts[0].getStatus().Epoch.Counter > 1 && w.hosts[0].getStatus().Epoch.Owner == "A" }), "no further epoch of A")
+			w.expect(!w.runUntil(30*time.Second, func() bool {
+				return w.hosts[0].getStatus().Epoch.Counter > 1 && w.hosts[0].getStatus().Epoch.Owner == "A"
+			}), "no further epoch of A")
 		})
 	}
 }
