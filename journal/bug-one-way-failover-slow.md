@@ -1,0 +1,13 @@
+# A lock leader that heard nobody passed the probes
+
+**Found by** an independent tester of histories. With the sequencer's outbound connections blocked, failover took 2.0 to 2.5 s instead of 1.5 s.
+[The inbound half](bug-unreachable-sequencer-not-replaced.md) has another cause.
+
+**Cause.** The node also led the lock, and answered the voters' probes as the leader. The takeover then waited for Raft's own check of the quorum.
+
+**Fix.** A leader that has had no message from a majority for 7 ticks says so, and the probe counts that as a failure. A shorter limit would gain nothing, because
+the standby starts after 700 ms, and would cause elections during short stalls of the followers' disks.
+
+**Elsewhere.** The external lock had [a similar fault](bug-external-lock-isolated-member.md).
+
+**Test.** `TestLeaderThatHearsNoMajorityFailsProbes` failed before. It adds ticks by hand, because the real window before Raft steps down is too short for a busy machine.
