@@ -24,20 +24,26 @@ type agreedClock struct {
 	isAgreed                  bool
 }
 
-// refreshClock returns the agreed time, or zero if this process has never seen an agreement.
+// refreshClock returns the agreed time. Until this process has seen an agreement, it returns the slowest
+// of at least f+1 clocks, which is not ahead of a correct one, or else zero.
 // Standbys call it too, so that the time outlasts the sequencer.
 func (s *shard) refreshClock(writeSet protocol.WriteSet) ct.Timestamp {
 	c, now, local := &s.clock, s.env.Now(), s.env.WallClock()
 	var offset time.Duration
-	offset, c.isAgreed = findAgreedOffset(s.machine.listClockOffsets(writeSet, local), s.getSettings().WriteSetSize/2+1)
+	offsets, requiredCount := s.machine.listClockOffsets(writeSet, local), s.getSettings().WriteSetSize/2+1
+	offset, c.isAgreed = findAgreedOffset(offsets, requiredCount)
 	if c.isAgreed {
 		// The local clock is preferred, since it is read without delay.
 		c.agreedTime, c.monotonicTime = local.Add(min(max(0, offset-maxClockDeviation), offset+maxClockDeviation)), now
 	}
-	if c.agreedTime.IsZero() {
+	switch {
+	case !c.agreedTime.IsZero():
+		return ct.NewTimestamp(c.agreedTime.Add(now.Sub(c.monotonicTime)))
+	case len(offsets) >= requiredCount && local.Add(offsets[0]).UnixMilli() > 0:
+		return ct.NewTimestamp(local.Add(offsets[0]))
+	default:
 		return 0
 	}
-	return ct.NewTimestamp(c.agreedTime.Add(now.Sub(c.monotonicTime)))
 }
 
 // findAgreedOffset returns the highest of the sorted offsets that count agreeing ones have reached.
@@ -54,7 +60,8 @@ func findAgreedOffset(offsets []time.Duration, count int) (offset time.Duration,
 func (m *Machine) listClockOffsets(members protocol.WriteSet, local time.Time) (offsets []time.Duration) {
 	now := m.Environment.Now()
 	for _, member := range members {
-		if m.isReachable(member) {
+		// An answer outlasts its timeout only if this process was paused, and then has an outdated clock.
+		if m.isReachable(member) && m.peers[member].roundTrip <= m.extendTimeout(pollTimeout) {
 			offsets = append(offsets, m.peers[member].estimateClock(now).Sub(local))
 		}
 	}

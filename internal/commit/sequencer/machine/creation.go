@@ -27,7 +27,7 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 		return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
 			"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
 	}
-	if t.refreshClock(writeSet) == 0 {
+	if t.refreshClock(writeSet); t.clock.agreedTime.IsZero() {
 		return fmt.Errorf("a new shard needs a timestamp, but no majority of the clocks of %v is within %v", writeSet, maxClockOffset)
 	}
 	t.record.Head = t.newGenesisHead(writeSet)
