@@ -32,6 +32,9 @@ func (t *term) takeOver() error {
 	if t.imported != nil && t.imported.isDryRun {
 		return t.finishDryRun()
 	}
+	if err := t.searchForSuccessor(); err != nil {
+		return err
+	}
 	// From here on the previous sequencer cannot commit.
 	if err := t.claimEpoch(); err != nil {
 		return err

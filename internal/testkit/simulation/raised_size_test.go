@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// restoreFormerSmallerWriteSet raises write_set_size to 5 while C is down, and obtains receipts. It
+// then stops every host, and restores the lock and the disks of A and B.
+func restoreFormerSmallerWriteSet(t *testing.T) *world {
+	w, a, b, c := startSchedule(t, 6)
+	o := &operator{world: w}
+	o.takeBackup()
+	c.crash()
+	configureHosts(protocol.Settings{Revision: 2, WriteSetSize: 5}, w.hosts...)
+	w.expectWriteSet("A", "B", "D", "E", "F")
+	w.expectReceipts(3)
+	o.cutAllPower()
+	o.restoreLock(o.backups[0])
+	a.restoreDisk(o.backups[0].disks[a])
+	b.restoreDisk(o.backups[0].disks[b])
+	require.NoError(t, w.violation)
+	return w
+}
+
+func TestFormerSmallerWriteSetWaitsForOtherStorageNodes(t *testing.T) {
+	w := restoreFormerSmallerWriteSet(t)
+	for _, h := range w.hosts[:3] {
+		h.start()
+	}
+	w.runFor(15 * time.Second)
+	w.expectNoSignature()
+	w.expect(strings.Contains(w.hosts[0].getStatus().Problem, "write_set_size"), "the reason in the status")
+	w.restartAllHosts()
+	w.expectRecovery()
+}
+
+func TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor(t *testing.T) {
+	w := restoreFormerSmallerWriteSet(t)
+	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:2]...)
+	w.restartAllHosts()
+	w.expectRecovery()
+}
+
+// The three members cannot distinguish this from a power cut during the rollout of the new size.
+func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
+	w := restoreFormerSmallerWriteSet(t)
+	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:2]...)
+	for _, h := range w.hosts[:3] {
+		h.start()
+	}
+	w.expectNoSignature()
+	violation := w.violation
+	w.violation = nil
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, violation) })
+}
