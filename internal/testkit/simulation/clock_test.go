@@ -4,25 +4,47 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
+// restartPairWithClockOffsets cold starts a write set of two after a minute, and returns the error of its timestamps.
+func restartPairWithClockOffsets(t *testing.T, firstOffset, secondOffset time.Duration) (_ *world, timestampError time.Duration) {
+	w, a, b, c := startSchedule(t, 3)
+	c.crash()
+	w.expectWriteSet("A", "B")
+	a.crash()
+	b.crash()
+	w.runFor(time.Minute)
+	a.clockOffset, b.clockOffset = firstOffset, secondOffset
+	a.start()
+	b.start()
+	if min(firstOffset, secondOffset) > 0 {
+		// The checker would end the run at the first signature with a future timestamp.
+		previous := a.getReplica().Head()
+		require.True(t, w.runUntil(time.Minute, func() bool { return a.getReplica().Head().IsAfter(previous) }))
+	} else {
+		require.True(t, w.obtainReceipts(1, time.Minute))
+	}
+	return w, w.now().Sub(a.getReplica().Head().Timestamp.Time()).Abs()
+}
+
 func TestColdStartOfPairWithOneFastClockHasCurrentTimestamps(t *testing.T) {
-	for index := range 2 {
-		w, a, b, c := startSchedule(t, 3)
-		c.crash()
-		w.expectWriteSet("A", "B")
-		a.crash()
-		b.crash()
-		w.runFor(time.Hour)
-		w.hosts[index].clockOffset = 24 * time.Hour
-		a.start()
-		b.start()
-		if w.expectReceipts(1); w.violation == nil {
-			status := w.findSequencer().getStatus()
-			w.expect(status.LacksClockAgreement && w.now().Sub(status.Head.Timestamp.Time()).Abs() < 2*time.Second, "an alert, and a current timestamp")
-		}
+	for _, offsets := range [][2]time.Duration{{time.Hour, 0}, {0, time.Hour}} {
+		w, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
+		require.Less(t, timestampError, 2*time.Second)
+		require.True(t, w.findSequencer().getStatus().LacksClockAgreement)
+	}
+}
+
+// A slow clock resembles a correct one beside a fast one, and a fast majority resembles a longer outage.
+func TestColdStartWithUndetectableClockErrors(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{-time.Hour, 0}, {time.Hour, time.Hour}} {
+		_, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
+		testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, timestampError, 2*time.Second) })
 	}
 }
 

@@ -1,0 +1,15 @@
+# A lagging mirror hid a current witness
+
+**Found by.** An independent tester of the connectors.
+
+**Symptom.** With one witness silent, a cold start waited although the other was 50 entries behind. Without the mirror it resumed.
+
+**Cause.** Recency was judged on the merged head, which is the mirror's at equal sizes, so the rule for witnesses never applied.
+
+**Fix.** Recency is judged for each source. Conflicts are still judged on the merged head.
+
+**Alternatives and other code.** No other code judges recency.
+
+**Cost.** None.
+
+**Tests.** `TestCurrentWitnessReplacesSilentOneBesideLaggingMirror`. In the tester's script, the shard signed after 5 s.

@@ -1,0 +1,19 @@
+# A former, smaller write set signed after two restores
+
+**Found by.** A review of the documented limits.
+
+**Symptom.** `write_set_size` was raised to 5 while one member was down. Restoring the lock and the other two disks then forked the shard in the
+simulation, although f was 2.
+
+**Cause.** A cold start asked only the write set that its disks named. That set of three tolerates one stale disk.
+
+**Fix.** Every cold start probes up to 64 storage nodes for a later head. If most members' files have a larger size than the disks, it waits for every
+storage node, or for `recover`.
+
+**Alternatives and other code.** The fix is partial. If the files are restored too and no newer member answers, the former set sees an ordinary power
+cut, after which it must resume. Only outside evidence prevents that fork.
+
+**Cost.** A cold start waits about 1 s for a storage node that neither answers nor refuses, and is not yet marked as down.
+
+**Tests.** `TestFormerSmallerWriteSetWaitsForOtherStorageNodes` and `TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor`.
+`TestFormerSmallerWriteSetWithRestoredFilesStartsAlone` is the expected failure.
