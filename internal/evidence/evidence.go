@@ -37,6 +37,7 @@ type publishFunc func(context.Context, publication) error
 // mirrorShard is the part of mirror.Shard that is no publishFunc.
 type mirrorShard interface {
 	ProbeService(context.Context)
+	CheckWrites(context.Context) error
 	ReadEvidence(context.Context) (machine.MirrorEvidence, error)
 	ClaimGeneration(context.Context, protocol.Generation) error
 	RepairIssuers(ctx context.Context, certificates [][]byte) error
@@ -191,6 +192,8 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 		mirrored, err := state.mirror.ReadEvidence(ctx)
 		if addAnswer(mirrorSource, mergeHeads(mirrored.Signed, mirrored.Complete), err); err == nil {
 			evidence.Mirror = &mirrored
+		} else if errors.Is(err, mirror.ErrGenerationUnreadable) {
+			evidence.PartialMirror = &mirrored
 		}
 	}
 	queries.Wait()
@@ -205,6 +208,14 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 func (s *Service) ClaimGeneration(ctx context.Context, name ct.ShardName, generation protocol.Generation) error {
 	if target := s.shards[name].mirror; target != nil {
 		return target.ClaimGeneration(ctx, generation)
+	}
+	return nil
+}
+
+// CheckMirrorWrites returns an error if there is a mirror, and it would refuse the writes of ClaimGeneration.
+func (s *Service) CheckMirrorWrites(ctx context.Context, name ct.ShardName) error {
+	if state := s.shards[name]; state != nil && state.mirror != nil {
+		return state.mirror.CheckWrites(ctx)
 	}
 	return nil
 }

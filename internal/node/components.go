@@ -202,6 +202,7 @@ func (n *node) openWriteSets(c *components) error {
 			EvidenceSources: n.listEvidenceSources(),
 			FetchEvidence:   c.fetchEvidence,
 			ClaimGeneration: c.claimGeneration,
+			CheckMirror:     c.checkMirrorWrites,
 			NotifyTakeover:  c.notifyTakeover,
 			Registerer:      n.metrics,
 			Logger:          slog.Default(),

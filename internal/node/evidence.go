@@ -67,6 +67,13 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (mac
 	return c.evidence.FetchEvidence(ctx, shard)
 }
 
+func (c *components) checkMirrorWrites(ctx context.Context, shard ct.ShardName) error {
+	if c.evidence == nil {
+		return nil
+	}
+	return c.evidence.CheckMirrorWrites(ctx, shard)
+}
+
 func (c *components) claimGeneration(ctx context.Context, shard ct.ShardName, generation protocol.Generation) error {
 	if c.evidence == nil {
 		return nil

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"google.golang.org/grpc"
@@ -29,9 +30,20 @@ func (c *Client) ReserveImport(ctx context.Context, shard ct.ShardName) error {
 }
 
 // CheckImport is a dry run of Import for the source's checkpoint signedNote.
-func (c *Client) CheckImport(ctx context.Context, shard ct.ShardName, signedNote []byte, isPinned bool) error {
+func (c *Client) CheckImport(ctx context.Context, shard ct.ShardName, signedNote []byte, lastEntryTimestamp ct.Timestamp, isPinned bool) error {
 	action := &sequencerpb.Command_CheckImport{CheckImport: signedNote}
-	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action, PinsCheckpoint: isPinned})
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action, PinsCheckpoint: isPinned, LastEntryTimestamp: uint64(lastEntryTimestamp)})
+}
+
+// checkMirrorForImport completes a successful command, if it is the dry run of an import that will claim a generation.
+func (s *Service) checkMirrorForImport(ctx context.Context, command *sequencerpb.Command) error {
+	if command.GetCheckImport() == nil || command.PinsCheckpoint || s.options.CheckMirror == nil {
+		return nil
+	}
+	if err := s.options.CheckMirror(ctx, ct.ShardName(command.Shard)); err != nil {
+		return fmt.Errorf("%w: the mirror must accept conditional writes: %w", ErrInvalidImport, err)
+	}
+	return nil
 }
 
 // ImportedTree is the caller's side of machine.ImportedTree.

@@ -53,6 +53,9 @@ func (s *server) RunCommand(ctx context.Context, command *sequencerpb.Command) (
 	response, err := callMachine(ctx, s.service, func(respond func(*sequencerpb.CommandResponse, error)) {
 		dispatchCommand(s.service.machine, command, func(err error) { respond(&sequencerpb.CommandResponse{}, err) })
 	})
+	if err == nil {
+		err = s.service.checkMirrorForImport(ctx, command)
+	}
 	return response, encodeCommandError(err)
 }
 
@@ -94,7 +97,7 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 	case *sequencerpb.Command_ReserveImport_:
 		m.ReserveImport(shard, done)
 	case *sequencerpb.Command_CheckImport:
-		m.CheckImport(shard, action.CheckImport, command.PinsCheckpoint, done)
+		m.CheckImport(shard, action.CheckImport, ct.Timestamp(command.LastEntryTimestamp), command.PinsCheckpoint, done)
 	case *sequencerpb.Command_Recover_:
 		m.Recover(shard, action.Recover.Checkpoint, done)
 	case *sequencerpb.Command_Freeze_:

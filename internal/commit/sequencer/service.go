@@ -46,6 +46,8 @@ type Options struct {
 	// FetchEvidence and ClaimGeneration implement the methods of machine.Environment. Both may be nil.
 	FetchEvidence   func(context.Context, ct.ShardName) (machine.Evidence, error)
 	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
+	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
+	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.
 	NotifyTakeover func(ct.ShardName)
 	Registerer     prometheus.Registerer

@@ -89,7 +89,10 @@ func OpenBucket(options config.Mirror) (*Bucket, error) {
 // ReadLogObject is the staticlog.Source of a log whose monitoring prefix is the bucket's prefix.
 func (b *Bucket) ReadLogObject(ctx context.Context, objectPath string) ([]byte, error) {
 	content, _, err := b.readObject(ctx, path.Join(b.prefix, objectPath), segment.MaxTileBytes)
-	if err == nil && content == nil {
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.AccessDenied {
+		// S3 answers so for an absent object, unless the caller may list the bucket.
+		err = fmt.Errorf("%w: %w", staticlog.ErrNotFound, err)
+	} else if err == nil && content == nil {
 		err = staticlog.ErrNotFound
 	}
 	return content, err

@@ -1,8 +1,10 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -82,20 +84,29 @@ func (s *Shard) formatKey(objectPath string) string {
 	return path.Join(s.bucket.prefix, string(s.signer.Name), objectPath)
 }
 
+// ErrGenerationUnreadable accompanies evidence of which only Complete is valid.
+var ErrGenerationUnreadable = errors.New("cannot read the generation record")
+
 // ReadEvidence returns zero values for the objects that the bucket lacks.
-func (s *Shard) ReadEvidence(ctx context.Context) (evidence machine.MirrorEvidence, err error) {
-	var reads errgroup.Group
-	reads.Go(func() (err error) {
+func (s *Shard) ReadEvidence(ctx context.Context) (evidence machine.MirrorEvidence, _ error) {
+	var checkpointRead errgroup.Group
+	checkpointRead.Go(func() (err error) {
 		evidence.Complete, _, err = s.readCheckpoint(ctx)
 		return err
 	})
-	reads.Go(func() error {
-		record, err := s.readRecord(ctx)
-		evidence.Generation, evidence.Signed = record.Generation, record.head
-		return err
-	})
-	err = reads.Wait()
+	record, recordErr := s.readRecord(ctx)
+	if recordErr != nil {
+		recordErr = fmt.Errorf("%w: %w", ErrGenerationUnreadable, recordErr)
+	}
+	err := cmp.Or(checkpointRead.Wait(), recordErr)
+	evidence.Generation, evidence.Signed = record.Generation, record.head
 	return evidence, err
+}
+
+// CheckWrites tests that the bucket accepts writes now, and honors their conditions. It changes only the probe object.
+func (s *Shard) CheckWrites(ctx context.Context) error {
+	_, err := s.bucket.probeConditionalWrites(ctx, s.formatKey(probePath))
+	return err
 }
 
 // ProbeService tests conditional writes in advance, so that a cold start need not. After

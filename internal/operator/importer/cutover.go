@@ -142,7 +142,7 @@ func (m *Importer) checkCluster(ctx context.Context, isPinned bool) error {
 		if err != nil {
 			return fmt.Errorf("source: %w", err)
 		}
-		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, isPinned)
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, 0, isPinned)
 		// createShard waits for an earlier cutover that is about to be committed.
 		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 			return nil

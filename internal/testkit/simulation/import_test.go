@@ -185,7 +185,7 @@ func TestImportDryRunChecksPreconditions(t *testing.T) {
 				injectFault(s)
 			}
 			err := s.runCommand(func(done func(error)) {
-				s.hosts[0].process.machine.CheckImport(shardName, s.imported.SignedNote, false, done)
+				s.hosts[0].process.machine.CheckImport(shardName, s.imported.SignedNote, 0, false, done)
 			})
 			t.Log(err)
 			s.expect((err == nil) == (injectFault == nil), "an error if and only if a fault was injected")

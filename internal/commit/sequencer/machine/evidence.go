@@ -23,6 +23,8 @@ type Evidence struct {
 	// HasMirror reports whether a mirror is configured. Mirror is nil unless it has answered.
 	HasMirror bool
 	Mirror    *MirrorEvidence
+	// PartialMirror replaces Mirror if only its field Complete is known.
+	PartialMirror *MirrorEvidence
 }
 
 // MirrorEvidence is a shard's state in the mirror.

@@ -67,8 +67,8 @@ func (m *Machine) ReserveImport(name ct.ShardName, done func(error)) {
 // CheckImport verifies that the lock, the storage nodes, the clocks and the outside
 // evidence would admit an Import of the checkpoint signedNote. It writes neither to
 // the lock nor to storage.
-func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, isPinned bool, done func(error)) {
-	m.Import(name, &ImportedTree{SignedNote: signedNote, IsPinned: isPinned, isDryRun: true}, func(err error) {
+func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, lastEntryTimestamp ct.Timestamp, isPinned bool, done func(error)) {
+	m.Import(name, &ImportedTree{Head: ct.TreeHead{Timestamp: lastEntryTimestamp}, SignedNote: signedNote, IsPinned: isPinned, isDryRun: true}, func(err error) {
 		if errors.Is(err, errDryRunPassed) {
 			err = nil
 		}
@@ -85,6 +85,9 @@ func (t *term) finishDryRun() error {
 	if err := t.checkSourceClock(signed.Timestamp, t.record.Head.Membership.Current); err != nil {
 		return err
 	}
+	if err := t.checkSourceClock(t.imported.Head.Timestamp, t.record.Head.Membership.Current); err != nil {
+		return fmt.Errorf("%w: an entry is newer than the checkpoint: %w", ErrInvalidImport, err)
+	}
 	if t.imported.IsPinned {
 		return cmp.Or(t.checkPinnedTree(signed), errDryRunPassed)
 	}
@@ -94,9 +97,14 @@ func (t *term) finishDryRun() error {
 // checkPinnedTree refuses a source that has fewer entries than the mirror could supply.
 // Evidence without entries does not block it, because the shard will sign no checkpoint.
 func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
-	evidence, _ := t.fetchEvidence()
-	if evidence.Mirror != nil && evidence.Mirror.Complete.Size > signed.Size {
-		return fmt.Errorf("%w: the mirror has %d entries, but the source only %d", ErrInvalidImport, evidence.Mirror.Complete.Size, signed.Size)
+	if err := t.checkOwnEvidenceSources(t.record.Head.Membership.Current); err != nil {
+		return err
+	}
+	evidence, err := t.fetchEvidence()
+	if mirror := cmp.Or(evidence.Mirror, evidence.PartialMirror); mirror == nil && evidence.HasMirror {
+		return fmt.Errorf("the mirror must answer, because it may have more entries than the source; if it is permanently lost, remove it from the cluster file: %w", err)
+	} else if mirror != nil && mirror.Complete.Size > signed.Size {
+		return fmt.Errorf("%w: the mirror has %d entries, but the source only %d", ErrInvalidImport, mirror.Complete.Size, signed.Size)
 	}
 	if evidence.Head.Size > signed.Size {
 		t.logger.Warn("the imported tree lacks entries that the log has signed", "tree_size", signed.Size, "evidence_size", evidence.Head.Size)

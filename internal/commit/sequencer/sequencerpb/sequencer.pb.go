@@ -207,8 +207,10 @@ type Command struct {
 	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
 	// For check_import: as in ImportRequest.
 	PinsCheckpoint bool `protobuf:"varint,20,opt,name=pins_checkpoint,json=pinsCheckpoint,proto3" json:"pins_checkpoint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For check_import: the latest timestamp of an unsealed entry.
+	LastEntryTimestamp uint64 `protobuf:"varint,21,opt,name=last_entry_timestamp,json=lastEntryTimestamp,proto3" json:"last_entry_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -348,6 +350,13 @@ func (x *Command) GetPinsCheckpoint() bool {
 		return x.PinsCheckpoint
 	}
 	return false
+}
+
+func (x *Command) GetLastEntryTimestamp() uint64 {
+	if x != nil {
+		return x.LastEntryTimestamp
+	}
+	return 0
 }
 
 type isCommand_Action interface {
@@ -918,7 +927,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01\x12>\n" +
 	"\vpublication\x18\x06 \x01(\v2\x1c.tilelog.protocol.v1.RequestR\vpublicationB\f\n" +
 	"\n" +
-	"_sequencer\"\xcf\x05\n" +
+	"_sequencer\"\x81\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -933,7 +942,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
 	"haltReason\x12!\n" +
 	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x12'\n" +
-	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x1a\b\n" +
+	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x120\n" +
+	"\x14last_entry_timestamp\x18\x15 \x01(\x04R\x12lastEntryTimestamp\x1a\b\n" +
 	"\x06Create\x1a\x0f\n" +
 	"\rReserveImport\x1a)\n" +
 	"\aRecover\x12\x1e\n" +
