@@ -139,14 +139,16 @@ func (r *Reader) IsRecent(shard ct.ShardName, tile ct.Tile) bool {
 	return tile.Full().End()+ct.SegmentSize > r.GetKnownSize(shard)
 }
 
-// CheckExistence returns ErrNotFound if tile is provably beyond the tree, and
-// otherwise nil: without a majority, a committed tile may still be readable.
+// CheckExistence returns ErrNotFound if tile is provably beyond the tree, writeset.ErrNotCreated if
+// there is no tree, and otherwise nil: without a majority, a committed tile may still be readable.
 func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct.Tile) error {
 	if tile.End() <= max(r.GetKnownSize(shard), ct.TreeSize(r.shards[shard].sealedSize.Load())) {
 		return nil
 	}
 	if checkpoint, err := r.ReadCheckpoint(ctx, shard); err == nil && checkpoint.Size < tile.End() {
 		return newSizeError(tile.End(), checkpoint.Size)
+	} else if errors.Is(err, writeset.ErrNotCreated) {
+		return err // The segments of an unfinished import are not committed.
 	}
 	return nil
 }
