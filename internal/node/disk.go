@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -25,6 +27,8 @@ const (
 	diskProbeBytes    = 64 << 10
 	// minFreeBytes covers the two 64 MB log files that etcd allocates at start.
 	minFreeBytes = 160 << 20
+	// mountPointVariable carries the data volume's mount point across the process's own restarts.
+	mountPointVariable = "TILELOG_DATA_MOUNT_POINT"
 )
 
 var errDiskFault = errors.New("disk fault")
@@ -54,7 +58,7 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 	directory := n.config.DataDirectory
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for isServing := false; ; {
-		lock, err := dirlock.Acquire(directory)
+		lock, err := lockMountedDirectory(directory)
 		if err == nil {
 			if err = probeDisk(n.options.FS, directory); err == nil && !isServing {
 				return lock, nil
@@ -80,6 +84,39 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// lockMountedDirectory locks directory, unless the volume that this process first found it on was
+// unmounted. The node would otherwise store entries below the mount point, where the next mount hides them.
+func lockMountedDirectory(directory string) (io.Closer, error) {
+	expected := os.Getenv(mountPointVariable)
+	actual, err := findMountPoint(directory)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(actual) < len(expected):
+		return nil, fmt.Errorf("no volume is mounted at %s any more", expected)
+	}
+	if err := os.Setenv(mountPointVariable, actual); err != nil {
+		return nil, err
+	}
+	return dirlock.Acquire(directory)
+}
+
+// findMountPoint returns the last directory in path whose device differs from its parent's. path need not exist.
+func findMountPoint(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		var own, parent syscall.Stat_t
+		switch err := cmp.Or(syscall.Stat(path, &own), syscall.Stat(filepath.Dir(path), &parent)); {
+		case errors.Is(err, syscall.ENOENT):
+		case err != nil:
+			return "", fmt.Errorf("stat %s: %w", path, err)
+		case own.Dev != parent.Dev:
+			return path, nil
+		}
+	}
+	return path, err
 }
 
 // probeDisk checks that directory has free space and accepts a durable write.

@@ -17,6 +17,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/operator/admin"
 )
@@ -52,6 +53,8 @@ type node struct {
 	// startupStep is what the node waits for until components is set.
 	startupStep atomic.Pointer[string]
 	components  atomic.Pointer[components]
+	// copyMarker is set before a storage node opens its write-ahead logs.
+	copyMarker atomic.Pointer[marker.Marker]
 	// stopTasks is set before components.
 	stopTasks context.CancelFunc
 }
@@ -94,6 +97,9 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer directoryLock.Close()
 	if err := checkDirectoryFormat(n.config.DataDirectory); err != nil {
+		return err
+	}
+	if err := checkDirectoryOwner(n.config.DataDirectory, n.getClusterIdentity()); err != nil {
 		return err
 	}
 

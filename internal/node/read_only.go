@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
@@ -22,14 +24,42 @@ func (n *node) serveWhileDiskIsFull(ctx context.Context, fault error) {
 	}
 	slog.Error("serving only reads until the disk has space", "error", fault)
 	n.setDiskStep(fault)
-	n.components.Store(nil)
-	c.publicServer.RefuseSubmissions(errReadOnly)
-	n.stopTasks()
-	go c.registry.FollowTable(ctx)
-	go c.peerServer.Stop() // A handler that reported the fault never returns.
+	n.leaveCluster()
 	for err := fault; isOutOfSpace(err) && wait.Sleep(ctx, diskProbeInterval); err = probeDisk(n.options.FS, n.config.DataDirectory) {
 		n.setDiskStep(err)
 	}
+}
+
+// waitWhileDirectoryIsReplaced postpones the restart after a disk fault while the copy marker is another
+// than this boot's, and returns false if ctx ends first. A restore may still be in progress, and
+// the next boot would mark its remaining files as originals.
+func (n *node) waitWhileDirectoryIsReplaced(ctx context.Context) bool {
+	copyMarker := n.copyMarker.Load()
+	if copyMarker == nil || !errors.Is(copyMarker.Verify(), marker.ErrReplaced) {
+		return true
+	}
+	slog.Error("waiting for a restart", "error", marker.ErrReplaced)
+	n.setStartupStep(fmt.Sprintf("a restart by the operator, once its files are complete: %v", marker.ErrReplaced))
+	n.leaveCluster()
+	for copyMarker.Verify() != nil {
+		if !wait.Sleep(ctx, diskProbeInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// leaveCluster makes a started node fail for its peers and refuse submissions. It keeps serving reads.
+func (n *node) leaveCluster() {
+	c := n.components.Swap(nil)
+	if c == nil {
+		return
+	}
+	if c.publicServer != nil {
+		c.publicServer.RefuseSubmissions(errReadOnly)
+	}
+	n.stopTasks()
+	go c.peerServer.Stop() // A handler that reported the fault never returns.
 }
 
 func (n *node) setDiskStep(err error) { n.setStartupStep(fmt.Sprintf("a working disk: %v", err)) }

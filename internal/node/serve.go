@@ -68,6 +68,9 @@ func Serve(ctx context.Context, options Options) error {
 	if n.serveWhileDiskIsFull(ctx, err); ctx.Err() != nil && isOutOfSpace(err) {
 		return nil
 	}
+	if !n.waitWhileDirectoryIsReplaced(ctx) {
+		return nil
+	}
 	slog.Error("restarting after a disk fault", "error", err)
 	<-earliestRestart
 	if ctx.Err() != nil {

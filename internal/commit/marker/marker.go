@@ -13,71 +13,196 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
+	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 const (
 	// FileName is the marker's name in the data directory.
 	FileName        = "marker"
+	temporaryName   = FileName + ".tmp"
+	handlePrefix    = "handle "
 	refreshInterval = time.Second
 )
 
-// WasCopied reports whether directory is a copy. contentName is an entry that the
-// caller creates only after the first Refresh: if it exists without a marker, the
-// copy missed the marker. The caller must store a true result durably before it
-// calls Refresh.
-func WasCopied(directory, contentName string) (bool, error) {
-	file, err := os.Open(filepath.Join(directory, FileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, err = os.Stat(filepath.Join(directory, contentName)); errors.Is(err, fs.ErrNotExist) {
-			return false, nil
-		}
-		return true, err
-	}
-	if err != nil {
-		return false, err
-	}
-	recorded, readErr := io.ReadAll(file)
-	actual, statErr := formatIdentity(file)
-	return string(recorded) != actual, errors.Join(readErr, statErr, file.Close())
+var contentPattern = regexp.MustCompile(`^tilelog marker 1 inode \d+ birth \d+\.\d{9}\n`)
+
+// ErrReplaced reports that something else has removed or rewritten the marker, as a restore does.
+var ErrReplaced = errors.New("the data directory was replaced while the node was running")
+
+// statFile is unix.Statx, except in tests of other file systems.
+var statFile = unix.Statx
+
+// Marker is the marker of a directory that this process uses. It is safe for concurrent use.
+type Marker struct {
+	// WasCopied says that the directory was a copy at the time of Open.
+	WasCopied bool
+	directory string
+
+	mutex sync.Mutex
+	// expected is what Open has read or Refresh has written.
+	expected fileState
 }
 
-// Refresh replaces the marker by a new file.
+// fileState is zero for a missing marker.
+type fileState struct{ content, identity string }
+
+// isOriginal also accepts a marker from before the identity included a file handle.
+func (s fileState) isOriginal() bool {
+	withoutHandle, _, _ := strings.Cut(s.identity, handlePrefix)
+	return s.identity != "" && (s.content == s.identity || s.content == withoutHandle)
+}
+
+// Open reads the marker of directory. contentName is an entry that the caller creates
+// only after the first Refresh: if it exists without a marker, the copy missed the marker.
+// The caller must store a true WasCopied durably before it calls Refresh or Run.
+func Open(directory, contentName string) (*Marker, error) {
+	state, err := readState(directory)
+	if err != nil {
+		return nil, err
+	}
+	m := &Marker{WasCopied: !state.isOriginal(), directory: directory, expected: state}
+	if state == (fileState{}) {
+		if _, err = os.Stat(filepath.Join(directory, contentName)); errors.Is(err, fs.ErrNotExist) {
+			m.WasCopied, err = false, nil
+		}
+	}
+	return m, err
+}
+
+// Refresh marks directory as an original, whatever its marker says.
 func Refresh(directory string) error {
-	path := filepath.Join(directory, FileName)
-	file, err := os.Create(path + ".tmp")
+	m, err := Open(directory, FileName)
 	if err != nil {
 		return err
 	}
-	identity, statErr := formatIdentity(file)
-	_, writeErr := file.WriteString(identity)
-	if err := errors.Join(statErr, writeErr, file.Sync(), file.Close()); err != nil {
+	return m.Refresh()
+}
+
+// Verify returns ErrReplaced unless the marker is the one that m has last read or written, or is only damaged.
+func (m *Marker) Verify() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.compareState(readState(m.directory))
+}
+
+func (m *Marker) compareState(actual fileState, readErr error) error {
+	switch {
+	case readErr != nil || actual == m.expected:
+		return readErr
+	case actual.identity == m.expected.identity && actual.content != "" && !contentPattern.MatchString(actual.content):
+		return fmt.Errorf("%s is damaged", filepath.Join(m.directory, FileName))
+	default:
+		return ErrReplaced
+	}
+}
+
+// Refresh replaces the marker by a new file, unless Verify would fail.
+func (m *Marker) Refresh() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// The descriptor keeps the new marker out of a directory that is moved or mounted here meanwhile.
+	root, err := os.OpenRoot(m.directory)
+	if err != nil {
 		return err
 	}
-	// The rename need not be durable: the previous marker is valid too.
-	return os.Rename(file.Name(), path)
+	defer root.Close()
+	identity, err := writeTemporaryFile(root)
+	if err != nil {
+		return err
+	}
+	previous, err := root.OpenFile(FileName, os.O_RDWR, 0)
+	if err == nil {
+		defer previous.Close()
+	}
+	if err := m.compareState(readFileState(previous, err)); err != nil {
+		return err
+	}
+	// The rename need not be durable while the previous marker is valid too.
+	if err := root.Rename(temporaryName, FileName); err != nil {
+		return err
+	}
+	if m.expected = (fileState{identity, identity}); previous == nil {
+		return nil
+	}
+	return m.invalidateHardLinks(previous)
+}
+
+// invalidateHardLinks empties a replaced marker that a copy of the directory shares.
+func (m *Marker) invalidateHardLinks(replaced *os.File) error {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(replaced.Fd()), &stat); err != nil || stat.Nlink == 0 {
+		return err
+	}
+	if err := durable.SyncDirectory(descriptors.WaitingFS{FS: vfs.Default}, m.directory); err != nil {
+		return err
+	}
+	return errors.Join(replaced.Truncate(0), replaced.Sync())
 }
 
 // Run refreshes the marker every second, and once more when ctx ends.
-func Run(ctx context.Context, directory string) error {
+func (m *Marker) Run(ctx context.Context) error {
 	for {
 		isLast := ctx.Err() != nil
-		if err := Refresh(directory); err != nil && !descriptors.IsShortage(err) || isLast {
+		if err := m.Refresh(); err != nil && !descriptors.IsShortage(err) || isLast {
 			return err
 		}
 		wait.SleepPeriod(ctx, refreshInterval)
 	}
 }
 
+func writeTemporaryFile(root *os.Root) (identity string, _ error) {
+	file, err := root.Create(temporaryName)
+	if err != nil {
+		return "", err
+	}
+	identity, statErr := formatIdentity(file)
+	_, writeErr := file.WriteString(identity)
+	return identity, errors.Join(statErr, writeErr, file.Sync(), file.Close())
+}
+
+func readState(directory string) (fileState, error) {
+	file, err := os.Open(filepath.Join(directory, FileName))
+	if err == nil {
+		defer file.Close()
+	}
+	return readFileState(file, err)
+}
+
+func readFileState(file *os.File, openErr error) (fileState, error) {
+	if errors.Is(openErr, fs.ErrNotExist) {
+		return fileState{}, nil
+	} else if openErr != nil {
+		return fileState{}, openErr
+	}
+	content, readErr := io.ReadAll(file)
+	identity, statErr := formatIdentity(file)
+	return fileState{string(content), identity}, errors.Join(readErr, statErr)
+}
+
+// formatIdentity distinguishes file from every earlier one with its inode number: by the birth
+// time, or else by the file handle, which contains the inode's generation.
 func formatIdentity(file *os.File) (string, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+	if err := statFile(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
 		return "", fmt.Errorf("statx %s: %w", file.Name(), err)
 	}
-	return fmt.Sprintf("tilelog marker 1 inode %d birth %d.%09d\n", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+	identity := fmt.Sprintf("tilelog marker 1 inode %d birth %d.%09d\n", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
+	if stat.Mask&unix.STATX_BTIME != 0 && stat.Btime.Sec != 0 {
+		return identity, nil
+	}
+	handle, _, err := unix.NameToHandleAt(int(file.Fd()), "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return "", fmt.Errorf("%s has neither a birth time nor a file handle, so a copied data directory could not be detected; use ext4, XFS or Btrfs: %w", file.Name(), err)
+	}
+	return fmt.Sprintf("%s%s%x\n", identity, handlePrefix, handle.Bytes()), nil
 }

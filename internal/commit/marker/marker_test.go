@@ -5,16 +5,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestWasCopied(t *testing.T) {
 	original, copied := t.TempDir(), t.TempDir()
 	expectCopied := func(step string, stepErr error, directory string, expected bool) {
 		t.Helper()
-		actual, err := WasCopied(directory, "wal")
-		if err := errors.Join(stepErr, err); err != nil || actual != expected {
-			t.Fatalf("%s: WasCopied is %v with error %v, expected %v", step, actual, err, expected)
-		}
+		require.NoError(t, stepErr, step)
+		require.Equal(t, expected, openMarker(t, directory).WasCopied, step)
 	}
 	markerPath := filepath.Join(original, FileName)
 	expectCopied("empty", nil, original, false)
