@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -49,6 +50,8 @@ type Store struct {
 	directory string
 	data      dataFile
 	index     index
+
+	rebuildCount atomic.Uint64
 
 	// writeMutex serializes the writes to both files.
 	writeMutex sync.Mutex
@@ -250,5 +253,9 @@ func (s *Store) rebuildIndex(state State) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("rebuild %s: %w", path, err), file.Close())
 	}
+	s.rebuildCount.Add(1)
 	return s.index.replaceFile(file)
 }
+
+// CountRebuilds returns how often the index was found damaged and rebuilt since Open.
+func (s *Store) CountRebuilds() uint64 { return s.rebuildCount.Load() }

@@ -56,6 +56,7 @@ func (r *Replica) applyFirstChange(writeErr error) {
 		if s.storedState, r.pending = applied.storedState, r.pending[1:]; !applied.acceptsHead {
 			return
 		}
+		s.lastHeadEpochContact = r.options.MonotonicClock()
 		r.unchangedSize = min(r.unchangedSize, applied.start)
 		// A later epoch's checkpoint may have published replaced entries since checkHead.
 		if applied.start < s.published && s.tail.rewritesPrefix(previous, s.published) {

@@ -25,17 +25,21 @@ func (s *Set) requestCompaction(current wal.FileNumber) {
 		s.compactJournal()
 		return
 	}
+	s.scheduleCompaction()
+}
+
+func (s *Set) scheduleCompaction() {
 	select {
 	case s.compactionRequests <- struct{}{}:
 	default:
 	}
 }
 
-// compactJournal compacts unless the snapshots have reached the newest journal file.
+// compactJournal compacts unless the snapshots have reached the newest journal file, and no file is sparse.
 func (s *Set) compactJournal() {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	if s.snapshotFile.Load() < uint64(s.journal.GetDurableEnd().File) {
+	if s.hasSparseFiles || s.snapshotFile.Load() < uint64(s.journal.GetDurableEnd().File) {
 		_ = s.compactFiles() // It reports the fault.
 	}
 }
@@ -57,6 +61,12 @@ func (s *Set) compactFiles() error {
 		}
 	}
 	journalPlan := s.selectSparseFiles(journalUsage, current, journalAmplification)
+	for number := range journalPlan {
+		delete(journalUsage, number)
+	}
+	if s.hasSparseFiles = len(s.selectSparseFiles(journalUsage, current, journalAmplification)) > 0; s.hasSparseFiles {
+		s.scheduleCompaction()
+	}
 	for i, r := range s.ordered {
 		plan := s.selectSparseFiles(usages[i], r.wal.End().File, shardAmplification)
 		for number := range journalPlan {

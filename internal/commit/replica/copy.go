@@ -54,7 +54,7 @@ func (r *Replica) fillEntries(chunk *protocolpb.Chunk, entries []byte) error {
 	for _, leaf := range leaves {
 		for fingerprint := range leaf.Fingerprints() {
 			if !attached.isListed[fingerprint] {
-				der, err := r.readIssuer(fingerprint)
+				der, err := r.readReferencedIssuer(fingerprint)
 				if err != nil {
 					return err
 				}

@@ -1,6 +1,12 @@
 package replica
 
-import "navarretrust.example/tilelog/internal/format/ct"
+import (
+	"context"
+	"fmt"
+
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
 
 // issuerList is a list of distinct issuers.
 type issuerList struct {
@@ -35,6 +41,31 @@ func (r *Replica) selectNewIssuers(certificates [][]byte) (selected issuerList, 
 		}
 	}
 	return selected, nil
+}
+
+// VerifyIssuers reads every stored issuer, and rebuilds the index if it lacks one. A lookup
+// cannot tell a zeroed slot of the index from a free one.
+func (r *Replica) VerifyIssuers(ctx context.Context) error {
+	err := r.issuers.Verify(ctx.Err)
+	if err != nil && ctx.Err() == nil {
+		return r.reportDiskFault(err)
+	}
+	return err
+}
+
+// readReferencedIssuer returns an issuer of a stored entry, whose absence is therefore damage.
+func (r *Replica) readReferencedIssuer(fingerprint ct.Fingerprint) ([]byte, error) {
+	der, err := r.readIssuer(fingerprint)
+	if der != nil || err != nil {
+		return der, err
+	}
+	if err := r.VerifyIssuers(context.Background()); err != nil {
+		return nil, err
+	}
+	if der, err = r.readIssuer(fingerprint); der == nil && err == nil {
+		err = r.reportDiskFault(fmt.Errorf("%w: issuer %x of a stored entry is missing", wal.ErrCorrupt, fingerprint))
+	}
+	return der, err
 }
 
 // readIssuer returns the issuer's DER encoding, or nil if the member lacks it.

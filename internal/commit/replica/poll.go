@@ -44,6 +44,9 @@ func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {
 	r.updateState(func(s *state) {
 		if s.promised.Admits(epoch) {
 			s.lastHeartbeat = r.options.MonotonicClock()
+			if epoch == s.head.Epoch {
+				s.lastHeadEpochContact = s.lastHeartbeat
+			}
 		}
 	})
 }

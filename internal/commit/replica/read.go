@@ -45,11 +45,12 @@ func (s *state) getServedCheckpoint() ct.Checkpoint {
 func (r *Replica) Head() protocol.Head { return r.getState().head }
 
 // IsFollowing reports whether the member has recovered, receives heartbeats, and
-// keeps up with the checkpoints, which a member with a stalled disk does not.
+// keeps up with the checkpoints, which a member with a stalled disk does not. Heartbeats of
+// a later epoch than its head's do not suffice: a clone may have acknowledged that epoch's entries.
 func (r *Replica) IsFollowing() bool {
 	const maxLagMilliseconds = 3000
-	current := r.getState()
-	return current.isReadable() && r.options.MonotonicClock().Sub(current.lastHeartbeat) < time.Second &&
+	current, now := r.getState(), r.options.MonotonicClock()
+	return current.isReadable() && now.Sub(current.lastHeartbeat) < time.Second && now.Sub(current.lastHeadEpochContact) < time.Second &&
 		current.checkpoint.Timestamp < current.head.Timestamp+maxLagMilliseconds
 }
 

@@ -39,13 +39,17 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 		return nil, err
 	}
 	switch err = r.restoreState(suspect); {
-	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
+	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch) || isUnreadable(err) && r.isVerificationRequested():
+		s.discardCount.Add(1)
 		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
 		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
 			return nil, err
 		}
 		return s.openReplica(log, true)
 	case err != nil:
+		if isUnreadable(err) {
+			r.requestVerification()
+		}
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), r.closeFiles())
 	}
 	return r, nil
@@ -81,6 +85,7 @@ func (r *Replica) restoreState(suspect bool) error {
 		return err
 	}
 	if damage != nil {
+		r.set.discardCount.Add(1)
 		r.options.Logger.Warn("discarding the WAL after a damaged record", "shard", r.log.Name, "error", damage)
 	}
 	// A flush may find the issuer file damaged. In the first snapshot, that would prevent the start.
@@ -88,10 +93,13 @@ func (r *Replica) restoreState(suspect bool) error {
 		return err
 	}
 	r.staged, r.state.suspect = nil, r.state.suspect || suspect || damage != nil
-	if _, err := r.options.FS.Stat(r.joinPath(verificationFileName)); err != nil && damage == nil {
+	if !r.isVerificationRequested() && damage == nil {
 		return nil
 	}
-	return cmp.Or(r.verifyFiles(context.Background()), r.options.FS.RemoveAll(r.joinPath(verificationFileName)))
+	if err := r.verifyFiles(context.Background()); err != nil {
+		return err
+	}
+	return r.options.FS.RemoveAll(r.joinPath(verificationFileName))
 }
 
 func (r *Replica) openIssuers(snapshot *protocolpb.Snapshot) (err error) {

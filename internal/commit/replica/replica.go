@@ -100,6 +100,8 @@ type state struct {
 	// published is the size up to which tail has matched a signed checkpoint.
 	published     ct.TreeSize
 	lastHeartbeat time.Time
+	// lastHeadEpochContact is the time of the last heartbeat or append in the epoch of head.
+	lastHeadEpochContact time.Time
 }
 
 func (r *Replica) getState() state {

@@ -55,6 +55,8 @@ type Set struct {
 	storedLogs map[ct.ShardName]ct.LogID
 	journal    *wal.Journal
 	isVerified atomic.Bool
+	// discardCount is the number of times that Open has discarded damaged records.
+	discardCount atomic.Uint64
 	// promiseChanges announces a new promised epoch of any shard.
 	promiseChanges wait.Broadcast
 
@@ -64,6 +66,8 @@ type Set struct {
 	// snapshotMutex serializes snapshots, and guards snapshotErr, after which none is written.
 	snapshotMutex sync.Mutex
 	snapshotErr   error
+	// hasSparseFiles says that the last compaction left journal files to empty. snapshotMutex guards it.
+	hasSparseFiles bool
 }
 
 // Name returns the name of the local node.

@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
+	"syscall"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// verificationFileName is an empty file that makes the next Open read all of a shard's files.
+// verificationFileName is an empty file that makes the next Open read all of a shard's files,
+// and treat an unreadable one as damaged.
 const verificationFileName = "verify"
 
 // Run reads and verifies the stored bytes that Open has skipped, and compacts the WAL
@@ -74,13 +77,39 @@ func (r *Replica) verifyFiles(ctx context.Context) error {
 	return r.issuers.Verify(ctx.Err)
 }
 
+// CountDamage returns how often this boot has discarded a part of a WAL or rebuilt an issuer index.
+func (s *Set) CountDamage() uint64 {
+	count := s.discardCount.Load()
+	for _, r := range s.ordered {
+		count += r.issuers.CountRebuilds()
+	}
+	return count
+}
+
+// isUnreadable reports whether a read failed as it does for a bad sector. One such error proves
+// no damage, because a transient fault of shared storage gives it for every file of every member.
+func isUnreadable(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && pathErr.Op == "read" &&
+		(errors.Is(pathErr, syscall.EIO) || errors.Is(pathErr, syscall.EBADMSG) || errors.Is(pathErr, syscall.EUCLEAN))
+}
+
+func (r *Replica) requestVerification() {
+	// If this fails, the next boot finds the damage again.
+	if file, err := r.options.FS.Create(r.joinPath(verificationFileName)); err == nil {
+		_ = file.Close()
+	}
+}
+
+func (r *Replica) isVerificationRequested() bool {
+	_, err := r.options.FS.Stat(r.joinPath(verificationFileName))
+	return err == nil
+}
+
 // reportDiskFault restarts the node, which then replaces what is damaged from its peers.
 func (r *Replica) reportDiskFault(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) {
-		// If this fails, the next boot finds the damage again.
-		if file, err := r.options.FS.Create(r.joinPath(verificationFileName)); err == nil {
-			_ = file.Close()
-		}
+	if errors.Is(err, wal.ErrCorrupt) || isUnreadable(err) {
+		r.requestVerification()
 	}
 	err = fmt.Errorf("WAL of shard %s: %w", r.log.Name, err)
 	r.options.Fail(err)
