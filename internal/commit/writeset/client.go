@@ -68,8 +68,9 @@ type shard struct {
 	// readDelay is the hedge delay of small reads.
 	readDelay *hedge.DelayEstimator
 	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
-	dataTileDelay   hedge.DelayEstimator
-	settingsRefresh rate.Sometimes
+	dataTileDelay hedge.DelayEstimator
+	// issuerVerification limits the scans that requests for issuers can cause.
+	issuerVerification rate.Sometimes
 
 	mutex sync.Mutex
 	// last is the most recent query that has finished.
@@ -79,6 +80,10 @@ type shard struct {
 	isQuerying bool
 	// lockHead is that of the last lock record read, if the shard was created.
 	lockHead protocol.Head
+	// finalHead is a committed head that is frozen or retired, if one was seen.
+	finalHead protocol.Head
+	// settingsHead is the latest head that any query has seen.
+	settingsHead protocol.Head
 }
 
 // NewClient returns a client for options.Logs.
@@ -90,7 +95,7 @@ func NewClient(options Options) *Client {
 	for _, log := range options.Logs {
 		s := &shard{
 			Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: queryingShardCount, readDelay: readDelay,
-			settingsRefresh: rate.Sometimes{Interval: settingsRefreshInterval},
+			issuerVerification: rate.Sometimes{Interval: time.Minute},
 		}
 		if replicas := options.Transport.Replicas; replicas != nil {
 			s.local = replicas.Get(log.Name)
@@ -116,7 +121,7 @@ type Description struct {
 	HeartbeatAge time.Duration
 	// NextWriteSet is set while the write set changes.
 	WriteSet, NextWriteSet protocol.WriteSet
-	// A retired shard is also frozen.
+	// Frozen says that Checkpoint has the final tree. A retired shard is also frozen.
 	Frozen, Retired bool
 	Checkpoint      ct.Checkpoint
 	// Head is unauthenticated. It is no earlier than any head that was durable before the call.
@@ -139,9 +144,12 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 		return Description{}, err
 	}
 	result := s.awaitQuery(ctx)
-	description := Description{
-		WriteSet: result.head.Membership.Current, NextWriteSet: result.head.Membership.Next,
-		Frozen: result.head.Lifecycle >= protocol.Frozen, Retired: result.head.Lifecycle == protocol.Retired,
+	if result.head.Lifecycle > s.getFinalHead().Lifecycle {
+		s.readFinalHead(ctx)
+	}
+	description := Description{WriteSet: result.head.Membership.Current, NextWriteSet: result.head.Membership.Next}
+	if final := s.getFinalHead(); final.Exists() && (result.err != nil || result.checkpoint.Root == final.Root) {
+		description.Frozen, description.Retired = true, final.Lifecycle == protocol.Retired
 	}
 	highest := findHighestPromise(protocol.Epoch{}, result.reports)
 	description.Sequencer, description.Epoch = highest.Owner, highest.Counter
@@ -160,8 +168,24 @@ func (c *Client) Describe(ctx context.Context, name ct.ShardName) (Description, 
 // ReadCheckpoint returns a checkpoint that covers every receipt and every result
 // of ReadCheckpoint, on any node, from before the call.
 func (c *Client) ReadCheckpoint(ctx context.Context, name ct.ShardName) (ct.Checkpoint, error) {
-	description, err := c.Describe(ctx, name)
-	return description.Checkpoint, err
+	return c.ReadCheckpointForSize(ctx, name, 0)
+}
+
+// ReadCheckpointForSize is like ReadCheckpoint, but a result below size also proves that no
+// tree of that size was committed before the call. It waits while one is accepted but unpublished,
+// because other nodes serve its entries as soon as they know of the commit.
+func (c *Client) ReadCheckpointForSize(ctx context.Context, name ct.ShardName, size ct.TreeSize) (ct.Checkpoint, error) {
+	s, err := c.findShard(name)
+	if err != nil {
+		return ct.Checkpoint{}, err
+	}
+	for {
+		if result := s.awaitQuery(ctx); result.err != nil {
+			return ct.Checkpoint{}, result.err
+		} else if size <= result.checkpoint.Size || size > result.head.Size {
+			return result.checkpoint, nil
+		}
+	}
 }
 
 // LatestCheckpoint returns the newest checkpoint seen on this node, without I/O.

@@ -36,9 +36,10 @@ type queryResult struct {
 	checkpoint ct.Checkpoint
 	head       protocol.Head
 	// reports are in order of arrival.
-	reports  protocol.Reports
-	duration time.Duration
-	err      error
+	reports   protocol.Reports
+	startTime time.Time
+	duration  time.Duration
+	err       error
 }
 
 type query struct {
@@ -52,10 +53,35 @@ func (s *shard) getLastResult() queryResult {
 	return s.last
 }
 
+func (s *shard) setLastResult(result queryResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.last = result
+	if result.err == nil || result.head.IsAfter(s.settingsHead) {
+		s.settingsHead = result.head
+	}
+	// A checkpoint is signed only after the commit of its head. A pinned one is served only after a commit.
+	if signed := result.checkpoint.TreeHead; result.checkpoint.Note != nil && (signed == result.head.TreeHead || signed == result.head.PinnedCheckpoint.TreeHead) {
+		s.observeCommit(result.head)
+	}
+}
+
 // awaitQuery waits for a query that starts after the call. The running one may
 // have missed a receipt that the caller has seen.
 func (s *shard) awaitQuery(ctx context.Context) queryResult {
+	awaited := s.requestQuery(ctx)
+	select {
+	case <-awaited.done:
+		return awaited.result
+	case <-ctx.Done():
+		return queryResult{err: ctx.Err()}
+	}
+}
+
+// requestQuery returns the next query, which runs even if ctx ends.
+func (s *shard) requestQuery(ctx context.Context) *query {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.next == nil {
 		s.next = &query{done: make(chan struct{})}
 	}
@@ -64,13 +90,7 @@ func (s *shard) awaitQuery(ctx context.Context) queryResult {
 		s.isQuerying = true
 		go s.runQueries(context.WithoutCancel(ctx))
 	}
-	s.mutex.Unlock()
-	select {
-	case <-awaited.done:
-		return awaited.result
-	case <-ctx.Done():
-		return queryResult{err: ctx.Err()}
-	}
+	return awaited
 }
 
 func (s *shard) runQueries(ctx context.Context) {
@@ -87,9 +107,7 @@ func (s *shard) runQueries(ctx context.Context) {
 		interval := queryIntervalPerNode * time.Duration(int64(len(s.Nodes()))*s.queryingShardCount.Load())
 		pause := time.After(min(max(minQueryInterval, interval), maxQueryInterval))
 		current.result = s.queryMembers(ctx, previous)
-		s.mutex.Lock()
-		s.last = current.result
-		s.mutex.Unlock()
+		s.setLastResult(current.result)
 		close(current.done)
 		<-pause
 	}
@@ -117,7 +135,7 @@ func (s *shard) queryMembers(ctx context.Context, previous queryResult) queryRes
 	}
 	read.runContinuations(ctx)
 
-	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports, duration: time.Since(startTime)}
+	result := queryResult{checkpoint: read.Verified, head: read.Head, reports: read.Reports, startTime: startTime, duration: time.Since(startTime)}
 	switch {
 	case read.IsComplete():
 	case read.isAbsentFromLock && !read.Head.Exists():

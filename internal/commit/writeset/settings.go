@@ -8,11 +8,12 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// settingsRefreshInterval is how often a node outside the write set looks for changed settings.
-const settingsRefreshInterval = 10 * time.Second
+// The age at which a node outside the write set stops using settings grows with the
+// node count, which bounds the load on the write set.
+const minSettingsLifetime, settingsLifetimePerNode, maxSettingsLifetime = 2 * time.Second, 20 * time.Millisecond, 10 * time.Second
 
-// GetSettings returns the settings of the latest head seen on this node. It waits for
-// a query only if there is no such head.
+// GetSettings returns the settings of the latest head seen on this node. It waits for a query
+// if there is no such head, or the last query is too old. If that query fails, the known settings apply.
 func (c *Client) GetSettings(ctx context.Context, name ct.ShardName) (protocol.Settings, error) {
 	s, err := c.findShard(name)
 	if err != nil {
@@ -21,12 +22,19 @@ func (c *Client) GetSettings(ctx context.Context, name ct.ShardName) (protocol.S
 	if s.local != nil && s.local.IsFollowing() {
 		return s.local.Head().Settings, nil
 	}
-	result := s.getLastResult()
-	if !result.head.Exists() {
-		if result = s.awaitQuery(ctx); !result.head.Exists() {
+	lifetime := min(max(minSettingsLifetime, settingsLifetimePerNode*time.Duration(len(s.Nodes()))), maxSettingsLifetime)
+	if age := time.Since(s.getLastResult().startTime); age >= lifetime || !s.getSettingsHead().Exists() {
+		if result := s.awaitQuery(ctx); result.err != nil && (ctx.Err() != nil || !s.getSettingsHead().Exists()) {
 			return protocol.Settings{}, result.err
 		}
+	} else if age >= lifetime/2 {
+		s.requestQuery(ctx)
 	}
-	s.settingsRefresh.Do(func() { go s.awaitQuery(context.Background()) })
-	return result.head.Settings, nil
+	return s.getSettingsHead().Settings, nil
+}
+
+func (s *shard) getSettingsHead() protocol.Head {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.settingsHead
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
@@ -78,8 +79,8 @@ func hedgeMembers[Value any](
 	return hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
 }
 
-// ReadIssuer returns an issuer's DER encoding. ErrNotFound comes from a member
-// whose tail covers a checkpoint that was read after the call.
+// ReadIssuer returns an issuer's DER encoding. ErrNotFound comes from a majority of members
+// whose tails cover a checkpoint that was read after the call.
 func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint ct.Fingerprint) ([]byte, error) {
 	s, err := c.findShard(name)
 	if err != nil {
@@ -91,18 +92,47 @@ func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint 
 	if content := response.GetContent(); len(content) > 0 && sha256.Sum256(content) == fingerprint {
 		return content, nil
 	}
+	return s.readIssuerFromMajority(ctx, request, fingerprint)
+}
+
+// readIssuerFromMajority asks every member, because a damaged index makes a member deny an issuer that it has.
+func (s *shard) readIssuerFromMajority(ctx context.Context, request *protocolpb.Request, fingerprint ct.Fingerprint) ([]byte, error) {
 	current := s.awaitQuery(ctx)
-	response, err = s.readFromAnyMember(ctx, request, s.readDelay.GetDelay(), func(response *protocolpb.Response) bool {
-		if len(response.Content) > 0 {
-			return sha256.Sum256(response.Content) == fingerprint
+	if errors.Is(current.err, ErrNotCreated) {
+		return nil, current.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	var denials sync.Map
+	hasDenied := func(member topology.NodeName) bool {
+		_, isStored := denials.Load(member)
+		return isStored
+	}
+	der, err := hedge.Read(ctx, s.listReadOrder(), 0, func(ctx context.Context, member topology.NodeName) ([]byte, error) {
+		response, err := s.Transport.Call(ctx, member, request)
+		if err != nil || len(response.Content) > 0 && sha256.Sum256(response.Content) == fingerprint {
+			return response.GetContent(), err
 		}
-		report, err := protocol.ParseReport("", response, 0)
-		return err == nil && current.err == nil && report.CommittedSize >= current.checkpoint.Size
+		if report, err := protocol.ParseReport(member, response, 0); err == nil && len(response.Content) == 0 && current.isCoveredBy(report) {
+			if denials.Store(member, true); current.head.Membership.HasMajority(hasDenied) {
+				return nil, nil
+			}
+		}
+		return nil, fmt.Errorf("write set member %s lacks the issuer, but no majority confirms its absence", member)
 	})
-	if err == nil && len(response.Content) == 0 {
+	if err == nil && der == nil {
 		return nil, ErrNotFound
 	}
-	return response.GetContent(), err
+	if err == nil && s.local != nil && s.local.IsFollowing() {
+		// The local member was asked first. It reports a fault by itself.
+		s.issuerVerification.Do(func() { go func() { _ = s.local.VerifyIssuers(context.WithoutCancel(ctx)) }() })
+	}
+	return der, err
+}
+
+// isCoveredBy reports whether r was read from a majority, and the reporting member has all entries of its checkpoint.
+func (r queryResult) isCoveredBy(report protocol.Report) bool {
+	return r.err == nil && (report.CommittedSize >= r.checkpoint.Size || report.Head.Epoch == r.head.Epoch && report.Head.Covers(r.checkpoint.TreeHead))
 }
 
 // ReadKeys returns the keys of at most limit published entries from start. If

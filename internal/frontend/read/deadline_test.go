@@ -32,7 +32,7 @@ func waitForTimeout(ctx context.Context) error {
 
 func (silentPeers) GetCommittedSize(ct.ShardName) ct.TreeSize { return ct.TileWidth }
 
-func (silentPeers) ReadCheckpoint(ctx context.Context, _ ct.ShardName) (ct.Checkpoint, error) {
+func (silentPeers) ReadCheckpointForSize(ctx context.Context, _ ct.ShardName, _ ct.TreeSize) (ct.Checkpoint, error) {
 	return ct.Checkpoint{}, waitForTimeout(ctx)
 }
 

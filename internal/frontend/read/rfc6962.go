@@ -117,7 +117,7 @@ func (h *Handler) limitRange(ctx context.Context, shard ct.ShardName, start, end
 	if ct.TreeSize(end) < h.tiles.GetKnownSize(shard) {
 		return end, nil
 	}
-	checkpoint, err := h.tiles.ReadCheckpoint(ctx, shard)
+	checkpoint, err := h.tiles.ReadCheckpointForSize(ctx, shard, ct.TreeSize(start)+1)
 	switch knownSize := int64(h.tiles.GetKnownSize(shard)); {
 	case err == nil && start >= int64(checkpoint.Size):
 		return 0, refusal.MalformedRequest.Errorf("start is %d, and the tree size is %d", start, checkpoint.Size)

@@ -44,7 +44,7 @@ var (
 
 // WriteSet is the part of *writeset.Client that a Reader uses.
 type WriteSet interface {
-	ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error)
+	ReadCheckpointForSize(context.Context, ct.ShardName, ct.TreeSize) (ct.Checkpoint, error)
 	GetCommittedSize(ct.ShardName) ct.TreeSize
 	ReadTilePage(ctx context.Context, shard ct.ShardName, tile ct.Tile, startOffset int) (writeset.TilePage, error)
 	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
@@ -120,9 +120,15 @@ func NewReader(options Options) *Reader {
 // ReadCheckpoint returns a checkpoint that covers every receipt returned before
 // the call.
 func (r *Reader) ReadCheckpoint(ctx context.Context, shard ct.ShardName) (ct.Checkpoint, error) {
+	return r.ReadCheckpointForSize(ctx, shard, 0)
+}
+
+// ReadCheckpointForSize is like ReadCheckpoint, but a result below size also proves that
+// no node has served the entries up to size before the call.
+func (r *Reader) ReadCheckpointForSize(ctx context.Context, shard ct.ShardName, size ct.TreeSize) (ct.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
-	checkpoint, err := r.writeSet.ReadCheckpoint(ctx, shard)
+	checkpoint, err := r.writeSet.ReadCheckpointForSize(ctx, shard, size)
 	if err != nil {
 		return ct.Checkpoint{}, fmt.Errorf("shard %s: %w: %w", shard, ErrNoMajority, err)
 	}
@@ -145,7 +151,7 @@ func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct
 	if tile.End() <= max(r.GetKnownSize(shard), ct.TreeSize(r.shards[shard].sealedSize.Load())) {
 		return nil
 	}
-	if checkpoint, err := r.ReadCheckpoint(ctx, shard); err == nil && checkpoint.Size < tile.End() {
+	if checkpoint, err := r.ReadCheckpointForSize(ctx, shard, tile.End()); err == nil && checkpoint.Size < tile.End() {
 		return newSizeError(tile.End(), checkpoint.Size)
 	} else if errors.Is(err, writeset.ErrNotCreated) {
 		return err // The segments of an unfinished import are not committed.

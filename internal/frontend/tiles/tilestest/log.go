@@ -170,7 +170,12 @@ func (l *Log) getState() (ct.Checkpoint, ct.TreeSize) {
 	return l.checkpoint, l.sealedSize
 }
 
-// ReadCheckpoint implements tiles.WriteSet.
+// ReadCheckpointForSize implements tiles.WriteSet.
+func (l *Log) ReadCheckpointForSize(ctx context.Context, shard ct.ShardName, _ ct.TreeSize) (ct.Checkpoint, error) {
+	return l.ReadCheckpoint(ctx, shard)
+}
+
+// ReadCheckpoint returns the checkpoint that a majority has.
 func (l *Log) ReadCheckpoint(context.Context, ct.ShardName) (ct.Checkpoint, error) {
 	if l.HasNoMajority.Load() {
 		return ct.Checkpoint{}, errInjected
