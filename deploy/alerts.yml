@@ -216,6 +216,8 @@ groups:
         expr: |
           increase(tilelog_segments_damaged_total[1h]) > 0
             or increase(tilelog_dedup_discarded_stores_total[1h]) > 0
+            or increase(tilelog_wal_damaged_total[1h]) > 0
+            or (tilelog_wal_damaged_total > 0 and time() - tilelog_node_boot_timestamp_seconds < 3600)
             or (tilelog_segments_damaged_total + tilelog_dedup_discarded_stores_total > 0 and time() - tilelog_node_boot_timestamp_seconds < 3600)
         labels: {severity: warning}
         annotations:

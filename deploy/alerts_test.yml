@@ -235,6 +235,17 @@ tests:
       - {expr: *firing, eval_time: 140m, exp_samples: []}
       - {expr: *firing, eval_time: 155m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
 
+  - name: damage to a write-ahead log
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_node_boot_timestamp_seconds', values: '0x200'}
+      - {series: 'tilelog_wal_damaged_total', values: '1x70 2x130'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
+      - {expr: *firing, eval_time: 65m, exp_samples: []}
+      - {expr: *firing, eval_time: 75m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
+
   - name: a fork in the mirror
     interval: 1m
     input_series:

@@ -60,7 +60,10 @@ func TestRestoredMachineIsNotReadyInAnyBootOrder(t *testing.T) {
 		cluster.startNodes(restored)
 		for _, group := range bootOrder {
 			cluster.startNodes(group...)
-			cluster.requireNotReady(restored)
+			cluster.waitForStatus(nodeList{restored}, "the missing shard to be named", func(status harness.Status) bool {
+				require.NotEqual(t, "ready", status.GetState(restored), status.Text)
+				return strings.Contains(status.Text, "which its configuration lacks")
+			})
 		}
 	}
 	revertConfiguration()

@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"navarretrust.example/tilelog/internal/cluster/shardcheck"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -11,17 +14,20 @@ import (
 // openShardCheck starts the comparison of this node's shards with its peers'. It needs c.writeSets.
 func (n *node) openShardCheck(c *components) *shardcheck.Checker {
 	checker := shardcheck.New(shardcheck.Options{
-		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Host: n.config.Host, Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
+		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Self: n.config.AsSeed().AsNode(), Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
 		GetFaultCount: func() int { return c.writeSets.GetLargestWriteSetSize() / 2 },
 		ProveAbsence:  c.writeSets.ProveAbsence,
-		HasEnded: func(ctx context.Context, logID ct.LogID) bool {
-			// After an error, the record is empty and the next comparison reads it again.
-			encoded, _ := c.lock.Get(ctx, logID)
-			record, _ := protocol.ParseLockRecord(encoded)
-			return record.Head.Lifecycle == protocol.Retired || record.ForkReason != ""
+		ReadLogState: func(ctx context.Context, logID ct.LogID) (shardcheck.LogState, error) {
+			encoded, err := c.lock.Get(ctx, logID)
+			if err != nil {
+				return shardcheck.LogState{}, err
+			}
+			record, err := protocol.ParseLockRecord(encoded)
+			hasEnded := record.Head.Lifecycle == protocol.Retired || record.ForkReason != ""
+			return shardcheck.LogState{HasEnded: hasEnded, Members: record.Head.Membership.Members()}, err
 		},
 	})
-	c.tasks["shard check"] = checker.Run
+	c.addComponent("shard check", checker)
 	c.verificationLists = append(c.verificationLists, checker.Unverified)
 	return checker
 }
@@ -29,6 +35,11 @@ func (n *node) openShardCheck(c *components) *shardcheck.Checker {
 // openVerification collects the remaining checks that separate a serving node from a ready one.
 func (n *node) openVerification(c *components) error {
 	c.verificationLists = append(c.verificationLists, c.segments.Unverified, c.index.Unverified)
+	if c.replicas != nil {
+		promauto.With(n.metrics).NewCounterFunc(prometheus.CounterOpts{
+			Name: "tilelog_wal_damaged_total", Help: "Damaged parts of write-ahead logs that were discarded or rebuilt.",
+		}, func() float64 { return float64(c.replicas.CountDamage()) })
+	}
 	return nil
 }
 

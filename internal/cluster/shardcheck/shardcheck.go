@@ -25,8 +25,12 @@ const (
 	callTimeout      = time.Second
 	minRetryInterval = 50 * time.Millisecond
 	maxRetryInterval = 5 * time.Second
+	// maxWaitingInterval replaces maxRetryInterval while the node does not serve.
+	maxWaitingInterval = 250 * time.Millisecond
 	// sampleSize bounds the peers that one attempt asks.
 	sampleSize = 8
+
+	peerWait = "other hosts, to compare its list of shards with theirs"
 )
 
 // Options configures a Checker.
@@ -34,17 +38,24 @@ type Options struct {
 	Logs   []*ct.Log
 	Pool   *peer.Pool
 	Server grpc.ServiceRegistrar
-	// Host is this node's host. Its other nodes may have been restored with it.
-	Host string
+	// Self is this node. The other nodes of its host may have been restored with it.
+	Self topology.Node
 	// Nodes returns the membership table. It is incomplete until IsRegistered is true.
 	Nodes        func() []topology.Node
 	IsRegistered func() bool
 	// GetFaultCount returns f, which may grow. If this node is stale, any f other hosts include one that is not.
 	GetFaultCount func() int
-	// HasEnded reports whether the lock records that a log is retired or has forked.
-	HasEnded func(context.Context, ct.LogID) bool
+	// ReadLogState reads a log's record in the lock.
+	ReadLogState func(context.Context, ct.LogID) (LogState, error)
 	// ProveAbsence returns nil only if the lock and the given storage nodes prove that a log is not created.
 	ProveAbsence func(context.Context, *ct.Log, []topology.Node) error
+}
+
+// LogState is what the lock says about a log.
+type LogState struct {
+	// HasEnded means that it is retired or has forked.
+	HasEnded bool
+	Members  []topology.NodeName
 }
 
 // Checker compares this node's shards with its peers'. One success in each boot suffices,
@@ -58,7 +69,8 @@ type Checker struct {
 type comparison struct {
 	// faultCount is the f for which the comparison holds.
 	faultCount int
-	reasons    []string
+	// reasons keep the node from being ready. They include waits, which also keep it from serving.
+	reasons, waits []string
 }
 
 // peerKnowledge is the union of what this node and f other hosts know.
@@ -96,13 +108,27 @@ func (c *Checker) Unverified() []string {
 	return []string{"its list of shards"}
 }
 
+// Waiting is empty unless this node may be a member of the write set of a shard that it does not store.
+func (c *Checker) Waiting() []string {
+	if last := c.last.Load(); last != nil {
+		return last.waits
+	} else if c.options.Self.HasRole(topology.RoleStorage) {
+		return []string{peerWait}
+	}
+	return nil
+}
+
 // Run repeats the comparison whenever Unverified is not empty, until ctx ends.
 func (c *Checker) Run(ctx context.Context) error {
 	for startTime := time.Now(); ; {
 		if len(c.Unverified()) > 0 {
 			c.last.Store(c.compareShards(ctx))
 		}
-		if !wait.Sleep(ctx, min(minRetryInterval+time.Since(startTime)/4, maxRetryInterval)) {
+		interval := min(minRetryInterval+time.Since(startTime)/4, maxRetryInterval)
+		if len(c.Waiting()) > 0 {
+			interval = min(interval, maxWaitingInterval)
+		}
+		if !wait.Sleep(ctx, interval) {
 			return nil
 		}
 	}
@@ -121,9 +147,36 @@ func (c *Checker) compareShards(ctx context.Context) *comparison {
 	if err != nil {
 		result.reasons = append(result.reasons, fmt.Sprintf("its list of shards (%v)", err))
 	}
-	for _, log := range knowledge.missingLogs {
-		if !c.hasEnded(ctx, log.ID) && c.options.ProveAbsence(ctx, log, knowledge.storageNodes) != nil {
-			result.reasons = append(result.reasons, fmt.Sprintf("shard %s, which its configuration lacks; install its current bundle and restart it", log.Name))
+	if err != nil && c.options.Self.HasRole(topology.RoleStorage) {
+		result.waits = append(result.waits, peerWait)
+	}
+	const advice = "install its current bundle and restart it"
+	unstoredLogs := knowledge.missingLogs
+	if !c.options.Self.HasRole(topology.RoleStorage) && err == nil {
+		unstoredLogs = slices.Concat(unstoredLogs, c.options.Logs)
+	}
+	var unprovenLogs []*ct.Log
+	for index, log := range unstoredLogs {
+		state, err := c.readLogState(ctx, log.ID)
+		switch {
+		case state.HasEnded:
+			continue
+		case err != nil:
+			result.reasons = append(result.reasons, fmt.Sprintf("the write set of shard %s (%v)", log.Name, err))
+			result.waits = append(result.waits, fmt.Sprintf("the lock, to learn the write set of shard %s", log.Name))
+		case slices.Contains(state.Members, c.options.Self.Name):
+			reason := fmt.Sprintf("shard %s, whose write set includes this node although it does not store the shard; %s", log.Name, advice)
+			result.reasons, result.waits = append(result.reasons, reason), append(result.waits, reason)
+		}
+		if index < len(knowledge.missingLogs) {
+			unprovenLogs = append(unprovenLogs, log)
+		}
+	}
+	// A first proof of absence takes long in a large cluster, and serving does not depend on it.
+	c.last.CompareAndSwap(nil, &comparison{faultCount: -1, waits: result.waits})
+	for _, log := range unprovenLogs {
+		if c.options.ProveAbsence(ctx, log, knowledge.storageNodes) != nil {
+			result.reasons = append(result.reasons, fmt.Sprintf("shard %s, which its configuration lacks; %s", log.Name, advice))
 		}
 	}
 	slices.Sort(result.reasons)
@@ -159,7 +212,7 @@ func (c *Checker) queryPeers(ctx context.Context, faultCount int) (peerKnowledge
 // samplePeers returns up to sampleSize random nodes that are not down and run on other hosts.
 func (c *Checker) samplePeers(nodes []topology.Node) (sample []topology.Node) {
 	for _, index := range rand.Perm(len(nodes)) {
-		if node := nodes[index]; node.Host != c.options.Host && node.State != topology.StateDown && len(sample) < sampleSize {
+		if node := nodes[index]; node.Host != c.options.Self.Host && node.State != topology.StateDown && len(sample) < sampleSize {
 			sample = append(sample, node)
 		}
 	}
@@ -197,8 +250,8 @@ func mergeStorageNodes(nodes []topology.Node, responses []*shardcheckpb.ListShar
 	return merged
 }
 
-func (c *Checker) hasEnded(ctx context.Context, logID ct.LogID) bool {
+func (c *Checker) readLogState(ctx context.Context, logID ct.LogID) (LogState, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return c.options.HasEnded(ctx, logID)
+	return c.options.ReadLogState(ctx, logID)
 }

@@ -15,11 +15,11 @@ import (
 func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 	logs := []*ct.Log{{Name: "common", ID: ct.LogID{1}}, {Name: "uncreated", ID: ct.LogID{2}}, {Name: "ended", ID: ct.LogID{3}}, {Name: "added", ID: ct.LogID{4}}}
 	cluster := peertest.New(t, 3)
-	faultCount := 1
+	faultCount, members := 1, []topology.NodeName{"n2", "n3"}
 	var checkers []*Checker
 	for _, member := range cluster.Peers[:2] {
 		checkers = append(checkers, New(Options{
-			Logs: logs, Pool: member.Pool, Server: member.Server, Host: member.Host, GetFaultCount: func() int { return faultCount },
+			Logs: logs, Pool: member.Pool, Server: member.Server, Self: member.Node, GetFaultCount: func() int { return faultCount },
 			IsRegistered: func() bool { return true },
 			Nodes:        cluster.Nodes,
 			ProveAbsence: func(_ context.Context, log *ct.Log, _ []topology.Node) error {
@@ -28,7 +28,9 @@ func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 				}
 				return errors.New("too few storage nodes answer")
 			},
-			HasEnded: func(_ context.Context, logID ct.LogID) bool { return logID == logs[2].ID },
+			ReadLogState: func(_ context.Context, logID ct.LogID) (LogState, error) {
+				return LogState{HasEnded: logID == logs[2].ID, Members: members}, nil
+			},
 		}))
 		member.Start()
 	}
@@ -45,6 +47,13 @@ func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 		"its list of shards (1 other hosts answer, expected at least 2)",
 		"shard added, which its configuration lacks; install its current bundle and restart it",
 	}, restored.compareShards(t.Context()).reasons)
+
+	faultCount = 1
+	require.Empty(t, restored.compareShards(t.Context()).waits)
+	members = append(members, "n1")
+	require.Len(t, restored.compareShards(t.Context()).waits, 2, "a member that lacks a shard has failed")
+	restored.options.Logs, restored.options.Self.Roles = logs, nil
+	require.Len(t, restored.compareShards(t.Context()).reasons, 3, "the restored file lacks the storage role")
 }
 
 func TestStorageNodesIncludeThoseThatOnlyPeersKnow(t *testing.T) {
@@ -52,7 +61,7 @@ func TestStorageNodesIncludeThoseThatOnlyPeersKnow(t *testing.T) {
 	var checkers []*Checker
 	for index, member := range cluster.Peers[:2] {
 		checkers = append(checkers, New(Options{
-			Pool: member.Pool, Server: member.Server, Host: member.Host, GetFaultCount: func() int { return 1 },
+			Pool: member.Pool, Server: member.Server, Self: member.Node, GetFaultCount: func() int { return 1 },
 			IsRegistered: func() bool { return true },
 			Nodes:        func() []topology.Node { return cluster.Nodes()[:index+2] },
 		}))

@@ -24,7 +24,7 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 	}
 	// If the lock was rolled back, only a majority of a write set need know the shard.
 	if hostCount := topology.CountHosts(silent); hostCount >= writeSet.Majority() {
-		return fmt.Errorf("storage nodes on %d hosts do not answer node %s, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
+		return fmt.Errorf("storage nodes on %d hosts do not answer node %s or lack the shard, and the limit is %d, because they might hold a shard with this key that the lock has lost; "+
 			"start or reconnect them, or, if the key has never signed, stop them and run `tilelog node remove`: %v", hostCount, t.machine.Name, writeSet.Majority()-1, topology.ListNames(silent))
 	}
 	if t.refreshClock(writeSet); t.clock.agreedTime.IsZero() {

@@ -207,13 +207,17 @@ func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
 	})
 }
 
-// probeStorageNodes probes every storage node, and returns those that do not answer.
+// probeStorageNodes probes every storage node, and returns those that do not report on the shard. A node whose
+// configuration lacks it proposes no settings, and its empty report says nothing about its disk.
 // The groups are small enough not to delay the commits of other shards.
 func (t *term) probeStorageNodes() (silent []topology.Node) {
 	const groupSize = 128
 	for group := range slices.Chunk(topology.SelectByRole(t.env.Nodes(), topology.RoleStorage), groupSize) {
 		t.probePeers(topology.ListNames(group), func() bool { return t.err != nil })
-		silent = append(silent, slices.DeleteFunc(group, func(node topology.Node) bool { return t.machine.isReachable(node.Name) })...)
+		silent = append(silent, slices.DeleteFunc(group, func(node topology.Node) bool {
+			report, _ := t.getReport(node.Name)
+			return report.ProposedSettings.Exists()
+		})...)
 	}
 	return silent
 }
