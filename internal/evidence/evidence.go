@@ -204,6 +204,11 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 	return evidence, err
 }
 
+// FetchMirrorEvidence implements machine.Environment.FetchMirrorEvidence.
+func (s *Service) FetchMirrorEvidence(ctx context.Context, name ct.ShardName) (machine.MirrorEvidence, error) {
+	return s.shards[name].mirror.ReadEvidence(ctx)
+}
+
 // ClaimGeneration implements machine.Environment.ClaimGeneration.
 func (s *Service) ClaimGeneration(ctx context.Context, name ct.ShardName, generation protocol.Generation) error {
 	if target := s.shards[name].mirror; target != nil {

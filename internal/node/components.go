@@ -206,6 +206,8 @@ func (n *node) openWriteSets(c *components) error {
 			NotifyTakeover:  c.notifyTakeover,
 			Registerer:      n.metrics,
 			Logger:          slog.Default(),
+
+			FetchMirrorEvidence: n.newMirrorFetcher(c),
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

@@ -60,6 +60,16 @@ func (n *node) listEvidenceSources() machine.EvidenceSources {
 	return sources
 }
 
+// newMirrorFetcher returns nil without a mirror.
+func (n *node) newMirrorFetcher(c *components) func(context.Context, ct.ShardName) (machine.MirrorEvidence, error) {
+	if !n.config.OutsideEvidence.HasMirror() {
+		return nil
+	}
+	return func(ctx context.Context, shard ct.ShardName) (machine.MirrorEvidence, error) {
+		return c.evidence.FetchMirrorEvidence(ctx, shard) // c.evidence is opened after the sequencer.
+	}
+}
+
 func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (machine.Evidence, error) {
 	if c.evidence == nil {
 		return machine.Evidence{}, nil

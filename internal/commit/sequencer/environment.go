@@ -100,6 +100,12 @@ func (e environment) FetchEvidence(shard ct.ShardName, timeout time.Duration, ca
 	})
 }
 
+func (e environment) FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(machine.MirrorEvidence, error)) {
+	startOperation(e, timeout, callback, func(ctx context.Context) (machine.MirrorEvidence, error) {
+		return e.options.FetchMirrorEvidence(ctx, shard)
+	})
+}
+
 func (e environment) ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error)) {
 	startOperation(e, timeout, func(_ struct{}, err error) { callback(err) }, func(ctx context.Context) (struct{}, error) {
 		if e.options.ClaimGeneration == nil {

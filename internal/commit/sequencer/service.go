@@ -46,6 +46,8 @@ type Options struct {
 	// FetchEvidence and ClaimGeneration implement the methods of machine.Environment. Both may be nil.
 	FetchEvidence   func(context.Context, ct.ShardName) (machine.Evidence, error)
 	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
+	// FetchMirrorEvidence is nil without a mirror.
+	FetchMirrorEvidence func(context.Context, ct.ShardName) (machine.MirrorEvidence, error)
 	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
 	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.
@@ -81,7 +83,7 @@ func NewService(options Options) *Service {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, Settings: options.Settings, EvidenceSources: options.EvidenceSources, AlignPeriod: wait.AlignPeriod,
-		Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
+		HasMirror: options.FetchMirrorEvidence != nil, Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
 	})
 	return s
 }

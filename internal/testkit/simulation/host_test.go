@@ -112,7 +112,8 @@ func (h *host) start() {
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
-		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, Limits: limits, Environment: p, Logger: logger,
+		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, HasMirror: w.mirror != nil && !h.lacksMirror,
+		Limits: limits, Environment: p, Logger: logger,
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},

@@ -35,6 +35,8 @@ type Environment interface {
 	// FetchEvidence yields what the witnesses and the mirror know. If a source does not
 	// answer, an error accompanies it: ErrPartialEvidence if another one does.
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(Evidence, error))
+	// FetchMirrorEvidence asks only the mirror. It requires Options.HasMirror.
+	FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(MirrorEvidence, error))
 	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,
 	// and atomic with Generation.CheckSucceeds, whose error it yields.
 	ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error))

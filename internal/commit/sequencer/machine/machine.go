@@ -57,6 +57,7 @@ type Options struct {
 	Settings map[ct.ShardName]protocol.Settings
 	// EvidenceSources are those that Environment.FetchEvidence asks.
 	EvidenceSources EvidenceSources
+	HasMirror       bool
 	Limits          Limits
 	Environment     Environment
 	Logger          *slog.Logger

@@ -48,7 +48,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	if adopted.Generation != t.record.Head.Generation || adopted.IsGenerationInterrupted {
 		return t.checkOutsideEvidence(reports, adopted) // This takeover completes a cold start.
 	}
-	return nil // The lock holds only granted generations, so an ordinary failover does not wait for the mirror.
+	return t.awaitGapCheck(adopted) // The lock holds only granted generations, so an ordinary failover does not wait for the mirror.
 }
 
 // checkColdStart applies when no running majority remembers the log, so that the disks are the only source.

@@ -74,7 +74,7 @@ func (m *Machine) runRound() {
 // cutBatchInRound cuts a batch if a round is running, and otherwise asks for one if needed.
 // An idle shard joins a round early, which saves it one of its own.
 func (t *term) cutBatchInRound() {
-	if t.mayCutBatch && t.isBatchDue(idleInterval/2) {
+	if t.mayCutBatch && t.isBatchDue(idleInterval/2) && t.advanceGapCheck(t.head) {
 		t.mayCutBatch = false
 		t.cutBatch()
 	}

@@ -316,6 +316,7 @@ func (t *term) adoptTail(reports protocol.Reports, adopted protocol.Head) error 
 // cutFirstBatch starts the commit path, which copies the adopted tail to the followers that lack it.
 func (t *term) cutFirstBatch() {
 	t.head, t.lifecycle = t.adopted, t.adopted.Lifecycle
+	t.resetCommitGap()
 	t.cutBatch()
 }
 

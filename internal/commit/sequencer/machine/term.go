@@ -61,6 +61,7 @@ type term struct {
 	bindings  protocol.Bindings
 	adopted   protocol.Head
 	claim     generationClaim
+	gap       gapCheck
 
 	// head is that of the newest batch; it exists once a tail is adopted. Each of
 	// head, record.Head, checkpoint and published is at least as new as the next.

@@ -1,0 +1,77 @@
+package machine
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
+)
+
+// maxCommitGap exceeds the time without a batch in a healthy cluster or an ordinary failover.
+const maxCommitGap = 4 * time.Second
+
+// gapCheck asks the mirror before the first batch after maxCommitGap. The running majority may have
+// been restored with its memory meanwhile, and would then sign without a cold start.
+type gapCheck struct {
+	// monotonicTime and wallTime are those of the last batch or check. A restore may advance only one of the clocks.
+	monotonicTime, wallTime time.Time
+	isPending               bool
+	// conflict is the mirror's answer. It proves a fork once fences shows that no later epoch of this cluster exists.
+	conflict error
+	fences   *fenceRound
+}
+
+func (t *term) resetCommitGap() {
+	t.gap.monotonicTime, t.gap.wallTime = t.env.Now(), t.env.WallClock().Round(0)
+}
+
+// advanceGapCheck reports whether a batch may follow head. A silent mirror does not prevent that,
+// because an outage of the mirror must not stop a running cluster.
+func (t *term) advanceGapCheck(head protocol.Head) bool {
+	switch gap := &t.gap; {
+	case !t.machine.HasMirror || head.IsPinned():
+		return true
+	case gap.isPending:
+	case gap.conflict != nil && head.Membership.HasMajority(gap.fences.reports.IsTrusted):
+		t.haltPermanently(fmt.Sprintf("mirror: %v: %v", tree.ErrFork, gap.conflict))
+		t.fail(t.checkForFork())
+	case gap.conflict != nil:
+		if gap.fences.pendingCount == 0 {
+			t.fail(fmt.Errorf("%w: %w", errSuperseded, gap.conflict))
+		}
+	case max(t.env.Now().Sub(gap.monotonicTime), t.env.WallClock().Sub(gap.wallTime)) <= maxCommitGap:
+		t.resetCommitGap()
+		return true
+	default:
+		t.resetCommitGap()
+		gap.isPending = true
+		t.env.FetchMirrorEvidence(t.signer.Name, callTimeout, func(mirror MirrorEvidence, err error) { t.finishGapCheck(head, mirror, err) })
+	}
+	return false
+}
+
+func (t *term) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err error) {
+	t.gap.isPending = false
+	evidence := Evidence{Head: mirror.Signed, Mirror: &mirror}
+	if conflict := cmp.Or(evidence.checkGeneration(head), evidence.checkCoveredBy(head)); conflict != nil && err == nil && t.err == nil {
+		t.gap.conflict, t.gap.fences = conflict, t.startFenceRound(t.followers)
+	}
+	t.shard.advance()
+}
+
+// awaitGapCheck is the check for a takeover from a running majority.
+func (t *term) awaitGapCheck(adopted protocol.Head) error {
+	if !t.machine.HasMirror {
+		return nil
+	}
+	if now := cmp.Or(t.refreshClock(adopted.Membership.Current), ct.NewTimestamp(t.env.WallClock())); now.Time().Sub(adopted.Timestamp.Time()) <= maxCommitGap {
+		return nil
+	}
+	if !t.waitUntil(3*callTimeout, func() bool { return t.advanceGapCheck(adopted) }) {
+		return cmp.Or(t.err, fmt.Errorf("%w: the check of the mirror was delayed", errSuperseded))
+	}
+	return nil
+}
