@@ -140,6 +140,9 @@ func (s *Shard) Publish(ctx context.Context, generation protocol.Generation, che
 	if err := s.RecordCheckpoint(ctx, generation, checkpoint); err != nil {
 		return err
 	}
+	if s.state != nil && checkpoint.Timestamp <= s.state.head.Timestamp {
+		return nil // The next checkpoint reveals any change, and its generation record names the cause.
+	}
 	return s.Upload(ctx, checkpoint)
 }
 
