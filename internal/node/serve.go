@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// shutdownTimeout bounds the exit when a disk or a peer hangs. Exiting at any
-	// point is safe.
+	// shutdownTimeout bounds the exit when a disk or a peer hangs and no download is in progress.
+	// Exiting at any point is safe.
 	shutdownTimeout = 5 * time.Second
 	// minRestartInterval slows a restart loop that the disk probe does not prevent.
 	minRestartInterval = time.Second
@@ -53,7 +53,12 @@ func Serve(ctx context.Context, options Options) error {
 	}
 	go func() { n.outcome <- n.run(ctx) }()
 	defer context.AfterFunc(ctx, func() {
+		downloadContext, cancel := context.WithTimeout(context.Background(), 2*handoverTimeout+requestTimeout+downloadTimeout)
+		defer cancel()
 		time.Sleep(shutdownTimeout)
+		if c := n.components.Load(); c != nil && c.publicServer != nil {
+			_ = c.publicServer.WaitForReads(downloadContext) // handOver reports the timeout.
+		}
 		slog.Warn("exiting before every component has stopped", "timeout", shutdownTimeout)
 		n.outcome <- nil
 	})()
