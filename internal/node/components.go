@@ -149,20 +149,21 @@ func (n *node) openReplicas(c *components) error {
 	if !n.config.HasRole(topology.RoleStorage) {
 		return nil
 	}
-	wasCopied, err := marker.WasCopied(n.config.DataDirectory, walDirectory)
-	if err == nil && !wasCopied {
-		err = marker.Refresh(n.config.DataDirectory)
+	copyMarker, err := marker.Open(n.config.DataDirectory, walDirectory)
+	if err == nil && !copyMarker.WasCopied {
+		err = copyMarker.Refresh()
 	}
 	if err != nil {
 		return err
 	}
+	n.copyMarker.Store(copyMarker)
 	c.replicas, err = replica.Open(replica.Options{
 		Name:      n.config.Name,
 		Logs:      n.keys.Logs,
 		FS:        wal.MeasureSyncs(n.options.FS, n.metrics),
 		Directory: n.joinDataPath(walDirectory),
 		Settings:  n.listSettings(),
-		WasCopied: wasCopied,
+		WasCopied: copyMarker.WasCopied,
 		WallClock: n.options.Now,
 		Fail:      n.reportDiskFault,
 		Logger:    slog.Default(),
@@ -172,7 +173,7 @@ func (n *node) openReplicas(c *components) error {
 	}
 	c.tasks["write-ahead log"], c.verificationLists = c.replicas.Run, append(c.verificationLists, c.replicas.Unverified)
 	c.tasks["copy marker"] = func(ctx context.Context) error {
-		if err := marker.Run(ctx, n.config.DataDirectory); err != nil {
+		if err := copyMarker.Run(ctx); err != nil {
 			return fmt.Errorf("%w: %w", errDiskFault, err)
 		}
 		return nil
