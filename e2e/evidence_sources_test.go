@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,15 @@ func TestOneFileWithoutMirrorSkipsNoColdStartCheck(t *testing.T) {
 
 	require.NoError(t, mirrorServer.Pause())
 	cluster.startNodes(cluster.Nodes...)
-	cluster.waitForAdminText("/status.json", "its outside_evidence lacks the mirror", deviating)
+	cluster.waitUntil(func() error {
+		for _, node := range cluster.Nodes {
+			if status, _ := cluster.FetchBody(t.Context(), node.AdminURL+"/status.json"); strings.Contains(string(status), "waiting for the mirror") {
+				return nil
+			}
+		}
+		return errors.New("no node waits for the mirror")
+	})
+	cluster.requireNoReceipt(deviating)
 	cluster.requireNoCheckpoint(cluster.Nodes...)
 	require.NoError(t, mirrorServer.Resume())
 	cluster.waitForWrites(cluster.Nodes...)

@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/disk"
 	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // waitForCurrentTree waits until url serves a checkpoint of the cluster's current tree.
@@ -310,6 +311,10 @@ func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 	current, err := cluster.FetchBody(t.Context(), shardURL+"checkpoint")
 	require.NoError(t, err)
 	require.Equal(t, mirrored, current)
+
+	// The last entry has a receipt, but was never uploaded.
+	rebuiltSize := cluster.readCheckpoint(cluster.Nodes[0]).TreeSize
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.EqualValues(t, 267, rebuiltSize) })
 }
 
 func TestSourcesFollowRollingRestartsUnderLoad(t *testing.T) {

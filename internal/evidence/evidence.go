@@ -1,5 +1,6 @@
 // Package evidence keeps witnesses and the mirror up to date, and asks them how far a
-// shard had come when no running node remembers. Only a cold start waits for it.
+// shard had come when no running node remembers. Only a cold start, and the first batch
+// after a long interruption, wait for it.
 package evidence
 
 import (

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// The tests in this file are expected to fail. See journal/bug-indistinguishable-histories.md.
+
+// expectKnownFork is the expected failure of a shard that must sign nothing on its stale tail.
+func (w *world) expectKnownFork(t *testing.T, startShard func()) {
+	require.NoError(t, w.violation)
+	startShard()
+	w.obtainReceipts(1, 10*time.Second)
+	violation := w.violation
+	if w.violation = nil; violation != nil {
+		require.ErrorContains(t, violation, "P2:")
+	}
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, violation) })
+}
+
+func TestRecoverWithAbsentAndRolledBackMembers(t *testing.T) {
+	w, a, b, c := startSchedule(t, 3)
+	c.crash()
+	snapshot, record := b.snapshotDisk(), w.lock.value
+	w.expectReceipts(3)
+	a.crash()
+	b.rollBack(snapshot)
+	c.start()
+	w.lock.value = record
+	w.runFor(time.Second)
+	w.expectKnownFork(t, func() { startRecovery(b, func(error) {}) })
+}
+
+func TestRollbackOfAllDisksIntoUnrecordedTime(t *testing.T) {
+	for name, unrecordedDuration := range map[string]time.Duration{"last second": 0, "mirror outage": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			o := &operator{world: startMirroredSchedule(t)}
+			o.evidence = o.mirror.Signed
+			o.runFor(unrecordedDuration)
+			o.takeBackup()
+			o.expectReceipts(3)
+			o.expectKnownFork(t, func() {
+				o.restoreLock(o.backups[0])
+				for _, h := range o.hosts {
+					h.rollBack(o.backups[0].disks[h])
+				}
+			})
+		})
+	}
+}
+
+// startBlockLevelCopy cold starts a copy of every disk and of the lock, with the same outside evidence.
+func (w *world) startBlockLevelCopy(t *testing.T) *world {
+	copied := newWorld(2, len(w.hosts), w.writeSetSize)
+	t.Cleanup(copied.close)
+	copied.runFor(w.elapsed)
+	copied.lock.value, copied.mirror, copied.evidence = w.lock.value, w.mirror, w.evidence
+	copied.checker.serialCount = w.checker.serialCount + 1000
+	for index, h := range copied.hosts {
+		h.rollBack(w.hosts[index].snapshotDisk())
+	}
+	return copied
+}
+
+func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
+	for name, startOriginal := range map[string]func(*testing.T) *world{
+		"unreachable mirror": startMirroredSchedule,
+		"only witnesses":     func(t *testing.T) *world { return startWorld(t, 3, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := startOriginal(t)
+			original.evidence = original.checker.lastSigned
+			original.runFor(time.Minute)
+			copied := original.startBlockLevelCopy(t)
+			hasCopySigned := copied.obtainReceipts(1, 20*time.Second)
+			require.NoError(t, copied.violation)
+			hasOriginalSigned := original.obtainReceipts(1, 20*time.Second)
+			testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasCopySigned && hasOriginalSigned) })
+		})
+	}
+}
+
+func TestUndetectedRestoreWithMemory(t *testing.T) {
+	for name, restoreHosts := range map[string]func(*world){
+		"no clock advances": func(*world) {},
+		"silent mirror": func(w *world) {
+			w.mirror.isDown = true
+			w.pauseAllHosts()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startMirroredSchedule(t)
+			w.mirror.Signed.Size, w.mirror.Signed.Timestamp = w.mirror.Signed.Size+1, w.mirror.Signed.Timestamp+30_000
+			restoreHosts(w)
+			hasSigned := w.obtainReceipts(1, 5*time.Second)
+			testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
+		})
+	}
+}
+
+func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
+	for name, injectFault := range map[string]func(*world){
+		"absent member": func(w *world) {
+			w.restartAllHosts()
+			w.hosts[2].crash()
+		},
+		"silent mirror": func(w *world) {
+			w.mirror = &mirror{isDown: true}
+			w.restartAllHosts()
+		},
+		"witness with a false size": func(w *world) {
+			w.evidence.Size = 1000
+			w.restartAllHosts()
+		},
+		"member of a pair": func(w *world) {
+			w.hosts[2].crash()
+			w.expectWriteSet("A", "B")
+			w.hosts[1].crash()
+			w.hosts[2].start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startWorld(t, 3, 3)
+			w.runFor(200 * time.Millisecond)
+			injectFault(w)
+			hasResumed := w.obtainReceipts(1, 30*time.Second)
+			testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasResumed) })
+		})
+	}
+}
