@@ -9,13 +9,14 @@ wait` succeeded for the empty one, and the next restore lost ten receipts.
 a shard is not created: the disks of all but f storage hosts must deny it.
 
 **Rejected or wrong.** `TestEmptyMemberIsNotReadyBesideOldConfiguration`, `TestQueryOfUnconfiguredShardIsEmptyOnlyIfTheDiskLacksIt`,
-`TestSilenceDoesNotShowThatShardIsNotCreated`.
+`TestSilenceDoesNotShowThatShardIsNotCreated`, `TestCreateRefusesWhileFilesOfOverFHostsLackTheShard`,
+`TestLossesAreAssessedAgainOnceShardIsKnownToExist`.
 
 **Elsewhere.** The journal's list of shards does not suffice, because the second boot with the old file no longer has the shard in it. Refusing every
 such query would block the first node of a rolling `apply`.
 
 **Cost and limits.** A checkpoint read concluded that a shard was not created even if no storage node answered; it now needs f+1 hosts. A creation
-counted a node without the shard as a denial; it now counts as silent.
+counted a node without the shard as a denial; it now counts as silent. The search for lost segments and the check of their roots also trusted that
+read; they are repeated before `ready`, once the shard is known to exist or proved absent.
 
-**Test.** `shard create` is refused while more than f storage hosts are silent or lack the shard. The search for lost segments still relies on the
-weaker answer of f+1 hosts.
+**Test.** `shard create` is refused while more than f storage hosts are silent or lack the shard.

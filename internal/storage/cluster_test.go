@@ -73,6 +73,8 @@ type testCluster struct {
 	configure      func(*storage.Options)
 	isWriteSetDown atomic.Bool
 	sealedSize     atomic.Uint64
+
+	isExistenceUnknown atomic.Bool
 }
 
 type testNode struct {
@@ -119,6 +121,8 @@ func (c *testCluster) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 	sealed = ct.TreeSize(c.sealedSize.Load())
 	return sealed, sealed, nil
 }
+
+func (c *testCluster) IsExistenceKnown(ct.ShardName) bool { return !c.isExistenceUnknown.Load() }
 
 func (c *testCluster) startAll() {
 	for _, node := range c.nodes {

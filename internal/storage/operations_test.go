@@ -39,6 +39,8 @@ func (uncreatedShard) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 	return 0, 0, writeset.ErrNotCreated
 }
 
+func (uncreatedShard) IsExistenceKnown(ct.ShardName) bool { return true }
+
 // buildForeignSegment returns a well-formed segment 0 with other timestamps.
 func buildForeignSegment(t *testing.T) []byte {
 	file, err := os.CreateTemp(t.TempDir(), "")

@@ -65,6 +65,7 @@ type Registry interface {
 type WriteSet interface {
 	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
 	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	IsExistenceKnown(ct.ShardName) bool
 }
 
 // Options configures a Store. A node without the storage role, or an operator's
@@ -155,6 +156,7 @@ func Open(options Options) (*Store, error) {
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
 		ReadRoot: s.readRoot, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
+		IsExistenceKnown:  options.WriteSet.IsExistenceKnown,
 		SilentPeerTimeout: cmp.Or(options.SilentPeerTimeout, defaultSilentPeerTimeout),
 	})
 	s.repair = repair.NewService(repair.Options{

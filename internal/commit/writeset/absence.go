@@ -61,7 +61,17 @@ func (c *Client) ProveAbsence(ctx context.Context, log *ct.Log, storageNodes []t
 		return fmt.Errorf("all but %d of at least %d storage hosts must confirm that, and %d nodes do not: %v",
 			writeSetSize/2, writeSetSize, len(names), names[:min(len(names), absenceGroupSize)])
 	}
+	if s := c.shards[log.Name]; s != nil && s.log.ID == log.ID {
+		s.wasProvenAbsent.Store(true)
+	}
 	return nil
+}
+
+// IsExistenceKnown reports, without I/O, whether this client has seen a commit of the shard or proved
+// its absence. Until then, a conclusion from ErrNotCreated must not make a node ready.
+func (c *Client) IsExistenceKnown(name ct.ShardName) bool {
+	head, _ := c.GetCommittedHead(name)
+	return head != (ct.TreeHead{}) || c.shards[name].wasProvenAbsent.Load()
 }
 
 func isDown(node topology.Node) bool { return node.State == topology.StateDown }

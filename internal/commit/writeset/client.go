@@ -69,6 +69,8 @@ type shard struct {
 	readDelay *hedge.DelayEstimator
 	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
 	dataTileDelay hedge.DelayEstimator
+	// wasProvenAbsent is set by ProveAbsence.
+	wasProvenAbsent atomic.Bool
 	// issuerVerification limits the scans that requests for issuers can cause.
 	issuerVerification rate.Sometimes
 

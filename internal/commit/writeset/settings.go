@@ -23,8 +23,9 @@ func (c *Client) GetSettings(ctx context.Context, name ct.ShardName) (protocol.S
 		return s.local.Head().Settings, nil
 	}
 	lifetime := min(max(minSettingsLifetime, settingsLifetimePerNode*time.Duration(len(s.Nodes()))), maxSettingsLifetime)
-	if age := time.Since(s.getLastResult().startTime); age >= lifetime || !s.getSettingsHead().Exists() {
-		if result := s.awaitQuery(ctx); result.err != nil && (ctx.Err() != nil || !s.getSettingsHead().Exists()) {
+	last := s.getLastResult()
+	if age := time.Since(last.startTime.Add(last.duration)); age >= lifetime || !s.getSettingsHead().Exists() {
+		if result := s.awaitQuery(ctx); !s.getSettingsHead().Exists() {
 			return protocol.Settings{}, result.err
 		}
 	} else if age >= lifetime/2 {

@@ -7,6 +7,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -48,6 +49,8 @@ type Options struct {
 	// SilentPeerTimeout is how long a starting node waits for a peer without a
 	// catalog record before it presumes that the peer holds nothing.
 	SilentPeerTimeout time.Duration
+	// IsExistenceKnown reports whether a shard is known to exist, or was proved not to.
+	IsExistenceKnown func(ct.ShardName) bool
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
 	Disk      *disk.Disk
@@ -76,6 +79,8 @@ type shard struct {
 	log *ct.Log
 	// presumedLost has the losses without a record. It is replaced once, by the assessment.
 	presumedLost atomic.Pointer[roaring.Bitmap]
+	// isAssessmentFinal is set once an assessment that began with Options.IsExistenceKnown has ended.
+	isAssessmentFinal atomic.Bool
 	// isAssessed is set once the inventory lists everything lost before this boot.
 	isAssessed                        atomic.Bool
 	assessmentFailure, restoreFailure lastFailure
@@ -166,7 +171,20 @@ func (r *Recovery) retryUntilSuccess(ctx context.Context, failure *lastFailure, 
 
 func (s *shard) runAssessment(ctx context.Context) {
 	silentPeerDeadline := time.Now().Add(s.options.SilentPeerTimeout)
-	s.isAssessed.Store(s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error { return s.markUnrecordedLosses(ctx, silentPeerDeadline) }))
+	s.isAssessmentFinal.Store(s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error {
+		// A shard that the lock has lost may seem to have no segments.
+		isExistenceKnown := s.options.IsExistenceKnown(s.log.Name)
+		if isExistenceKnown || !s.isAssessed.Load() {
+			if err := s.markUnrecordedLosses(ctx, silentPeerDeadline); err != nil {
+				return err
+			}
+			s.isAssessed.Store(true)
+		}
+		if !isExistenceKnown {
+			return errors.New("it is unknown whether the shard exists")
+		}
+		return nil
+	}))
 }
 
 // markUnrecordedLosses covers a catalog that was emptied or rolled back together

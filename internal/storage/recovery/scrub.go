@@ -29,9 +29,10 @@ func (s *shard) runHeaderScrubber(ctx context.Context, limiter *rate.Limiter) {
 		passContext, cancel := context.WithTimeout(ctx, scrubInterval)
 		checked := roaring.New()
 		s.retryUntilSuccess(passContext, &s.rootFailure, func() error {
+			isExistenceKnown := s.options.IsExistenceKnown(s.log.Name)
 			err := s.scrubHeaders(passContext, checked, limiter)
 			// A shard that is being imported has no published roots; the importer compares them.
-			if err == nil || errors.Is(err, writeset.ErrNotCreated) {
+			if err == nil || isExistenceKnown && errors.Is(err, writeset.ErrNotCreated) {
 				s.areRootsVerified.Store(true)
 			}
 			return err

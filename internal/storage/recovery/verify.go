@@ -19,6 +19,8 @@ func (r *Recovery) Unverified() (reasons []string) {
 			reasons = append(reasons, s.checksumFailure.annotateReason(reason))
 		} else if !s.areRootsVerified.Load() && !s.heldAtStart.IsEmpty() {
 			reasons = append(reasons, s.rootFailure.annotateReason(fmt.Sprintf("the roots of its segments of shard %s", s.log.Name)))
+		} else if !s.isAssessmentFinal.Load() {
+			reasons = append(reasons, s.assessmentFailure.annotateReason(fmt.Sprintf("which segments of shard %s it has lost", s.log.Name)))
 		}
 	}
 	return reasons
