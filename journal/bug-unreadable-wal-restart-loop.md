@@ -10,9 +10,8 @@ and stays suspect.
 **Rejected or wrong.** Acting on the first error would discard every member's copy after a transient fault of shared storage. The first attempt failed
 because the request was deleted even if the verification failed.
 
-**Elsewhere.** The rule covers snapshots, the issuer index and the journal's list of shards. An unreadable copy marker still restarts the node until
-it is deleted.
+**Elsewhere.** The rule covers snapshots, the issuer index, the journal's list of shards and the copy marker.
 
 **Cost and limits.** The replacement takes one restart, or more if several shards need the file.
 
-**Test.** `TestUnreadableFileIsReplacedOnceTheErrorRepeats`.
+**Test.** `TestUnreadableFileIsReplacedOnceTheErrorRepeats`, `TestUnreadableMarkerCountsAsCopyOnceTheErrorRepeats`.
