@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// The target latency is targetDelay plus a commit's round trips, up to maxTargetLatency. It does not
-	// follow the least latency: a smaller window cannot shorten a delay that other programs cause.
-	targetDelay          = HoldTimeout / 4
-	maxTargetLatency     = HoldTimeout / 2
-	commitRoundTripCount = 4
+	// targetLatency follows from the request's deadline. A smaller window cannot shorten
+	// a delay that distance, slow disks or other programs cause.
+	targetLatency = HoldTimeout / 2
 	// minWindowSize is small because all shards on all nodes admit that many at the start of a flood.
 	minWindowSize = 8
 	// Many nodes divide sharedMinSize instead, down to largeClusterMinSize each. Their windows
@@ -72,7 +70,7 @@ func (w *Window) ReleaseCredit(isCommitted bool) {
 	defer w.queue.Release()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now, period := time.Now(), min(targetDelay+commitRoundTripCount*distance, maxTargetLatency)/periodCount
+	now, period := time.Now(), targetLatency/periodCount
 	elapsed := now.Sub(w.periodTime)
 	for range min(int64(elapsed/period), periodCount) {
 		w.periodIndex = (w.periodIndex + 1) % periodCount
@@ -91,7 +89,7 @@ func (w *Window) ReleaseCredit(isCommitted bool) {
 func (w *Window) IsCommitting() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return time.Since(w.commitTime) < maxTargetLatency
+	return time.Since(w.commitTime) < targetLatency
 }
 
 // updateSize requires the mutex.

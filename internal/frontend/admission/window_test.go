@@ -86,3 +86,11 @@ func TestManyNodesShareTheMinimumSize(t *testing.T) {
 		})
 	}
 }
+
+func TestWindowRefusesNothingWithUniformlySlowDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, window := &bottleneck{serviceTime: 100 * time.Microsecond, roundTrip: 500 * time.Millisecond}, newWindowAtDistance(0)
+		path.offerLoad(t, window, 130)
+		require.Equal(t, 130, path.offerLoad(t, window, 130))
+	})
+}
