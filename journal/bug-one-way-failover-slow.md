@@ -11,3 +11,4 @@ the standby starts after 700 ms, and would cause elections during short stalls o
 **Elsewhere.** The external lock had [a similar fault](bug-external-lock-isolated-member.md).
 
 **Test.** `TestLeaderThatHearsNoMajorityFailsProbes` failed before. It adds ticks by hand, because the real window before Raft steps down is too short for a busy machine.
+The tester's case now takes 0.95 and 1.14 s outbound, and 0.51 and 0.88 s inbound.

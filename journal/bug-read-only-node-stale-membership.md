@@ -6,4 +6,6 @@
 
 **Fix.** Both read-only paths follow the table without registering.
 
-**Test.** `TestNodeWithFullDiskFindsMovedPeer`, for a running and a restarted node.
+**Elsewhere.** An independent tester of the core found that such a node could not call the lock at all, because those calls wait for the first table. The same change ends that.
+
+**Test.** `TestNodeWithFullDiskFindsMovedPeer` failed before, for a running and for a restarted node.

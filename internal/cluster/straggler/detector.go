@@ -86,16 +86,13 @@ type sample struct{ fsync, roundTrip time.Duration }
 func (s sample) getLatency() time.Duration { return s.fsync + s.roundTrip }
 
 // estimateLatency uses the minimum of each operation. A slow device raises the minimum. Queueing behind the
-// node's own work would move to the successor along with that work, and must not count. A saturated
-// link's queue rarely drains, but it varies, so the round trips' mean excess is subtracted too.
-// See journal/slow-node-detection.md.
+// node's own work would move to the successor along with that work, and must not count.
 func estimateLatency(samples []sample) time.Duration {
-	least, roundTripSum := samples[0], time.Duration(0)
+	least := samples[0]
 	for _, s := range samples {
-		least, roundTripSum = sample{min(least.fsync, s.fsync), min(least.roundTrip, s.roundTrip)}, roundTripSum+s.roundTrip
+		least = sample{min(least.fsync, s.fsync), min(least.roundTrip, s.roundTrip)}
 	}
-	meanExcess := roundTripSum/time.Duration(len(samples)) - least.roundTrip
-	return least.fsync + max(0, least.roundTrip-meanExcess)
+	return least.getLatency()
 }
 
 func compareLatencies(ctx context.Context, measureSample func(context.Context) sample,

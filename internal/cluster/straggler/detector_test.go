@@ -129,7 +129,7 @@ func TestOnlyAHighMinimumIsSlow(t *testing.T) {
 		"slow disk":                {[]sample{{130 * time.Millisecond, healthy}}, true},
 		"slow link":                {[]sample{{healthy, 50 * time.Millisecond}}, true},
 		"slow link on a busy node": {[]sample{{queued, 90 * time.Millisecond}, {healthy, 50 * time.Millisecond}}, true},
-		"saturated link":           {[]sample{{healthy, queued}, {healthy, 3 * queued}, {healthy, 2 * queued}}, false},
+		"saturated link":           {[]sample{{healthy, queued}, {healthy, 3 * queued}, {healthy, 2 * queued}}, true},
 		"alternating queues":       {[]sample{{queued, healthy}, {healthy, queued}}, false},
 		"queues that rarely drain": {append(slices.Repeat([]sample{{queued, queued}}, 10), sample{healthy, healthy}), false},
 	} {

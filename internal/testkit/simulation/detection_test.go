@@ -50,21 +50,6 @@ func TestShortPausesCauseNoTakeoverAtAnyPollPhase(t *testing.T) {
 	})
 }
 
-// The pauses stand for retransmissions on a saturated link.
-func TestLateAnswersLengthenTimeoutsForSomeSeconds(t *testing.T) {
-	forEachPollPhase(t, func(w *world) {
-		sequencer, epoch := w.hosts[0], w.hosts[0].getStatus().Epoch
-		for _, milliseconds := range []int{350, 350, 350, 700} {
-			w.pause(time.Duration(milliseconds)*time.Millisecond, sequencer)
-			w.runFor(time.Second)
-		}
-		w.expect(sequencer.getStatus().Epoch == epoch, "no takeover")
-		w.runFor(10 * time.Second)
-		w.pause(time.Minute, sequencer)
-		w.expectTakeoverWithin(550 * time.Millisecond)
-	})
-}
-
 func TestStandbyReadsLockBeforeDetection(t *testing.T) {
 	const roundTrip = 50 * time.Millisecond
 	forEachPollPhase(t, func(w *world) {

@@ -163,3 +163,12 @@ func TestRestartedMemberGetsReceiptsBeforeRenewal(t *testing.T) {
 	a.submitFrom(caller, 1000, 0)
 	w.expect(w.runUntil(100*time.Millisecond, func() bool { return w.checker.receiptCount > receiptCount }), "a receipt")
 }
+
+func TestSequencerWithGrowingPausesIsReplaced(t *testing.T) {
+	w, a, _, _ := startSchedule(t, 3)
+	for pause := 200 * time.Millisecond; pause <= 650*time.Millisecond; pause += 25 * time.Millisecond {
+		w.pause(pause, a)
+		w.runFor(pause + 40*time.Millisecond)
+	}
+	w.expect(w.getLockRecord().Epoch.Owner != a.name, "another sequencer")
+}

@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 // isolationTickCount is the silence after which a leader counts a voter as absent. A standby's takeover
@@ -33,12 +32,10 @@ type raftObserver struct {
 	mutex sync.Mutex
 	// tickCount counts Raft's ticks, which a paused or starved process skips.
 	tickCount int
-	// leaderTime, leaderTick and leaderTerm are those of the last message from a leader.
+	tickTime  time.Time
+	// leaderTime and leaderTick are those of the last message from a leader.
 	leaderTime time.Time
 	leaderTick int
-	leaderTerm uint64
-	// backoff grows when a leader's messages resume after a silence.
-	backoff policy.Backoff
 	// requesters are the members that have forwarded a proposal or a read within probeTimeout, with the time of their last one.
 	requesters map[uint64]time.Time
 	// messageTicks has the tick of each member's last message, for isolationTickCount ticks.
@@ -70,7 +67,7 @@ func getField[T any](pointer any, path ...string) *T {
 func (o *raftObserver) Tick() {
 	o.ticker.Reset(wait.AlignPeriod(heartbeatInterval))
 	o.mutex.Lock()
-	o.tickCount, o.backoff = o.tickCount+1, o.backoff.Decay()
+	o.tickCount, o.tickTime = o.tickCount+1, time.Now()
 	maps.DeleteFunc(o.requesters, func(_ uint64, requestTime time.Time) bool { return time.Since(requestTime) > probeTimeout })
 	maps.DeleteFunc(o.messageTicks, func(_ uint64, tick int) bool { return o.tickCount-tick > isolationTickCount })
 	o.mutex.Unlock()
@@ -82,10 +79,7 @@ func (o *raftObserver) Step(ctx context.Context, message *raftpb.Message) error 
 	o.messageTicks[message.GetFrom()] = o.tickCount
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if message.GetTerm() == o.leaderTerm {
-			o.backoff = o.backoff.AddSilence(o.computeLeaderSilence())
-		}
-		o.leaderTime, o.leaderTick, o.leaderTerm = time.Now(), o.tickCount, message.GetTerm()
+		o.leaderTime, o.leaderTick = time.Now(), o.tickCount
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
 		o.requesters[message.GetFrom()] = time.Now()
 	default:
@@ -101,13 +95,6 @@ func (o *raftObserver) getLeaderSilence() time.Duration {
 	return o.computeLeaderSilence()
 }
 
-// getBackoff returns a whole number of ticks.
-func (o *raftObserver) getBackoff() time.Duration {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return time.Duration(o.backoff).Truncate(heartbeatInterval)
-}
-
 // computeLeaderSilence needs the mutex.
 func (o *raftObserver) computeLeaderSilence() time.Duration {
 	silence, tickedDuration := time.Since(o.leaderTime), time.Duration(o.tickCount-o.leaderTick)*heartbeatInterval
@@ -115,6 +102,13 @@ func (o *raftObserver) computeLeaderSilence() time.Duration {
 		return tickedDuration
 	}
 	return silence
+}
+
+// isHung reports whether Raft has long stopped ticking, as it does while its disk is stalled.
+func (o *raftObserver) isHung() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.tickCount > 0 && time.Since(o.tickTime) > outageTimeout
 }
 
 func (o *raftObserver) isSilent(memberID uint64) bool {

@@ -22,8 +22,12 @@ func (s *memberServer) GetStatus(ctx context.Context, _ *lockpb.StatusRequest) (
 	if err := peer.RequireRole(ctx, topology.RoleLock); err != nil {
 		return nil, err
 	}
+	current := s.member.current.Load()
+	if current != nil && current.raftNode.isHung() {
+		return nil, errNotServing // Its state is out of date, and it can take no part in a cold start.
+	}
 	status := &lockpb.Status{}
-	if current := s.member.current.Load(); current != nil && current.hasLeader() {
+	if current != nil && current.hasLeader() {
 		status = current.describeCluster()
 	}
 	status.BootId, status.IsIdle, status.YieldCount = s.member.bootID, s.member.isIdle(), s.member.yieldCount.Load()
@@ -76,13 +80,11 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if !current.hasLeader() {
 		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
 	}
-	backoff := current.raftNode.getBackoff()
-	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout+backoff-current.raftNode.getLeaderSilence()))
+	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout-current.raftNode.getLeaderSilence()))
 	defer cancel()
 	// A node that has restarted or resigned answers, but is no longer the leader.
-	leader, err := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{})
-	isOnlyLate := status.Code(err) == codes.DeadlineExceeded && backoff > 0 && current.raftNode.getLeaderSilence() < silenceTimeout+backoff
-	return &lockpb.ProbeResponse{HasFailed: !leader.GetIsLeader() && !isOnlyLate || leader.GetIsIsolated()}, nil
+	leader, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{}) // It is nil after an error.
+	return &lockpb.ProbeResponse{HasFailed: !leader.GetIsLeader() || leader.GetIsIsolated()}, nil
 }
 
 func (s *memberServer) StartElection(ctx context.Context, request *lockpb.ElectionRequest) (*lockpb.ElectionResponse, error) {

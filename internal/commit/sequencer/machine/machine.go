@@ -74,7 +74,6 @@ type Machine struct {
 	statusExchange
 	roundTimer
 	allowance policy.Allowance
-	backoff   policy.Backoff
 	shards    []*shard
 	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.

@@ -58,12 +58,12 @@ func (m *Machine) refreshAllowance() {
 			least, hasSample = delay, true
 		}
 	}
-	m.allowance, m.backoff = m.allowance.Update(least), m.backoff.Decay()
+	m.allowance = m.allowance.Update(least)
 }
 
 // extendTimeout adapts a timeout after which another node counts as failed. The unit is a whole tick.
 func (m *Machine) extendTimeout(timeout time.Duration) time.Duration {
-	return timeout + max(time.Duration(m.allowance), time.Duration(m.backoff)).Truncate(pollInterval)
+	return timeout + time.Duration(m.allowance).Truncate(pollInterval)
 }
 
 func (m *Machine) isReachable(name topology.NodeName) bool {
@@ -158,9 +158,6 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 	m.Environment.CallMember(name, request, m.extendTimeout(pollTimeout), func(response *protocolpb.Response, err error) {
 		defer m.advance()
 		now := m.Environment.Now()
-		if err == nil && m.isSequencer(name) {
-			m.backoff = m.backoff.AddSilence(p.pendingDuration)
-		}
 		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
 		if err != nil {
 			if p.failureTime.IsZero() {

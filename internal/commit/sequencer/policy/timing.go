@@ -30,26 +30,6 @@ func (a Allowance) Update(delay time.Duration) Allowance {
 	return a - a/delayWindow + Allowance(min(delay, maxDelaySample))
 }
 
-// Backoff is what a node adds to its timeouts after the sequencer or the lock's leader was late. A saturated link
-// drops packets, and the retransmissions look like a failure. The traffic would saturate a successor's link too.
-type Backoff time.Duration
-
-// AddSilence returns the backoff after a message that ends silence.
-func (b Backoff) AddSilence(silence time.Duration) Backoff {
-	// minSilence is TCP's shortest retransmission timeout on Linux.
-	const minSilence, maxBackoff = 200 * time.Millisecond, Backoff(time.Second)
-	if silence < minSilence {
-		return b
-	}
-	return min(b+Backoff(min(silence, maxDelaySample)), maxBackoff)
-}
-
-// Decay returns the backoff after a tick. It halves in about 3 s.
-func (b Backoff) Decay() Backoff {
-	const tickCount = 40
-	return b - b/tickCount
-}
-
 // ComputeNextRoundTime returns the earliest time of the round after one that was permitted from permitTime and starts at now.
 // Unused time carries over, so that a submission rarely waits while the load is low. queueingDelay is the part of a commit's
 // latency that distance does not explain. While it is high, more frequent rounds would only add to it.
