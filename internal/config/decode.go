@@ -43,6 +43,14 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 	return content, nil
 }
 
+// DecodeNode decodes a node's file as DecodeFile does. With an error, it returns the zero value.
+func DecodeNode(content []byte) (node Node, _ error) {
+	if err := decodeDocument(content, &node); err != nil {
+		return Node{}, err
+	}
+	return node, nil
+}
+
 func decodeDocument[T any](content []byte, destination *T) error {
 	tokens, err := extractDocument(lexer.Tokenize(string(content)))
 	if err != nil || len(tokens) == 0 {

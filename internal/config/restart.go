@@ -16,7 +16,7 @@ type RestartDigest string
 
 // reloadedFieldPattern matches the files that a running node reads again, and the private
 // keys, whose public keys identify them however they are encrypted.
-var reloadedFieldPattern = regexp.MustCompile(`^(roots_files|blocked_keys_files)\[|\.(certificate_file|key_file|private_key_file)$`)
+var reloadedFieldPattern = regexp.MustCompile(`^(roots_files|blocked_keys_files)\[|\.(certificate_file|key_file|private_key_file|credentials_file)$`)
 
 // ComputeRestartDigest gives the same result for a bundle and for its installed copy.
 // It omits files with absolute paths, which only the host has.

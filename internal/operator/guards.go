@@ -33,9 +33,10 @@ func countEligibleHosts(nodes []NodeStatus, role topology.Role) int {
 	return topology.CountHosts(eligible)
 }
 
+// countLockNodes omits the drained nodes that are down, as the lock's majority does.
 func countLockNodes(nodes []NodeStatus) (count int) {
 	for _, node := range nodes {
-		if node.HasRole(topology.RoleLock) {
+		if node.HasRole(topology.RoleLock) && (!node.Draining || node.State != topology.StateDown) {
 			count++
 		}
 	}

@@ -27,7 +27,7 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 	}
 	return waitUntilDone(ctx, progress, func() (pending []string, _ error) {
 		now, status := time.Now(), c.ReadStatus(ctx)
-		if err := c.checkWriteSetSizes(status.Nodes); err != nil {
+		if err := errors.Join(c.checkWriteSetSizes(status.Nodes), c.CheckShardsAreKnown(ctx, status.Nodes)); err != nil {
 			return nil, err
 		}
 		node, others := splitNodes(status.Nodes, name)
@@ -47,27 +47,35 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 // DrainNode moves a running node's roles and data to the others, and returns once
 // stopping it costs no redundancy. The drain continues if ctx ends.
 func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
-	if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {
+	nodes := c.describeNodes(ctx)
+	if err := errors.Join(c.checkDrain(nodes, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
 		return fmt.Errorf("refusing to drain node %s: %w", name, err)
 	}
 	if err := c.setDraining(ctx, name, true); err != nil {
 		return err
 	}
 	return waitUntilDone(ctx, progress, func() ([]string, error) {
-		pending := listDependentShards(c.describeShards(ctx), name)
+		pending, nodes := c.ListRemainingData(ctx, name), c.describeNodes(ctx)
 		// Another node may have failed, or begun to drain, since the first check.
-		if err := c.checkDrain(c.describeNodes(ctx), name); err != nil {
+		if err := c.checkDrain(nodes, name); err != nil {
 			pending = append(pending, err.Error())
 		}
-		inspectCtx, cancel := context.WithTimeout(ctx, commandTimeout)
-		defer cancel()
-		segments, err := c.Segments.InspectNode(inspectCtx, name)
-		partitions := c.Index.InspectNode(inspectCtx, name)
-		pending.addIf(err != nil, "the segment catalog is unreadable: %v", err)
-		pending.addIf(segments.CountAll() > 0, "%d segments remain on the node", segments.CountAll())
-		pending.addIf(partitions.CountAll() > 0, "%d index partitions remain on the node", partitions.CountAll())
-		return pending, nil
+		return pending, c.CheckShardsAreKnown(ctx, nodes)
 	})
+}
+
+// ListRemainingData describes the shards, segments and index partitions that a drain has yet to
+// move from the named node.
+func (c *Connection) ListRemainingData(ctx context.Context, name topology.NodeName) []string {
+	pending := listDependentShards(c.describeShards(ctx), name)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	segments, err := c.Segments.InspectNode(ctx, name)
+	partitions := c.Index.InspectNode(ctx, name)
+	pending.addIf(err != nil, "the segment catalog is unreadable: %v", err)
+	pending.addIf(segments.CountAll() > 0, "%d segments remain on the node", segments.CountAll())
+	pending.addIf(partitions.CountAll() > 0, "%d index partitions remain on the node", partitions.CountAll())
+	return pending
 }
 
 // RemoveNode drops a stopped or dead node from the cluster, once no write set
@@ -76,7 +84,7 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 	var remaining []NodeStatus
 	err := waitUntilDone(ctx, progress, func() ([]string, error) {
 		nodes, shards := c.describeNodes(ctx), c.describeShards(ctx)
-		if err := c.checkRemoval(nodes, shards, name); err != nil {
+		if err := errors.Join(c.checkRemoval(nodes, shards, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
 			return nil, err
 		}
 		_, remaining = splitNodes(nodes, name)

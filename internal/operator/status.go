@@ -178,7 +178,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		shard.Partitions = partitions[i]
 	}
 	cluster := c.newCluster(status.Nodes, status.Shards, startTime)
-	cluster.LockError = lockErr
+	cluster.LockError, cluster.UnknownShardError = lockErr, c.CheckShardsAreKnown(ctx, status.Nodes)
 	for i, node := range cluster.Nodes {
 		cluster.Nodes[i].Observations = observations[node.Name]
 	}

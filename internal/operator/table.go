@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
@@ -134,6 +135,17 @@ func (t *Table) waitForSeed(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// ProbeSeeds reports whether any of seeds answers the operator with the given credentials.
+func ProbeSeeds(ctx context.Context, files pki.Files, seeds []config.Seed) (bool, error) {
+	credentials, err := peer.LoadCredentials(files)
+	if err != nil {
+		return false, err
+	}
+	pool := peer.NewPool(credentials)
+	defer pool.Close()
+	return newTable(pool, seeds).Refresh(ctx) == nil, nil
 }
 
 func (t *Table) pollSeeds(ctx context.Context) {

@@ -6,7 +6,7 @@
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys and a certificate for administrative calls
 //	operators/   the same for each named operator
-//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin and SHARD.retired
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.retired and shard-settings
 //	nodes/NAME/  config.yaml and every file that it names
 //	revisions    the history of the bundles
 package bundle
@@ -45,6 +45,10 @@ func (d Directory) PrivateKeyFile(shard ct.ShardName) string { return d.join(pri
 
 // OperatorDirectory returns the directory that operator commands take as --operator.
 func (d Directory) OperatorDirectory() string { return d.join("operator") }
+
+// ShardSettingsFile returns the file with the shards of the last run, as a config.Operator.
+// Unlike the operator directory, it is part of the key backup.
+func (d Directory) ShardSettingsFile() string { return d.join("log-keys", "shard-settings") }
 
 // OperatorFiles returns the paths of the operator's credentials.
 func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.OperatorDirectory()) }
@@ -158,12 +162,18 @@ func (w writer) copyFiles(directory string, holder config.Node) error {
 	}
 	return fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		isCopy := strings.HasPrefix(path, "log-keys/") || strings.HasPrefix(path, copiedFilesPrefix)
-		// A copy whose original is missing may be the last one.
-		if _, statErr := os.Stat(w.locateSource(path)); err != nil || statErr != nil || !isCopy || entry.IsDir() || isNeeded[path] {
+		if err != nil || !isCopy || entry.IsDir() || isNeeded[path] || w.mayBeLastKeyCopy(path) {
 			return err
 		}
 		return os.Remove(filepath.Join(directory, path))
 	})
+}
+
+// mayBeLastKeyCopy reports whether path is a log key whose original is missing, and whose shard is not retired.
+func (w writer) mayBeLastKeyCopy(path string) bool {
+	_, err := os.Stat(w.locateSource(path))
+	isRetired := slices.ContainsFunc(w.plan.RetiredShards, func(shard config.Shard) bool { return path == privateKeyPath(shard.Name) })
+	return err != nil && strings.HasPrefix(path, "log-keys/") && !isRetired
 }
 
 // locateSource returns the original of a path in a bundle.

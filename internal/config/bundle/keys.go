@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/goccy/go-yaml"
+
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
@@ -62,7 +64,15 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 			return nil, fmt.Errorf("shard %s: %w", shard.Name, err)
 		}
 	}
-	return retiredShards, d.encryptLogKeys(plan.AgeRecipients)
+	return retiredShards, errors.Join(d.encryptLogKeys(plan.AgeRecipients), d.writeShardSettings(plan))
+}
+
+func (d Directory) writeShardSettings(plan Plan) error {
+	content, err := yaml.Marshal(config.Operator{Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false)})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(d.ShardSettingsFile(), content)
 }
 
 // prepareLogKey stores the key and origin of a new shard, and refuses a change to

@@ -44,6 +44,11 @@ type Summary struct {
 	RetiredLogIDs map[ct.ShardName]string `json:"retired_log_ids"`
 }
 
+// DecodeConfig returns the bundle's config.yaml, without its revision.
+func (s Summary) DecodeConfig() (config.Node, error) {
+	return config.DecodeNode([]byte(s.Files[configFile]))
+}
+
 // isBundlePath excludes the files that an operator keeps beside an installed bundle.
 func isBundlePath(path string) bool {
 	tls := pki.FilesIn("")

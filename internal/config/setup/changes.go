@@ -19,11 +19,8 @@ import (
 // Like validate, it needs a plan with all of the file's shards.
 func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (p config.Problems) {
 	directory := bundle.Directory(plan.SourceDirectory)
-	// previous is empty before the first run, and in a directory restored from the backup.
-	var previous config.Operator
-	_, err := config.DecodeFile(filepath.Join(directory.OperatorDirectory(), config.OperatorFile), &previous)
-	p.Require(err == nil || errors.Is(err, fs.ErrNotExist), "shards", "cannot be compared with the previous run: %v; if that file is damaged, delete it", err)
-	isRestored := err != nil && directory.HasClusterAuthority()
+	previous, isRestored, err := readPreviousRun(directory)
+	p.Require(err == nil, "shards", "cannot be compared with the previous run: %v; if that file is damaged, delete it", err)
 
 	requireOrConfirm := func(condition bool, name ct.ShardName, field, format string, arguments ...any) {
 		p.Require(condition || slices.Contains(confirmedShards, string(name)), field, format+", run `tilelog init` with `--confirm %s`", append(arguments, name)...)
@@ -72,6 +69,20 @@ func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (
 			"%s is in the past, so shard %s would freeze at once, which cannot be undone; correct the time, or use `tilelog shard freeze`; to apply it regardless", shard.FreezeAt.Format(time.RFC3339), name)
 	}
 	return p
+}
+
+// readPreviousRun returns no shards before the first run. A directory that was restored
+// from the key backup has no operator directory.
+func readPreviousRun(directory bundle.Directory) (previous config.Operator, isRestored bool, err error) {
+	_, err = config.DecodeFile(filepath.Join(directory.OperatorDirectory(), config.OperatorFile), &previous)
+	if errors.Is(err, fs.ErrNotExist) {
+		isRestored = directory.HasClusterAuthority()
+		_, err = config.DecodeFile(directory.ShardSettingsFile(), &previous)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return previous, isRestored, err
 }
 
 func findShard(shards []config.Shard, name ct.ShardName) (_ config.Shard, isFound bool) {

@@ -174,6 +174,14 @@ func (c Cluster) compareConfigurations() (names []topology.NodeName, details []s
 	})
 }
 
+func (c Cluster) diagnoseOperatorDirectory() []Finding {
+	return reportIf(c.UnknownShardError != nil, Finding{
+		Health: Degraded, Cause: "The operator directory lacks a shard.", Details: []string{fmt.Sprint(c.UnknownShardError)},
+		Effect:   "This status omits that shard, and `tilelog node drain` and `tilelog node remove` are refused.",
+		NextStep: "Use the operator directory that `tilelog apply` wrote for the current cluster file.",
+	})
+}
+
 func (c Cluster) diagnoseConfiguration() []Finding {
 	names, details := c.compareConfigurations()
 	return reportIf(len(names) > 0, Finding{

@@ -153,6 +153,13 @@ func (c Cluster) DiagnoseRedundancy() []Finding {
 		details = append(details, lines...)
 		return len(lines) > 0
 	})
+	if slices.ContainsFunc(c.Shards, func(shard Shard) bool { return !shard.IsNotCreated && shard.Segments.CountBelow(1) > 0 }) {
+		return []Finding{{
+			Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,
+			Effect:   "Some segments have no copy on a running storage node, so their tiles may be unreadable.",
+			NextStep: "Erase no disk and stop no node. Start every former storage node with its data directory and the storage role.",
+		}}
+	}
 	return reportIf(len(names) > 0, Finding{
 		Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,
 		Effect:   "The log keeps serving, but tolerates fewer failures.",

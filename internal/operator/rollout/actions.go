@@ -20,9 +20,7 @@ func (r *rollout) runActions(ctx context.Context) error {
 	if err := r.startNodes(ctx, stopped); err != nil {
 		return err
 	}
-	// A node that is not serving may be waiting for this change, and the others wait for it.
-	isServing := func(h *host) bool { return r.getMember(h).State.IsServing() }
-	for _, h := range append(r.selectHosts(func(h *host) bool { return !isServing(h) }), r.selectHosts(isServing)...) {
+	for _, h := range r.listUpdateOrder() {
 		if !slices.Contains(stopped, h) {
 			if err := r.updateBundle(ctx, h); err != nil {
 				return err
@@ -40,6 +38,13 @@ func (r *rollout) runActions(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listUpdateOrder starts with the nodes that are not serving: they may be waiting for this
+// change, and the others wait for them.
+func (r *rollout) listUpdateOrder() []*host {
+	isServing := func(h *host) bool { return r.getMember(h).State.IsServing() }
+	return append(r.selectHosts(func(h *host) bool { return !isServing(h) }), r.selectHosts(isServing)...)
 }
 
 func (r *rollout) updateBundle(ctx context.Context, h *host) error {

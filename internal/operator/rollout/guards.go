@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/config/bundle"
@@ -45,19 +46,40 @@ func (r *rollout) checkShards(ctx context.Context) error {
 		}
 		for _, shard := range slices.Sorted(maps.Keys(h.installed.Origins)) {
 			id, origin, nextOrigin := h.installed.LogIDs[shard], h.installed.Origins[shard], h.next.Origins[shard]
-			if origin == nextOrigin || id == h.next.RetiredLogIDs[shard] {
+			if origin == nextOrigin {
 				continue
 			}
 			record, err := r.readLockRecord(ctx, id)
 			switch {
 			case err != nil:
-				return fmt.Errorf("cannot confirm that shard %s (%s) was never created: %w", shard, origin, err)
+				return fmt.Errorf("cannot confirm that shard %s (%s) was never created, or is retired: %w", shard, origin, err)
+			case id == h.next.RetiredLogIDs[shard]:
+				if err := r.checkRetirement(shard, record); err != nil {
+					return err
+				}
 			case nextOrigin != "" && record.Exists() && !r.cluster.HasValidCheckpoint(ctx, shard):
 				return fmt.Errorf("shard %s exists, so its origin cannot change from %q to %q on node %s", shard, origin, nextOrigin, h.name)
 			case nextOrigin == "" && record.Head.IsCreated() && record.Head.Lifecycle != protocol.Retired:
 				return fmt.Errorf("node %s would stop serving shard %s, which exists and is not retired; list it in the cluster file, and restore its key", h.name, shard)
 			}
 		}
+	}
+	return nil
+}
+
+// minHaltDuration exceeds every failover, and the skew of the workstation's clock.
+const minHaltDuration = time.Minute
+
+// checkRetirement returns an error unless record permits `retired: true`. A shard that has
+// stopped without a fork cannot get its tombstone, so the operator's confirmation replaces it.
+func (r *rollout) checkRetirement(shard ct.ShardName, record protocol.LockRecord) error {
+	switch {
+	case !record.Head.IsCreated() || record.Head.Lifecycle == protocol.Retired || record.ForkReason != "":
+		return nil
+	case time.Since(record.Head.Timestamp.Time()) < minHaltDuration:
+		return fmt.Errorf("shard %s has `retired: true`, but is in service; delete that field, and follow \"Retire a shard\" in the runbook", shard)
+	case !slices.Contains(r.ConfirmedShards, string(shard)):
+		return fmt.Errorf("shard %s has `retired: true`, but the lock has no tombstone for it; if it must never sign again, add --confirm %[1]s", shard)
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ type host struct {
 	configFile      string
 	installed, next bundle.Summary
 	restartDigest   config.RestartDigest
+	// installedConfig is zero if the host has no config.yaml, or a damaged one.
+	installedConfig, nextConfig config.Node
 }
 
 // runCommand runs a command as root. No argument may need quoting.
@@ -54,7 +56,9 @@ func (h *host) readBundles(ctx context.Context) (err error) {
 	if err := json.Unmarshal(output[bytes.LastIndexByte(output, '\n')+1:], &h.installed); err != nil {
 		return fmt.Errorf("node %s: decode the description of its bundle: %w", h.name, err)
 	}
-	return nil
+	h.installedConfig, _ = h.installed.DecodeConfig() // An installation repairs a damaged file.
+	h.nextConfig, err = h.next.DecodeConfig()
+	return err
 }
 
 func (h *host) installBundle(ctx context.Context) error {

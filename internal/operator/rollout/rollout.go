@@ -86,26 +86,24 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		r.refreshMembers(ctx)
 	}
 	replaced, err := r.checkRevisions()
-	if err := errors.Join(err, r.checkShards(ctx), ctx.Err()); err != nil {
+	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), ctx.Err()); err != nil {
 		return false, err
 	}
 	if !r.printActions() {
 		fmt.Fprintln(r.Output, "The hosts already run this configuration.")
 		return false, nil
 	}
-	// The nodes that this run starts will be up before any restart.
-	remaining := slices.DeleteFunc(slices.Clone(r.members), func(node operator.NodeStatus) bool {
-		return slices.ContainsFunc(r.hosts, func(h *host) bool { return h.name == node.Name && r.needsStart(h) })
-	})
-	for _, h := range r.selectHosts(r.needsRestart) {
-		if _, err := operator.CheckRestart(remaining, h.name); err != nil && !r.AllowsOutage {
-			return false, err
-		}
+	if err := r.checkRestarts(); err != nil && !r.AllowsOutage {
+		return false, err
 	}
 	if r.IsDryRun {
 		return false, nil
 	}
 	if err := r.ConfirmChanges(); err != nil {
+		return false, err
+	}
+	// A freeze_at may have passed while the question was unanswered.
+	if err := r.checkShardSettings(ctx); err != nil {
 		return false, err
 	}
 	return true, r.supersedeRevisions(plan, replaced)

@@ -1,0 +1,116 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/operator"
+)
+
+// checkNodes returns an error if the new bundles take data out of service, or replace the lock.
+func (r *rollout) checkNodes(ctx context.Context) error {
+	for _, h := range r.hosts {
+		if err := r.checkStorageChange(ctx, h); err != nil {
+			return err
+		}
+	}
+	// A host that earlier runs skipped has outdated seeds.
+	var newest *host
+	for _, h := range r.hosts {
+		if len(h.installedConfig.Seeds) > 0 && (newest == nil || h.installed.Revision.Number > newest.installed.Revision.Number) {
+			newest = h
+		}
+	}
+	if newest == nil {
+		return nil
+	}
+	installedSeeds, nextSeeds := newest.installedConfig.Seeds, newest.nextConfig.Seeds
+	if err := r.checkLockChange(installedSeeds, nextSeeds); err != nil && !r.AllowsOutage {
+		return err
+	}
+	hasSameAddresses := slices.EqualFunc(installedSeeds, nextSeeds, func(a, b config.Seed) bool { return a.Address == b.Address })
+	if r.cluster != nil || hasSameAddresses {
+		return nil
+	}
+	isRunning, err := operator.ProbeSeeds(ctx, r.directory.OperatorFiles(), installedSeeds)
+	if isRunning {
+		return errors.New("the cluster is running, but none of the new seeds is, so the changed nodes could not join it; " +
+			"keep the address and the lock role of a running node, and change them in a later run")
+	}
+	return err
+}
+
+// checkStorageChange returns an error if the node would stop serving data that the cluster needs.
+func (r *rollout) checkStorageChange(ctx context.Context, h *host) error {
+	member := r.getMember(h)
+	var change string
+	switch {
+	case !h.nextConfig.HasRole(topology.RoleStorage):
+		change = fmt.Sprintf("node %s would lose the storage role; first run `tilelog node drain %[1]s`, or `tilelog node remove %[1]s` if it is lost", h.name)
+	case member.State != topology.StateDown && h.installedConfig.DataDirectory != "" && h.installedConfig.DataDirectory != h.nextConfig.DataDirectory:
+		change = fmt.Sprintf("node %s would restart with another data_directory; first stop it and move its directory, or run `tilelog node drain %[1]s`", h.name)
+	default:
+		return nil
+	}
+	switch {
+	case r.cluster == nil && h.installedConfig.HasRole(topology.RoleStorage):
+		return errors.New(change + "; no node answers, so start the nodes with their installed bundles")
+	case !member.HasRole(topology.RoleStorage):
+		return nil
+	case !member.Draining:
+		return errors.New(change)
+	}
+	if pending := r.cluster.ListRemainingData(ctx, h.name); len(pending) > 0 {
+		return fmt.Errorf("%s; its drain is incomplete: %s", change, strings.Join(pending, "; "))
+	}
+	return nil
+}
+
+// checkLockChange returns an error unless a majority of the lock's nodes keeps the role.
+// Otherwise the new lock nodes could found a second, empty lock.
+func (r *rollout) checkLockChange(installedSeeds, nextSeeds []config.Seed) error {
+	voterCount, keptCount := 0, 0
+	for _, seed := range installedSeeds {
+		member := r.getMember(&host{name: seed.Name})
+		hasLeft := r.cluster != nil && member.State == topology.StateDown && (member.Name == "" || member.Draining)
+		if !seed.AsNode().HasRole(topology.RoleLock) || hasLeft {
+			continue
+		}
+		voterCount++
+		if slices.ContainsFunc(nextSeeds, func(next config.Seed) bool { return next.Name == seed.Name && next.AsNode().HasRole(topology.RoleLock) }) {
+			keptCount++
+		}
+	}
+	if majority := voterCount/2 + 1; voterCount > 0 && keptCount < majority {
+		return fmt.Errorf("%d of the %d lock nodes would keep the lock role, expected at least %d; move the role in several runs", keptCount, voterCount, majority)
+	}
+	return nil
+}
+
+// checkRestarts applies operator.CheckRestart to the state that each restart of runActions will find.
+func (r *rollout) checkRestarts() error {
+	nodes := slices.Clone(r.members)
+	setUpdated := func(h *host) {
+		updated := operator.NodeStatus{Node: h.nextConfig.AsSeed().AsNode()}
+		updated.State, updated.Draining = topology.StateServing, r.getMember(h).Draining
+		nodes = append(slices.DeleteFunc(nodes, func(node operator.NodeStatus) bool { return node.Name == h.name }), updated)
+	}
+	for _, h := range r.selectHosts(r.needsStart) {
+		setUpdated(h)
+	}
+	for _, h := range r.listUpdateOrder() {
+		if !r.needsRestart(h) {
+			continue
+		}
+		if _, err := operator.CheckRestart(nodes, h.name); err != nil {
+			return err
+		}
+		setUpdated(h)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// checkShardSettings refuses a changed NotAfter range and a new, past freeze_at. Unlike the
+// checks of package setup, it compares with the hosts and the lock, because the files in the
+// operator's directory may never have been applied.
+func (r *rollout) checkShardSettings(ctx context.Context) (err error) {
+	if len(r.hosts) == 0 {
+		return nil
+	}
+	for _, shard := range r.hosts[0].nextConfig.Shards {
+		if !slices.Contains(r.ConfirmedShards, string(shard.Name)) {
+			logID := r.hosts[0].next.LogIDs[shard.Name]
+			err = errors.Join(err, r.checkFreezeTime(ctx, shard, logID), r.checkRange(ctx, shard, logID))
+		}
+	}
+	return err
+}
+
+// listInstalledShards returns the named shard from each host that has it.
+func (r *rollout) listInstalledShards(name ct.ShardName) (shards []config.Shard) {
+	for _, h := range r.hosts {
+		for _, shard := range h.installedConfig.Shards {
+			if shard.Name == name {
+				shards = append(shards, shard)
+			}
+		}
+	}
+	return shards
+}
+
+func (r *rollout) checkFreezeTime(ctx context.Context, shard config.Shard, logID string) error {
+	now, installed := time.Now(), r.listInstalledShards(shard.Name)
+	// A new shard whose NotAfter range has ended has no unexpired certificate to accept.
+	isNewFreeze := len(installed) == 0 && shard.NotAfterLimit.After(now) ||
+		slices.ContainsFunc(installed, func(other config.Shard) bool { return !other.FreezeAt.Equal(shard.FreezeAt) })
+	if !isNewFreeze || shard.FreezeAt.IsZero() || shard.FreezeAt.After(now) {
+		return nil
+	}
+	record, err := r.readLockRecord(ctx, logID)
+	if record.Head.Lifecycle >= protocol.Frozen || record.Head.Settings.FreezeTime == ct.NewTimestamp(shard.FreezeAt) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("freeze_at %s is in the past and is not in force, so shard %s would freeze at once, which cannot be undone; "+
+		"correct the time, or use `tilelog shard freeze`; to apply it regardless, add --confirm %[2]s", shard.FreezeAt.Format(time.RFC3339), shard.Name), err)
+}
+
+func (r *rollout) checkRange(ctx context.Context, shard config.Shard, logID string) error {
+	for _, installed := range r.listInstalledShards(shard.Name) {
+		if installed.NotAfterStart.Equal(shard.NotAfterStart) && installed.NotAfterLimit.Equal(shard.NotAfterLimit) {
+			continue
+		}
+		record, err := r.readLockRecord(ctx, logID)
+		if settings := record.Head.Settings; int64(settings.NotAfterStart) == shard.NotAfterStart.Unix() && int64(settings.NotAfterLimit) == shard.NotAfterLimit.Unix() {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("the NotAfter range of shard %s is %s to %s on the hosts, and browsers rely on it; to change it regardless, add --confirm %[1]s",
+			shard.Name, installed.NotAfterStart.Format(time.RFC3339), installed.NotAfterLimit.Format(time.RFC3339)), err)
+	}
+	return nil
+}
