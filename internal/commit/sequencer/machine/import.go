@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -23,7 +25,9 @@ import (
 const (
 	// Genesis heads are never signed, so their timestamps only order them. The
 	// write set of a reservation is replaced; that of a cutover may hold a head.
-	reservationTimestamp, cutoverTimestamp ct.Timestamp = 0, 1
+	reservationTimestamp, cutoverTimestamp, replacementTimestamp ct.Timestamp = 0, 1, 2
+	// stagingTimeout is for one chunk. It exceeds callTimeout, because a failure discards all earlier chunks.
+	stagingTimeout = 20 * time.Second
 	// maxSourceClockLead is how far an import may move the log into the future.
 	maxSourceClockLead = time.Second
 )
@@ -142,8 +146,40 @@ func (t *term) resumeImport() error {
 	case t.record.Head.Timestamp == reservationTimestamp:
 		return t.substituteRecord()
 	default:
-		return nil
+		return t.replaceLostMembers()
 	}
+}
+
+// replaceLostMembers gives t.record.Head a write set without the silent members of an earlier cutover.
+//
+// It keeps a majority of that set. A first head is committed only after every member has stored it, and a
+// set without a head is fenced on every member, so a takeover of either set finds what the other has
+// committed, despite f rollbacks. A second replacement would not keep that intersection.
+func (t *term) replaceLostMembers() error {
+	members := t.record.Head.Membership.Current
+	isSilent := func(member topology.NodeName) bool {
+		_, isKnown := t.getReport(member)
+		return !isKnown || !t.machine.isReachable(member)
+	}
+	if t.probePeers(members, func() bool { return members.Count(isSilent) == 0 }); members.Count(isSilent) == 0 {
+		return t.err
+	}
+	silentHostCount := topology.CountHosts(t.probeStorageNodes())
+	survivors := slices.DeleteFunc(slices.Clone(members), isSilent)
+	if t.err != nil || len(survivors) == len(members) {
+		return t.err
+	}
+	writeSet := t.selectWriteSet(survivors)
+	keptCount := writeSet.Count(func(member topology.NodeName) bool { return slices.Contains(survivors, member) })
+	if t.latestHead.IsCreated() || t.record.Head.Timestamp == replacementTimestamp || silentHostCount >= members.Majority() ||
+		keptCount < members.Majority() || len(writeSet) != len(members) || writeSet.Count(isSilent) > 0 {
+		return fmt.Errorf("waiting for %v, which an earlier cutover has chosen for the write set; if one is permanently lost, "+
+			"start a node with its name and an empty data directory", slices.DeleteFunc(slices.Clone(members), func(member topology.NodeName) bool { return !isSilent(member) }))
+	}
+	t.record.Head = protocol.Head{
+		TreeHead: ct.TreeHead{Root: t.record.Head.Root, Timestamp: replacementTimestamp}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: protocol.Importing,
+	}.Authenticate(t.signer)
+	return nil
 }
 
 func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
@@ -260,14 +296,21 @@ func (t *term) stageChunk(chunk *protocolpb.Chunk) error {
 	pendingCount := len(t.followers)
 	for _, f := range t.followers {
 		operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk}}
-		t.callFollower(f, &protocolpb.Request{Operation: operation}, func(_ *protocolpb.Response, err error) {
-			pendingCount--
+		request := &protocolpb.Request{Shard: string(t.signer.Name), BootId: uint64(f.bootID), Operation: operation}
+		t.env.CallMember(f.name, request, stagingTimeout, func(response *protocolpb.Response, err error) {
+			if t.err != nil {
+				return
+			}
+			defer t.shard.advance()
+			if pendingCount--; response.GetRefusal() != protocolpb.Refusal_REFUSAL_NONE {
+				err = fmt.Errorf("%s answered %s", f.name, response.GetRefusal())
+			}
 			if err != nil {
 				t.fail(fmt.Errorf("stage the imported entries from %d: %w", chunk.Start, err))
 			}
 		})
 	}
-	if !t.waitUntil(2*callTimeout, func() bool { return pendingCount == 0 }) {
+	if !t.waitUntil(stagingTimeout+callTimeout, func() bool { return pendingCount == 0 }) {
 		return errors.New("waiting for every member to stage the imported entries")
 	}
 	return nil
