@@ -149,7 +149,8 @@ func TestImportFollowsResumesAndCutsOver(t *testing.T) {
 		return nil
 	})
 	cluster.requireFailure("needs a fence", "import cutover", server.URL)
-	cluster.requireOutput("(100 entries were unpublished)", "import cutover", server.URL, "--tesseract-directory", directory)
+	finalFlag := "--final-checkpoint=" + cluster.writeTemporaryFile(string(live.Load().Checkpoint.Note))
+	cluster.requireOutput("(100 entries were unpublished)", "import cutover", server.URL, "--tesseract-directory", directory, finalFlag)
 	require.NoError(t, <-followed)
 	require.EqualValues(t, 1, firstTileReadCount.Load())
 	require.EqualValues(t, committedSize, cluster.readCheckpoint(cluster.Nodes[0]).TreeSize)
@@ -198,19 +199,19 @@ func TestImportRefusesBadSources(t *testing.T) {
 	cluster := startImportCluster(t)
 	directory := cluster.writeTesseraCT(size, size)
 	flipByte(t, filepath.Join(directory, "tile/data/017"), 100)
-	cluster.requireFailure("tile/data/017", "import cutover", directory, "--tesseract-directory", directory)
+	cluster.requireFailure("tile/data/017", "import cutover", listStoppedSourceArguments(directory)...)
 	require.NoError(t, cluster.runTesseraCT(directory, size, size), "a failed copy must not fence the source")
 	for _, part := range []string{"0", "1"} {
 		cluster.requireOutput("Copied", "import copy", directory, "--parts", "2", "--part", part)
 	}
 
 	rolledBack := cluster.writeTesseraCT(size-1, size-1)
-	cluster.requireFailure("older than the published checkpoint", "import cutover", directory, "--tesseract-directory", rolledBack)
-	cluster.requireFailure("does not hold its signed tree", "import cutover", rolledBack, "--tesseract-directory", rolledBack)
+	cluster.requireFailure("older than the published checkpoint", "import cutover", append(listStoppedSourceArguments(directory), "--tesseract-directory", rolledBack)...)
+	cluster.requireFailure("does not hold its signed tree", "import cutover", listStoppedSourceArguments(rolledBack)...)
 	cluster.options.Duplicates = map[ct.LeafIndex]ct.LeafIndex{size - 1: 1}
 	forked := cluster.writeTesseraCT(size+5, size+5)
-	cluster.requireFailure("is a fork", "import cutover", forked, "--tesseract-directory", forked)
-	cluster.requireFailure("is a fork", "import cutover", directory, "--tesseract-directory", forked)
+	cluster.requireFailure("is a fork", "import cutover", listStoppedSourceArguments(forked)...)
+	cluster.requireFailure("is a fork", "import cutover", append(listStoppedSourceArguments(directory), "--tesseract-directory", forked)...)
 	cluster.requireNothingSigned()
 
 	cluster.requireOutput("took over", "import cutover", directory, "--read-only", "--min-checkpoint-age=5s")
@@ -227,7 +228,7 @@ func TestImportAtTreeBoundaries(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			cluster := startImportCluster(t)
 			directory := cluster.writeTesseraCT(size, size)
-			cluster.requireOutput("took over", "import cutover", directory, "--tesseract-directory", directory)
+			cluster.requireOutput("took over", "import cutover", listStoppedSourceArguments(directory)...)
 			require.EqualValues(t, size, cluster.logChain(cluster.Nodes[0], cluster.issueChain()))
 			cluster.restartNodes(cluster.Nodes...)
 			cluster.waitUntilReady(cluster.Nodes...)
@@ -252,7 +253,7 @@ func TestImportKeepsIssuersOutOfTheLock(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		require.Less(t, sumFileSizes(t, filepath.Join(node.DataDirectory, "lock")), int64(maxLockBytes))
 	}
-	cluster.requireOutput("took over", "import cutover", directory, "--tesseract-directory", directory)
+	cluster.requireOutput("took over", "import cutover", listStoppedSourceArguments(directory)...)
 	cluster.logStep("cut over")
 	for index, der := range issuers {
 		require.True(t, bytes.Equal(der, cluster.readPath(cluster.Nodes[index%len(cluster.Nodes)], ct.NewIssuer(der).Fingerprint.Path())), "issuer %d differs", index)
@@ -286,7 +287,7 @@ func TestCutoverAfterRollingFileCopies(t *testing.T) {
 	source := cluster.writeTesseraCT(segmentSize+100, segmentSize+100)
 	cluster.requireOutput("tree size 65536", "import copy", source)
 	cluster.moveByFileCopy(cluster.Nodes[:2]...)
-	cluster.requireOutput("took over", "import cutover", source, "--tesseract-directory", source)
+	cluster.requireOutput("took over", "import cutover", listStoppedSourceArguments(source)...)
 	require.EqualValues(t, segmentSize+100, cluster.logChain(cluster.Nodes[0], cluster.issueChain()))
 }
 
@@ -302,14 +303,14 @@ func TestCutoverOnOnlyFileCopiesStopsBeforeTheFence(t *testing.T) {
 	cluster := startImportCluster(t)
 	cluster.moveByFileCopy(cluster.Nodes...)
 	source := cluster.writeTesseraCT(100, 100)
-	cluster.requireFailure("every member's data directory is a file copy", "import cutover", source, "--tesseract-directory", source)
+	cluster.requireFailure("every member's data directory is a file copy", "import cutover", listStoppedSourceArguments(source)...)
 	require.NoError(t, cluster.runTesseraCT(source, 101, 101))
 
 	cluster.stopNodes(cluster.Nodes[0])
 	require.NoError(t, os.RemoveAll(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", cluster.shard)))
 	cluster.startNodes(cluster.Nodes[0])
 	cluster.waitUntilReady(cluster.Nodes...)
-	cluster.requireOutput("took over at tree size 101", "import cutover", source, "--tesseract-directory", source)
+	cluster.requireOutput("took over at tree size 101", "import cutover", listStoppedSourceArguments(source)...)
 }
 
 func TestStaleCopyOfTheSourceIsNotImported(t *testing.T) {

@@ -187,7 +187,7 @@ func TestRollbackWhileTheMirrorIsFilled(t *testing.T) {
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.waitUntilReady(cluster.Nodes...)
 	source := cluster.writeTesseraCT(2*segmentSize, 2*segmentSize)
-	cluster.requireOutput("took over", "import cutover", source, "--tesseract-directory", source)
+	cluster.requireOutput("took over", "import cutover", listStoppedSourceArguments(source)...)
 	cluster.killNodes(cluster.Nodes...)
 	snapshots := cluster.takeSnapshots(cluster.Nodes...)
 	cluster.startNodes(cluster.Nodes...)

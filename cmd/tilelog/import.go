@@ -126,14 +126,14 @@ func newImportCutoverCommand() *cobra.Command {
 		case key.File != "" && key.FinalCheckpointFile == "":
 			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":
-			cutover.ApplyFence, checkFence = key.Apply, key.Check
+			cutover.ApplyFence, cutover.AdoptsFinalCheckpoint, checkFence = key.Apply, true, key.Check
 		case *readOnly:
 			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
 			cutover.ApplyFence, cutover.IsPinned = fence.NewObservationFence(*minCheckpointAge), true
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}
-		if err := checkPublicSide(ctx, migration); err != nil {
+		if err := checkPublicSide(ctx, migration, cutover); err != nil {
 			return err
 		}
 		if *isDryRun {

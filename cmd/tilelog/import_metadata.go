@@ -34,14 +34,14 @@ func newImportDescribeCommand() *cobra.Command {
 }
 
 // addPublicCheckFlags returns a function that checks what the log's clients will see after a cutover.
-func addPublicCheckFlags(command *cobra.Command) func(context.Context, *importer.Importer) error {
+func addPublicCheckFlags(command *cobra.Command) func(context.Context, *importer.Importer, importer.Cutover) error {
 	balancerURL := command.Flags().String("load-balancer", "", "first request the shard's public URLs from the load balancer at this `URL`")
 	hasExternalMonitoring := command.Flags().Bool("external-monitoring", false, "with --load-balancer: a CDN or a bucket will serve the monitoring URL")
 	allowsChange := command.Flags().Bool("allow-metadata-change", false, "accept URLs, a range or a tls_only that differ from the source's log.v3.json")
-	return func(ctx context.Context, migration *importer.Importer) error {
+	return func(ctx context.Context, migration *importer.Importer, cutover importer.Cutover) error {
 		err := migration.CheckNodeSettings(ctx)
 		if err == nil && !*allowsChange {
-			err = migration.CheckMetadata(ctx)
+			err = migration.CheckMetadata(ctx, cutover.IsFrozen)
 		}
 		if err == nil && *balancerURL != "" {
 			err = migration.CheckPublicURLs(ctx, *balancerURL, !*hasExternalMonitoring)

@@ -123,6 +123,9 @@ func (m *Importer) copySegment(ctx context.Context, tree *staticlog.Tree, index 
 	defer func() { _ = file.Close() }()
 	root, err := segment.Build(file, id, func(tile ct.Tile) ([]byte, error) {
 		content, leaves, err := m.Source.ReadLeaves(ctx, tile)
+		if err == nil {
+			err = m.precertificates.CheckLeaves(ctx, tile, leaves...)
+		}
 		return content, errors.Join(err, m.state.recordIssuers(ctx, m.Source, leaves))
 	})
 	if err != nil {

@@ -34,6 +34,8 @@ type Cutover struct {
 	IsPinned bool
 	// FinalCheckpoint, if it has a note, is the operator's proof of how far the live log came.
 	FinalCheckpoint ct.Checkpoint
+	// AdoptsFinalCheckpoint means that ApplyFence returns the tree of FinalCheckpoint, which may be unpublished.
+	AdoptsFinalCheckpoint bool
 }
 
 // CutOver fences the source and continues its tree in the cluster. It can be repeated
@@ -46,7 +48,7 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 	}
 	defer unsealed.close()
 	if unsealed != nil {
-		if err := m.checkCluster(ctx, cutover.IsPinned); err != nil {
+		if err := m.checkCluster(ctx, unsealed, cutover.IsPinned); err != nil {
 			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
 		}
 	}
@@ -56,7 +58,9 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 		return Outcome{}, fmt.Errorf("fence the source: %w", err)
 	}
 	outcome, err := m.completeCutover(ctx, final, unsealed, cutover)
-	if err != nil {
+	if err != nil && cutover.IsPinned {
+		return outcome, fmt.Errorf("%w\nThis run has not fenced the source. Remove the cause and run the same command again", err)
+	} else if err != nil {
 		return outcome, fmt.Errorf("%w\nThe source is fenced. Keep it so, remove the cause and run the command again", err)
 	}
 	outcome.Duration = time.Since(start)
@@ -71,14 +75,7 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, error) {
 	err := m.reserveShard(ctx)
 	if errors.Is(err, ErrCreated) {
-		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
-		if err == nil {
-			err = m.verifyShard(ctx, published.TreeHead)
-		}
-		if err != nil {
-			err = fmt.Errorf("%w: %w", ErrCreated, err)
-		}
-		return nil, err
+		return nil, m.checkExistingShard(ctx, cutover)
 	} else if err != nil {
 		return nil, err
 	}
@@ -104,6 +101,12 @@ func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, 
 		}
 		previousCount = count
 	}
+	// Only the fence can read a final checkpoint that is unpublished.
+	if !cutover.AdoptsFinalCheckpoint {
+		if err := verifyFinalCheckpoint(ctx, tree, cutover.FinalCheckpoint); err != nil {
+			return nil, err
+		}
+	}
 	unsealed, err := newTail(m.getCopiedSize())
 	if err != nil {
 		return nil, err
@@ -118,31 +121,16 @@ func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, 
 	return unsealed, nil
 }
 
-// checkSourceIsCurrent refuses what may be a stale copy of the source. Its files agree with
-// each other, so only their age or a checkpoint from elsewhere reveals it.
-func (m *Importer) checkSourceIsCurrent(ctx context.Context, cutover Cutover) error {
-	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
-	if err != nil {
-		return fmt.Errorf("source: %w", err)
-	}
-	age := time.Since(published.Timestamp.Time())
-	if age <= fence.DefaultMinCheckpointAge || cutover.IsPinned || cutover.FinalCheckpoint.Note != nil || published.TreeHead == m.state.fencedCheckpoint.TreeHead {
-		return nil
-	}
-	return fmt.Errorf("the source's checkpoint of size %d is %v old, so the log is stopped, or the source is a stale copy, whose import would fork the log; "+
-		"if it is stopped, pass its last checkpoint from its public URL or a monitor as --final-checkpoint", published.Size, age.Round(time.Second))
-}
-
 // checkCluster runs the shard's creation as a dry run. Each attempt reads a new
 // checkpoint, because a running source may have advanced a witness meanwhile.
-func (m *Importer) checkCluster(ctx context.Context, isPinned bool) error {
+func (m *Importer) checkCluster(ctx context.Context, unsealed *tail, isPinned bool) error {
 	var warning sync.Once
 	return retryOperation(ctx, func() error {
 		published, err := m.Source.ReadCheckpoint(ctx, m.Log)
 		if err != nil {
 			return fmt.Errorf("source: %w", err)
 		}
-		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, 0, isPinned)
+		err = m.Cluster.Sequencer.CheckImport(ctx, m.Log.Name, published.Note, unsealed.lastTimestamp, isPinned)
 		// createShard waits for an earlier cutover that is about to be committed.
 		if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 			return nil
@@ -158,6 +146,13 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 	if err != nil {
 		return Outcome{}, fmt.Errorf("source: %w", err)
 	}
+	// A repetition cannot see the fenced source running.
+	if unsealed != nil && cutover.needsRunningSource() {
+		if err := m.state.putFencedCheckpoint(ctx, published); err != nil {
+			return Outcome{}, err
+		}
+	}
+	final.Timestamp = max(final.Timestamp, published.Timestamp)
 	tree, err := m.openTree(ctx, final.Source, final.TreeHead)
 	if err == nil {
 		err = tree.VerifyPrefix(ctx, published.TreeHead)
@@ -165,14 +160,11 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 	if err != nil {
 		return Outcome{}, fmt.Errorf("the source's committed state: %w", err)
 	}
-	if expected := cutover.FinalCheckpoint; max(final.Timestamp, published.Timestamp) < expected.Timestamp || tree.VerifyPrefix(ctx, expected.TreeHead) != nil {
-		return Outcome{}, fmt.Errorf("the source, of size %d, is a stale copy: it does not extend --final-checkpoint, of size %d and timestamp %d", final.Size, expected.Size, expected.Timestamp)
+	if err := verifyFinalCheckpoint(ctx, tree, cutover.FinalCheckpoint); err != nil {
+		return Outcome{}, err
 	}
 	outcome := Outcome{Final: final.TreeHead, UnpublishedCount: final.Size - published.Size}
 	if unsealed != nil {
-		if err := m.state.putFencedCheckpoint(ctx, published); err != nil {
-			return outcome, err
-		}
 		if err := m.extendTail(ctx, unsealed, tree); err != nil {
 			return outcome, fmt.Errorf("source: %w", err)
 		}
@@ -180,25 +172,28 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 		if published.Size < m.state.checkpoint.Size {
 			imported.SignedNote = m.state.checkpoint.Note
 		}
-		imported.Head.Timestamp = max(final.Timestamp, published.Timestamp, m.state.checkpoint.Timestamp, unsealed.lastTimestamp)
+		imported.Head.Timestamp = max(final.Timestamp, m.state.checkpoint.Timestamp, unsealed.lastTimestamp)
 		imported.WriteChunks = func(send func(*protocolpb.Chunk) error) error {
 			return unsealed.writeChunks(ctx, tree, send)
 		}
-		if err := m.createShard(ctx, imported); err != nil {
+		if err := m.createShard(ctx, imported, cutover); err != nil {
 			return outcome, fmt.Errorf("create the shard: %w", err)
 		}
 	}
 	return outcome, m.verifyShard(ctx, final.TreeHead)
 }
 
-func (m *Importer) createShard(ctx context.Context, imported sequencer.ImportedTree) error {
+func (m *Importer) createShard(ctx context.Context, imported sequencer.ImportedTree, cutover Cutover) error {
 	return retryOperation(ctx, func() error {
-		if record, err := m.Cluster.ReadLockRecord(ctx, m.Log); err != nil || record.Head.IsCreated() {
+		if record, err := m.Cluster.ReadLockRecord(ctx, m.Log); err != nil {
 			return err
+		} else if record.Head.IsCreated() {
+			return cutover.checkLifecycle(record.Head)
 		}
 		err := m.Cluster.Sequencer.Import(ctx, m.Log.Name, imported)
 		if errors.Is(err, sequencer.ErrAlreadyExists) {
-			return fmt.Errorf("waiting for a standby to commit an earlier attempt: %s", err.Error())
+			return fmt.Errorf("waiting for a standby to commit an earlier attempt, which needs every member of its write set; "+
+				"if one is permanently lost, start a node with its name and an empty data directory: %s", err.Error())
 		}
 		return err
 	})

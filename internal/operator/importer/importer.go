@@ -42,7 +42,8 @@ type Options struct {
 // importers may copy the same shard at once.
 type Importer struct {
 	Options
-	state *state
+	state           *state
+	precertificates *staticlog.PrecertificateChecker
 	// copiedCount segments, from the first, were found durable by this importer.
 	copiedCount ct.SegmentIndex
 }
@@ -50,7 +51,7 @@ type Importer struct {
 // New reads the state of earlier runs. It changes nothing.
 func New(ctx context.Context, options Options) (*Importer, error) {
 	state, err := loadState(ctx, options.Cluster.Lock.Etcd(), options.Log)
-	return &Importer{Options: options, state: state}, err
+	return &Importer{Options: options, state: state, precertificates: staticlog.NewPrecertificateChecker(options.Source)}, err
 }
 
 // retryOperation repeats operation while its error may be transient.

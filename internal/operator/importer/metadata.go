@@ -16,20 +16,31 @@ import (
 	"navarretrust.example/tilelog/internal/format/metadata"
 )
 
-// ReadSourceSettings returns the lines of a cluster file that preserve the source's metadata.
-func ReadSourceSettings(ctx context.Context, source staticlog.Source) ([]string, error) {
-	var file metadata.Log
+func readSourceMetadata(ctx context.Context, source staticlog.Source) (file metadata.Log, _ error) {
 	content, err := source(ctx, metadata.LogPath)
 	if err == nil {
 		err = json.Unmarshal(content, &file)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("source: %s: %w", metadata.LogPath, err)
+		return file, fmt.Errorf("source: %s: %w", metadata.LogPath, err)
 	}
+	return file, nil
+}
+
+// ReadSourceSettings returns the lines of a cluster file that preserve the source's metadata.
+func ReadSourceSettings(ctx context.Context, source staticlog.Source) ([]string, error) {
+	file, err := readSourceMetadata(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return formatSettings(convertMetadata(file)), nil
+}
+
+func convertMetadata(file metadata.Log) config.Shard {
 	shard := config.Shard{NotAfterStart: file.Interval.Start, NotAfterLimit: file.Interval.End, RequireServerAuth: file.IsTLSOnly}
 	_, shard.Origin, _ = strings.Cut(strings.TrimRight(cmp.Or(file.Submission.URL, file.SubmissionURL), "/"), "://")
 	shard.MonitoringURL = cmp.Or(file.Monitoring.URL, file.MonitoringURL)
-	return formatSettings(shard), nil
+	return shard
 }
 
 // formatSettings omits the fields that a source's metadata does not state.
@@ -55,12 +66,17 @@ func (m *Importer) getShard() config.Shard {
 
 // CheckMetadata returns an error if the cluster would advertise or accept something else
 // than the source's metadata states. A source need not have metadata.
-func (m *Importer) CheckMetadata(ctx context.Context) error {
-	expected, err := ReadSourceSettings(ctx, m.Source)
-	if err != nil && !errors.Is(err, staticlog.ErrNotFound) {
+func (m *Importer) CheckMetadata(ctx context.Context, isFrozen bool) error {
+	file, err := readSourceMetadata(ctx, m.Source)
+	if errors.Is(err, staticlog.ErrNotFound) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	configured := formatSettings(m.getShard())
+	if !isFrozen && (file.Status == metadata.ReadOnly || file.Status == metadata.Inactive || file.FinalTreeHead != nil) {
+		return fmt.Errorf("the source's %s announces that the log accepts no more entries; add --read-only, or --allow-metadata-change", metadata.LogPath)
+	}
+	expected, configured := formatSettings(convertMetadata(file)), formatSettings(m.getShard())
 	if missing := slices.DeleteFunc(expected, func(line string) bool { return slices.Contains(configured, line) }); len(missing) > 0 {
 		return fmt.Errorf("the shard differs from the source's %s; give it these fields and run `tilelog apply`, or add --allow-metadata-change:\n    %s",
 			metadata.LogPath, strings.Join(missing, "\n    "))

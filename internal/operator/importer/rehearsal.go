@@ -28,7 +28,7 @@ func (m *Importer) Rehearse(ctx context.Context, cutover Cutover, checkFence fen
 		return cmp.Or(err, ErrCreated)
 	}
 	unsealed.close()
-	if err := m.checkCluster(ctx, cutover.IsPinned); err != nil {
+	if err := m.checkCluster(ctx, unsealed, cutover.IsPinned); err != nil {
 		return fmt.Errorf("the cluster cannot take over: %w", err)
 	}
 	if checkFence == nil {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,11 +20,12 @@ import (
 )
 
 const (
-	stateVersion       = "v1"
-	segmentPrefix      = "segment/"
-	fencedKey          = "fenced"
-	statePageSize      = 1000
-	fingerprintsPrefix = "fingerprints/"
+	stateVersion        = "v1"
+	segmentPrefix       = "segment/"
+	fencedKey           = "fenced-while-running"
+	unverifiedFencedKey = "fenced"
+	statePageSize       = 1000
+	fingerprintsPrefix  = "fingerprints/"
 	// maxFingerprintsPerKey keeps a page of the state within one message.
 	maxFingerprintsPerKey = 256
 	lockTimeout           = 30 * time.Second
@@ -32,11 +34,12 @@ const (
 // state is what an import has done so far. It is kept in etcd, so any machine can
 // resume or share the work. The keys below /imports/LOG_ID/v1/ are:
 //
-//	checkpoint          a checkpoint that every later tree of the source must extend
-//	fenced              the last checkpoint of a source that a cutover has fenced
-//	fingerprints/HASH   concatenated fingerprints of issuers, which the cutover reads from the source
-//	issuer/FINGERPRINT  a certificate; only the first release writes it
-//	segment/INDEX       empty; written after the segment's issuers
+//	checkpoint             a checkpoint that every later tree of the source must extend
+//	fenced-while-running   the last checkpoint of a source that a cutover has seen running, and fenced
+//	fenced                 ignored, because earlier releases write it also for a stale copy
+//	fingerprints/RANDOM    concatenated fingerprints of issuers, which the cutover reads from the source
+//	issuer/FINGERPRINT     a certificate; only the first release writes it
+//	segment/INDEX          empty; written after the segment's issuers
 type state struct {
 	etcd   clientv3.KV
 	prefix string
@@ -70,6 +73,7 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 			switch name := strings.TrimPrefix(end, s.prefix); {
 			case name == ct.CheckpointPath:
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
+			case name == unverifiedFencedKey:
 			case name == fencedKey:
 				s.fencedCheckpoint, err = log.VerifyCheckpoint(pair.Value)
 			case strings.HasPrefix(name, ct.IssuerPathPrefix):
@@ -177,11 +181,15 @@ func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leav
 	return nil
 }
 
-// putFingerprints derives the key from concatenated, so that concurrent importers overwrite no other value.
+// putFingerprints uses a new key, whose existence proves that etcd has every earlier write of s.
 func (s *state) putFingerprints(ctx context.Context, concatenated []byte) error {
 	s.issuerMutex.Lock()
 	defer s.issuerMutex.Unlock()
-	name := fmt.Sprintf("%s%x", fingerprintsPrefix, sha256.Sum256(concatenated))
+	isNew := func(fingerprint []byte) bool { return !s.hasIssuer(ct.Fingerprint(fingerprint)) }
+	if !slices.ContainsFunc(slices.Collect(slices.Chunk(concatenated, sha256.Size)), isNew) {
+		return nil // Another worker has stored them.
+	}
+	name := fingerprintsPrefix + rand.Text()
 	return s.putValue(ctx, name, concatenated, func() {
 		s.addFingerprints(concatenated)
 		s.lastIssuerKey = s.prefix + name

@@ -2,17 +2,23 @@ package importer
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"sync"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// chunkBytes is the length at which a chunk is sent.
-const chunkBytes = 2 << 20
+const (
+	// chunkBytes is the length at which a chunk is sent.
+	chunkBytes = 2 << 20
+	// maxTailEntryBytes leaves room in one message for the rest of a chunk and its issuers.
+	maxTailEntryBytes = peer.MaxMessageBytes - 2*chunkBytes
+)
 
 // tail holds the verified entries after the copied segments, and the issuers of all entries, in a temporary file.
 type tail struct {
@@ -85,6 +91,9 @@ func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree
 	return parallel.VisitRange(ctx, m.WorkerCount, start, ct.CountTiles(tree.Size, 0), func(ctx context.Context, index uint64) error {
 		content, leaves, err := tree.ReadEntries(ctx, index)
 		if err == nil {
+			err = m.checkTailEntries(ctx, ct.Tile{Kind: ct.DataTile, Index: index, Width: len(leaves)}, leaves)
+		}
+		if err == nil {
 			err = t.copyIssuers(ctx, m.Source, 1, listFingerprints(leaves))
 		}
 		if err != nil {
@@ -98,6 +107,16 @@ func (m *Importer) extendTail(ctx context.Context, t *tail, tree *staticlog.Tree
 		t.extents[index], err = t.appendBytes(content)
 		return err
 	})
+}
+
+func (m *Importer) checkTailEntries(ctx context.Context, tile ct.Tile, leaves []ct.Leaf) error {
+	for _, leaf := range leaves {
+		if length := len(leaf.Bytes()); length > maxTailEntryBytes {
+			return fmt.Errorf("entry %d has %d bytes, but the limit after the last full segment is %d; cut over once the source has %d entries",
+				leaf.Index(), length, maxTailEntryBytes, leaf.Index().Segment().End())
+		}
+	}
+	return m.precertificates.CheckLeaves(ctx, tile, leaves...)
 }
 
 // writeChunks sends the base, then issuers, then the entries.

@@ -49,7 +49,8 @@ func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount in
 		if err := writeTesseraCTDirectory(ctx, source, directory); err != nil {
 			return err
 		}
-		if _, err := cluster.runAsOperator(ctx, "import", "cutover", log.Name, directory, "--tesseract-directory", directory); err != nil {
+		if _, err := cluster.runAsOperator(ctx, "import", "cutover", log.Name, directory, "--tesseract-directory", directory,
+			"--final-checkpoint", filepath.Join(directory, ct.CheckpointPath)); err != nil {
 			return err
 		}
 	}

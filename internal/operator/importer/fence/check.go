@@ -34,7 +34,8 @@ func NewSunlightCheck(databaseFile string) Check {
 		if err := cmp.Or(err, verifyCovers(committed, published.TreeHead), checkWritable(databaseFile)); err != nil {
 			return fmt.Errorf("lock database %s: %w", databaseFile, err)
 		}
-		return nil
+		_, err = addStagedTiles(ctx, source, committed)
+		return err
 	}
 }
 

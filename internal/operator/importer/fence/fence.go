@@ -43,7 +43,7 @@ func NewObservationFence(minCheckpointAge time.Duration) Fence {
 		if err != nil {
 			return FinalTree{}, err
 		}
-		deadline := time.Now().Add(minCheckpointAge - max(0, time.Since(first.Timestamp.Time())))
+		deadline := computeAgeDeadline(first.TreeHead, minCheckpointAge)
 		for wait.Sleep(ctx, observationDuration) {
 			isOldEnough := !time.Now().Before(deadline)
 			switch latest, err := source.ReadCheckpoint(ctx, log); {
@@ -57,6 +57,27 @@ func NewObservationFence(minCheckpointAge time.Duration) Fence {
 		}
 		return FinalTree{}, ctx.Err()
 	}
+}
+
+// WaitForNextCheckpoint returns once source publishes a checkpoint after first, which no copy of a log
+// does. It fails when first is DefaultMinCheckpointAge old.
+func WaitForNextCheckpoint(ctx context.Context, log *ct.Log, source staticlog.Source, first ct.TreeHead) error {
+	const pollInterval = 250 * time.Millisecond
+	for deadline := computeAgeDeadline(first, DefaultMinCheckpointAge); time.Now().Before(deadline); {
+		if !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+		if latest, err := source.ReadCheckpoint(ctx, log); err != nil || latest.Timestamp > first.Timestamp {
+			return err
+		}
+	}
+	return fmt.Errorf("the source's checkpoint of size %d is %v old, so the log is stopped, or the source is a stale copy, whose import would fork the log; "+
+		"if it is stopped, pass its last checkpoint from its public URL or a monitor as --final-checkpoint", first.Size, time.Since(first.Timestamp.Time()).Round(time.Second))
+}
+
+// computeAgeDeadline returns when head will have the given age. A future timestamp counts as the present.
+func computeAgeDeadline(head ct.TreeHead, age time.Duration) time.Time {
+	return time.Now().Add(age - max(0, time.Since(head.Timestamp.Time())))
 }
 
 // verifyCovers refuses a commit record that is older than a checkpoint which was

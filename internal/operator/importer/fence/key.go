@@ -40,6 +40,10 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 	if err := k.verifyStopped(ctx); err != nil {
 		return FinalTree{}, err
 	}
+	final, err := readFinalTree(ctx, source, committed.TreeHead)
+	if err != nil {
+		return FinalTree{}, fmt.Errorf("%s: %w", k.FinalCheckpointFile, err)
+	}
 	if err := k.renameFile(log); err != nil {
 		return FinalTree{}, err
 	}
@@ -51,7 +55,16 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 	if err := verifyCovers(committed.TreeHead, published.TreeHead); err != nil {
 		return FinalTree{}, fmt.Errorf("%s: %w; the key stays fenced, so repeat the command with the last checkpoint", k.FinalCheckpointFile, err)
 	}
-	return addStagedTiles(ctx, source, committed.TreeHead)
+	return final, nil
+}
+
+// readFinalTree refuses a source that lacks committed, as a stale copy does.
+func readFinalTree(ctx context.Context, source staticlog.Source, committed ct.TreeHead) (FinalTree, error) {
+	final, err := addStagedTiles(ctx, source, committed)
+	if err == nil {
+		_, err = staticlog.OpenTree(ctx, final.Source, committed, func(*staticlog.ObjectError) {})
+	}
+	return final, err
 }
 
 func (k Key) verifyStopped(ctx context.Context) error {
