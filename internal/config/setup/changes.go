@@ -25,6 +25,7 @@ func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (
 	requireOrConfirm := func(condition bool, name ct.ShardName, field, format string, arguments ...any) {
 		p.Require(condition || slices.Contains(confirmedShards, string(name)), field, format+", run `tilelog init` with `--confirm %s`", append(arguments, name)...)
 	}
+	checkShardPaths(&p, f.Metadata, plan.Shards, previous, confirmedShards)
 	for _, shard := range previous.Shards {
 		_, isListed := findShard(plan.Shards, shard.Name)
 		requireOrConfirm(isListed, shard.Name, "shards",
