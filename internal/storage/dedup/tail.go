@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -33,7 +34,11 @@ func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
 		if err := r.readBounds(ctx); err != nil {
 			maxDelay := retryInterval
 			if errors.Is(err, writeset.ErrNotCreated) {
-				state := r.updateState(func(state *replicaState) { state.hasCheckpoint = true })
+				// The importer's target is not stored. After a restart, the watermarks imply it.
+				importedSize := r.getKnownSize() / ct.SegmentSize * ct.SegmentSize
+				state := r.updateState(func(state *replicaState) {
+					state.hasCheckpoint, state.sealedSize = true, cmp.Or(state.sealedSize, importedSize)
+				})
 				if isImporting := state.sealedSize > 0; !isImporting {
 					delay, maxDelay = 2*delay+retryInterval, absentShardInterval
 				}
