@@ -55,6 +55,18 @@ func (c *Client) locateHolders(ctx context.Context, id segment.ID) (holders []to
 	return holders, cached.view != nil
 }
 
+// listFormerHolders returns the nodes that have lost segment id according to the
+// last Locate call. They may have a damaged copy with intact tiles.
+func (c *Client) listFormerHolders(id segment.ID) (names []topology.NodeName) {
+	cached, _ := c.locations.Peek(getGroup(id))
+	for name, inventory := range cached.view {
+		if inventory.Lost.Contains(uint32(id.Index)) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (c *Client) invalidateLocation(id segment.ID) {
 	if cached, found := c.locations.Peek(getGroup(id)); found {
 		cached.isStale = true

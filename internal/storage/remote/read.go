@@ -185,7 +185,7 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 	default:
 		names := c.GetTable().Rank(s.id)
 		if s.hasCatalog.Load() {
-			names = names[:min(len(names), searchWidth)]
+			names = slices.Concat(c.listFormerHolders(s.id), names[:min(len(names), searchWidth)])
 		}
 		return c.latencies.sortByHealth(c.GetTable(), names)
 	}

@@ -114,8 +114,8 @@ func (s *Service) Locate(_ context.Context, request *storagepb.SegmentID) (*stor
 	group.AddRange(first, first+storagepb.LocationGroupSize)
 	inventories := make(map[string]*storagepb.Inventory)
 	for name, inventory := range latest.view {
-		if inventory.Held.Intersects(group) {
-			inventories[string(name)] = catalog.Inventory{Held: roaring.And(inventory.Held, group), Lost: roaring.New()}.Encode()
+		if inventory.Held.Intersects(group) || inventory.Lost.Intersects(group) {
+			inventories[string(name)] = catalog.Inventory{Held: roaring.And(inventory.Held, group), Lost: roaring.And(inventory.Lost, group)}.Encode()
 		}
 	}
 	return &storagepb.Locations{Inventories: inventories}, nil
