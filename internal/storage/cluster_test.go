@@ -36,6 +36,8 @@ const (
 	repairDelay              = 800 * time.Millisecond
 	// observationPeriod spans several polls of sealing, recovery and repair.
 	observationPeriod = time.Second
+	// lossReason is part of what a node reports until it has restored its lost segments.
+	lossReason = "that this node has lost"
 )
 
 var (
@@ -222,7 +224,9 @@ func (n *testNode) wipe() {
 
 func (n *testNode) waitUntilReady() {
 	n.cluster.t.Helper()
-	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s is ready", n.Name), func() bool { return len(n.store.Waiting()) == 0 })
+	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s is ready", n.Name), func() bool {
+		return len(n.store.Waiting()) == 0 && !strings.Contains(strings.Join(n.store.Unverified(), ""), lossReason)
+	})
 }
 
 // waitUntilBlockedBy fails the test if the node becomes ready before it reports reason.

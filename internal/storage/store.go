@@ -150,13 +150,14 @@ func Open(options Options) (*Store, error) {
 		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Logger: logger,
 	})
 	server := holder.NewServer(holder.Options{
-		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing,
+		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
 		RepairBytesPerSecond: cmp.Or(options.RepairBytesPerSecond, defaultRepairBytesPerSecond), Congestion: options.Congestion,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
 		ReadRoot: s.readRoot, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
 		IsExistenceKnown:  options.WriteSet.IsExistenceKnown,
+		ReadWriteSet:      options.ReadWriteSet,
 		SilentPeerTimeout: cmp.Or(options.SilentPeerTimeout, defaultSilentPeerTimeout),
 	})
 	s.repair = repair.NewService(repair.Options{
@@ -183,7 +184,7 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// Waiting is empty once every segment that the node lost has f+1 verified copies.
+// Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
 func (s *Store) Waiting() []string {
 	if s.disk == nil {
 		return nil

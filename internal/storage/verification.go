@@ -1,7 +1,7 @@
 package storage
 
-// Unverified is empty once this boot has read and verified every copy that it found on the disk.
-// A damaged copy is in Waiting before it leaves this list.
+// Unverified is empty once this boot has read and verified every copy that it found on the disk,
+// and every segment that the node lost has f+1 verified copies.
 func (s *Store) Unverified() []string {
 	if s.disk == nil {
 		return nil

@@ -21,18 +21,35 @@ import (
 // that its fsync cannot queue a whole segment ahead of the WAL's writes.
 const syncIntervalBytes = 1 << 20
 
+// ReservePolicy says whether a new copy may take space from the reserve.
+type ReservePolicy int
+
+const (
+	// KeepReserve refuses a copy while free space is below the reserve.
+	KeepReserve ReservePolicy = iota
+	// UseReserve is for the only copy of a segment, without which no other host can fetch one.
+	UseReserve
+)
+
+// minReserveBytes is what UseReserve leaves free. It exceeds the 160 MiB that a node needs to start.
+const minReserveBytes = 256 << 20
+
 // Install stores a copy of segment id, replacing any previous one unless its
 // version is newer. write fills a temporary file, and verify accepts or
 // rejects it. The copy is held only once it is durable; after an error or a
 // crash, no part of it is visible.
 func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func(*segment.Reader) error) error {
+	return d.installCopy(id, KeepReserve, write, verify)
+}
+
+func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.WriterAt) error, verify func(*segment.Reader) error) error {
 	if !d.isConfigured(id.Log) {
 		return fmt.Errorf("log %x is not in the node's configuration", id.Log[:])
 	}
 	if err := d.Inspect(id, func(*segment.Reader) error { return nil }); errors.Is(err, segment.ErrVersion) {
 		return err
 	}
-	if err := d.CheckSpace(); err != nil {
+	if err := d.checkSpace(policy); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Join(d.options.Directory, temporaryDirectory), "")
@@ -41,7 +58,7 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := write(&syncingWriter{disk: d, file: file}); err != nil {
+	if err := write(&syncingWriter{disk: d, file: file, policy: policy}); err != nil {
 		return err
 	}
 	info, err := file.Stat()
@@ -70,17 +87,17 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 }
 
 // Build installs segment id from the entries that segment.Build reads, if they give root.
-func (d *Disk) Build(id segment.ID, root ct.Hash, readEntries func(ct.Tile) ([]byte, error)) error {
+func (d *Disk) Build(id segment.ID, root ct.Hash, policy ReservePolicy, readEntries func(ct.Tile) ([]byte, error)) error {
 	write := func(file io.WriterAt) error {
 		_, err := segment.Build(file, id, readEntries)
 		return err
 	}
-	return d.Install(id, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
+	return d.installCopy(id, policy, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
 }
 
-// CheckSpace returns ErrFull if free space is below the reserve, which is left
+// checkSpace returns ErrFull if free space is below the reserve, which is left
 // to the WAL, the deduplication index and the lock.
-func (d *Disk) CheckSpace() error {
+func (d *Disk) checkSpace(policy ReservePolicy) error {
 	var stat syscall.Statfs_t
 	if err := syscall.Statfs(d.options.Directory, &stat); err != nil {
 		return d.checkFault(&fs.PathError{Op: "statfs", Path: d.options.Directory, Err: err})
@@ -89,6 +106,9 @@ func (d *Disk) CheckSpace() error {
 	reserveBytes := d.options.ReserveBytes
 	if reserveBytes == 0 {
 		reserveBytes = min(max(2<<30, totalBytes/100), totalBytes/10)
+	}
+	if policy == UseReserve {
+		reserveBytes = min(reserveBytes, minReserveBytes)
 	}
 	if freeBytes < reserveBytes {
 		return fmt.Errorf("%w: %s has %d bytes free, reserve is %d", ErrFull, d.options.Directory, freeBytes, reserveBytes)
@@ -109,6 +129,7 @@ func (d *Disk) checkFault(err error) error {
 type syncingWriter struct {
 	disk       *Disk
 	file       *os.File
+	policy     ReservePolicy
 	dirtyBytes int
 }
 
@@ -121,5 +142,5 @@ func (w *syncingWriter) WriteAt(content []byte, offset int64) (int, error) {
 	if err := w.file.Sync(); err != nil {
 		return length, w.disk.checkFault(err)
 	}
-	return length, w.disk.CheckSpace()
+	return length, w.disk.checkSpace(w.policy)
 }

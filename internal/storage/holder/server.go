@@ -44,6 +44,8 @@ type Options struct {
 	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
 	// IsSealing reports whether this node is building or distributing a segment.
 	IsSealing func(segment.ID) bool
+	// ReadWALRoot returns the root of a segment, or nil unless this node's WAL has all of its entries.
+	ReadWALRoot func(segment.ID) []byte
 	// RepairBytesPerSecond limits repair traffic in each direction.
 	RepairBytesPerSecond int
 	// Congestion, if not nil, slows repair and verification while new entries are delayed.

@@ -28,7 +28,7 @@ func (s *Server) Stat(_ context.Context, request *storagepb.SegmentID) (*storage
 	} else if err != nil {
 		return nil, convertError(err)
 	}
-	report.IsSealing = isSealing
+	report.IsSealing, report.WalRoot = isSealing, s.options.ReadWALRoot(id)
 	return report, nil
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	SilentPeerTimeout time.Duration
 	// IsExistenceKnown reports whether a shard is known to exist, or was proved not to.
 	IsExistenceKnown func(ct.ShardName) bool
+	// ReadWriteSet returns the members of a shard's write set.
+	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
 	Disk      *disk.Disk
@@ -79,6 +81,10 @@ type shard struct {
 	log *ct.Log
 	// presumedLost has the losses without a record. It is replaced once, by the assessment.
 	presumedLost atomic.Pointer[roaring.Bitmap]
+	// redundant has the lost segments whose entries f+1 hosts reported at the last check.
+	redundant atomic.Pointer[roaring.Bitmap]
+	// restoreStarted receives a value at each attempt to restore a segment.
+	restoreStarted chan struct{}
 	// isAssessmentFinal is set once an assessment that began with Options.IsExistenceKnown has ended.
 	isAssessmentFinal atomic.Bool
 	// isAssessed is set once the inventory lists everything lost before this boot.
@@ -106,15 +112,16 @@ func (f *lastFailure) annotateReason(reason string) string {
 func New(options Options) *Recovery {
 	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency), scanSlot: semaphore.NewWeighted(1)}
 	for _, log := range options.Logs {
-		s := &shard{Recovery: r, log: log, heldAtStart: options.Disk.GetInventory(log.ID).Held}
+		s := &shard{Recovery: r, log: log, heldAtStart: options.Disk.GetInventory(log.ID).Held, restoreStarted: make(chan struct{}, 1)}
 		s.unreadCount.Store(s.heldAtStart.GetCardinality())
 		s.presumedLost.Store(roaring.New())
+		s.redundant.Store(roaring.New())
 		r.shards = append(r.shards, s)
 	}
 	return r
 }
 
-// Waiting is empty once everything that the node lost has f+1 verified copies.
+// Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
 func (r *Recovery) Waiting() (reasons []string) {
 	if !r.isStarted.Load() {
 		return []string{r.startFailure.annotateReason("the segment catalog, to find out which segments this node has lost")}
@@ -124,7 +131,7 @@ func (r *Recovery) Waiting() (reasons []string) {
 			reason := fmt.Sprintf("a survey of shard %s, to find out which segments this node has lost", s.log.Name)
 			reasons = append(reasons, s.assessmentFailure.annotateReason(reason))
 		}
-		if lostCount := r.options.Disk.GetInventory(s.log.ID).Lost.GetCardinality(); lostCount > 0 {
+		if lostCount := roaring.AndNot(r.options.Disk.GetInventory(s.log.ID).Lost, s.redundant.Load()).GetCardinality(); lostCount > 0 {
 			reason := fmt.Sprintf("%d verified copies of each of %d segments of shard %s that this node has lost", r.options.GetRequiredCopies(), lostCount, s.log.Name)
 			reasons = append(reasons, s.restoreFailure.annotateReason(reason))
 		}
@@ -149,6 +156,7 @@ func (r *Recovery) Run(ctx context.Context) {
 		group.Go(func() { s.verifyChecksums(ctx) })
 		group.Go(func() { s.runHeaderScrubber(ctx, headerLimiter) })
 		group.Go(func() { s.runRestorer(ctx) })
+		group.Go(func() { s.runRedundancyMonitor(ctx) })
 	}
 }
 

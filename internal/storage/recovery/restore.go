@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -36,6 +37,7 @@ func (s *shard) runRestorer(ctx context.Context) {
 			if ctx.Err() != nil {
 				break
 			}
+			wait.Signal(s.restoreStarted)
 			group.Go(func() error {
 				if err := s.restoreSegment(ctx, segment.ID{Log: s.log.ID, Index: ct.SegmentIndex(index)}); err != nil {
 					s.restoreFailure.Store(&err)
@@ -58,12 +60,17 @@ func (s *shard) runRestorer(ctx context.Context) {
 func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 	client := s.options.Client
 	holders := remote.ListHolders(client.FindCopies(ctx, id, remote.StatTimeout, s.options.Name))
-	if s.presumedLost.Load().Contains(uint32(id.Index)) && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
+	isPresumed := s.presumedLost.Load().Contains(uint32(id.Index))
+	if isPresumed && client.GetTable().Select(holders).CountHosts() == placement.CopyCount {
 		return s.options.Disk.ClearLoss(id) // Its holders were only late to start.
 	}
 	// Without the root, each attempt would have the holders read their whole copies and then fail.
-	if _, err := s.options.ReadRoot(ctx, id); err != nil && !errors.Is(err, writeset.ErrNotCreated) {
+	root, err := s.options.ReadRoot(ctx, id)
+	if err != nil && !errors.Is(err, writeset.ErrNotCreated) {
 		return err
+	}
+	if isPresumed && err == nil && s.hasRequiredHosts(s.findWALHolders(ctx, id, root)) {
+		return s.options.Disk.ClearLoss(id) // These WALs keep the entries until f+1 hosts have copies.
 	}
 	if err := s.restoreSlots.Acquire(ctx, 1); err != nil {
 		return err
@@ -96,7 +103,7 @@ func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	}
 	var decoder *segment.EntryDecoder
 	isTileComplete := true
-	return r.options.Disk.Build(id, root, func(tile ct.Tile) (entries []byte, err error) {
+	return r.options.Disk.Build(id, root, disk.UseReserve, func(tile ct.Tile) (entries []byte, err error) {
 		if isTileComplete {
 			decoder = segment.NewEntryDecoder(r.options.Client.OpenTile(id.Log, tile))
 		}

@@ -11,7 +11,8 @@ import (
 )
 
 // Unverified is empty once each copy from before this boot has passed the checks of its
-// checksums and its root, or is no longer held. Later copies are verified when they are installed.
+// checksums and its root, or is no longer held, and each lost segment is restored. Later copies are
+// verified when they are installed.
 func (r *Recovery) Unverified() (reasons []string) {
 	for _, s := range r.shards {
 		if unreadCount := s.unreadCount.Load(); unreadCount > 0 {
@@ -21,6 +22,11 @@ func (r *Recovery) Unverified() (reasons []string) {
 			reasons = append(reasons, s.rootFailure.annotateReason(fmt.Sprintf("the roots of its segments of shard %s", s.log.Name)))
 		} else if !s.isAssessmentFinal.Load() {
 			reasons = append(reasons, s.assessmentFailure.annotateReason(fmt.Sprintf("which segments of shard %s it has lost", s.log.Name)))
+		}
+		// Losses are read last, because a failed check records one before it ends.
+		if lostCount := r.options.Disk.GetInventory(s.log.ID).Lost.GetCardinality(); lostCount > 0 {
+			reason := fmt.Sprintf("the replacements of %d segments of shard %s that this node has lost", lostCount, s.log.Name)
+			reasons = append(reasons, s.restoreFailure.annotateReason(reason))
 		}
 	}
 	return reasons

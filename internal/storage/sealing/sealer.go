@@ -42,6 +42,8 @@ const (
 	failureCycleLength  = 16
 	rebuildFailureCount = 2
 	warningFailureCount = 4
+	// Before reserveFailureCount failures, a job leaves the segment to the members with free space.
+	reserveFailureCount = 4
 )
 
 // Replica is the local WAL of one log.
@@ -87,6 +89,23 @@ func New(options Options) *Sealer {
 func (s *Sealer) IsSealing(id segment.ID) bool {
 	_, found := s.sealing.Load(id)
 	return found
+}
+
+// ReadWALRoot returns the root of segment id, or nil unless the local WAL has all of its entries.
+func (s *Sealer) ReadWALRoot(id segment.ID) []byte {
+	logIndex := slices.IndexFunc(s.options.Logs, func(log *ct.Log) bool { return log.ID == id.Log })
+	if logIndex < 0 {
+		return nil
+	}
+	replica := s.options.GetReplica(s.options.Logs[logIndex].Name)
+	if first, limit := getPendingRange(replica); id.Index < first || id.Index >= limit {
+		return nil
+	}
+	root, err := id.ReadRoot(replica.ReadTile)
+	if err != nil {
+		return nil
+	}
+	return root[:]
 }
 
 // CountPending returns the number of complete segments in the local WALs.
@@ -206,8 +225,9 @@ func (j *job) rankMembers(ctx context.Context) []topology.NodeName {
 func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeName) error {
 	j.sealing.Store(j.id, struct{}{})
 	defer j.sealing.Delete(j.id)
+	policy := j.chooseReservePolicy(holders)
 	if len(holders) == 0 || j.failureCount%failureCycleLength == rebuildFailureCount {
-		if err := j.build(ctx, root); err != nil {
+		if err := j.build(ctx, root, policy); err != nil {
 			return err
 		}
 		holders = append(holders, j.options.Name)
@@ -216,6 +236,9 @@ func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeNam
 	// The builder keeps its copy only if placement chooses it too; otherwise
 	// write set members would fill up first. Repair removes the surplus copy.
 	writable := j.options.Client.GetTable().Filter(placement.IsWritable)
+	if policy == disk.UseReserve {
+		writable = writable.Filter(func(node topology.Node) bool { return node.Name != j.options.Name })
+	}
 	replication := remote.Replication{
 		ID: j.id, Holders: holders, Candidates: writable.Select(writable.Choose(j.id, nil)),
 		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: firstTransferTimeout << min(j.failureCount, maxBackoffExponent),
@@ -233,15 +256,24 @@ func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeNam
 	return nil
 }
 
+// chooseReservePolicy admits only the first copy of a shard's oldest pending segment to the
+// reserve, so that the reserve is not used up while no other host accepts copies.
+func (j *job) chooseReservePolicy(holders []topology.NodeName) disk.ReservePolicy {
+	if first, _ := getPendingRange(j.replica); first == j.id.Index && len(holders) == 0 && j.failureCount >= reserveFailureCount {
+		return disk.UseReserve
+	}
+	return disk.KeepReserve
+}
+
 // build writes the local copy from the WAL.
-func (j *job) build(ctx context.Context, root ct.Hash) error {
+func (j *job) build(ctx context.Context, root ct.Hash, policy disk.ReservePolicy) error {
 	if err := j.buildSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer j.buildSlots.Release(1)
 	var pacer segment.Pacer
 	offset := 0
-	return j.options.Disk.Build(j.id, root, func(tile ct.Tile) ([]byte, error) {
+	return j.options.Disk.Build(j.id, root, policy, func(tile ct.Tile) ([]byte, error) {
 		content, endOffset, err := j.replica.ReadTilePage(tile, offset, segment.PageBytes, nil)
 		if err != nil {
 			return nil, err

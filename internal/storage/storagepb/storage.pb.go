@@ -674,7 +674,9 @@ type CopyStatus struct {
 	// The catalog lists the copy, so the node would notice its loss.
 	IsCataloged bool `protobuf:"varint,3,opt,name=is_cataloged,json=isCataloged,proto3" json:"is_cataloged,omitempty"`
 	// The node is building or distributing the segment.
-	IsSealing     bool `protobuf:"varint,4,opt,name=is_sealing,json=isSealing,proto3" json:"is_sealing,omitempty"`
+	IsSealing bool `protobuf:"varint,4,opt,name=is_sealing,json=isSealing,proto3" json:"is_sealing,omitempty"`
+	// The segment root, if the node's WAL has all of the segment's entries. Only Stat sets it.
+	WalRoot       []byte `protobuf:"bytes,5,opt,name=wal_root,json=walRoot,proto3" json:"wal_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +737,13 @@ func (x *CopyStatus) GetIsSealing() bool {
 		return x.IsSealing
 	}
 	return false
+}
+
+func (x *CopyStatus) GetWalRoot() []byte {
+	if x != nil {
+		return x.WalRoot
+	}
+	return nil
 }
 
 // Inventory is also the stored value of a catalog record.
@@ -985,14 +994,15 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"v\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\x91\x01\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12!\n" +
 	"\fis_cataloged\x18\x03 \x01(\bR\visCataloged\x12\x1d\n" +
 	"\n" +
-	"is_sealing\x18\x04 \x01(\bR\tisSealing\"M\n" +
+	"is_sealing\x18\x04 \x01(\bR\tisSealing\x12\x19\n" +
+	"\bwal_root\x18\x05 \x01(\fR\awalRoot\"M\n" +
 	"\tInventory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\fR\x04held\x12\x12\n" +

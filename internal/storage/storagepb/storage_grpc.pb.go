@@ -491,7 +491,7 @@ const (
 //
 // Coordinator answers from the catalog of the logs that a node coordinates.
 type CoordinatorClient interface {
-	// Locate lists the holders within the group of 256 segments around a segment.
+	// Locate lists the held and lost copies within the group of 256 segments around a segment.
 	Locate(ctx context.Context, in *SegmentID, opts ...grpc.CallOption) (*Locations, error)
 	ReadRedundancy(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*Redundancy, error)
 	// Survey counts the copies of every segment now. Any storage node answers.
@@ -542,7 +542,7 @@ func (c *coordinatorClient) Survey(ctx context.Context, in *LogRequest, opts ...
 //
 // Coordinator answers from the catalog of the logs that a node coordinates.
 type CoordinatorServer interface {
-	// Locate lists the holders within the group of 256 segments around a segment.
+	// Locate lists the held and lost copies within the group of 256 segments around a segment.
 	Locate(context.Context, *SegmentID) (*Locations, error)
 	ReadRedundancy(context.Context, *LogRequest) (*Redundancy, error)
 	// Survey counts the copies of every segment now. Any storage node answers.
