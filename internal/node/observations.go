@@ -61,7 +61,7 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 			// A query fails only for an unknown shard.
 			response, _ := c.replicas.Handle(&protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}})
 			report, _ := protocol.ParseReport(n.config.Name, response, 0)
-			description.IsRecovered = report.Recovered
+			description.IsRecovered, description.IsStale = report.Recovered, report.Suspect || !head.Exists()
 		}
 		descriptions = append(descriptions, description)
 	}

@@ -48,9 +48,30 @@ func (c Cluster) ListAwaitedMembers(shard Shard) []topology.NodeName {
 	return slices.DeleteFunc(membership.Members(), c.isAnswering)
 }
 
+// listStaleMembers returns the answering members with a stale replica, if they leave too few intact ones for `tilelog recover`.
+func (c Cluster) listStaleMembers(shard Shard) []topology.NodeName {
+	isStale := func(node Node) bool {
+		own, _ := node.findShard(shard.Name)
+		return own.IsStale
+	}
+	membership := c.findMembership(shard)
+	if membership.IntersectsEveryMajority(func(name topology.NodeName) bool { return c.isAnswering(name) && !isStale(c.findNode(name)) }) {
+		return nil
+	}
+	return c.selectNodes(func(node Node) bool { return isStale(node) && slices.Contains(membership.Members(), node.Name) })
+}
+
 // findStallCause leaves Effect unset.
 func (c Cluster) findStallCause(shard Shard) Finding {
 	if awaited := c.ListAwaitedMembers(shard); len(awaited) > 0 {
+		if stale := c.listStaleMembers(shard); len(stale) > 0 {
+			return Finding{
+				Cause: fmt.Sprintf("%s not answer, and %s an empty, copied or damaged data directory.",
+					formatClause("Node", awaited, "does", "do"), formatClause("node", stale, "has", "have")),
+				NextStep: fmt.Sprintf("Start %s with the original data directory, and erase no disk: the answering nodes cannot prove that they have every entry. "+
+					`See "Too many directories were restored" in the runbook.`, formatNames("node", awaited)),
+			}
+		}
 		return Finding{
 			Cause: formatClause("Node", awaited, "does", "do") + " not answer, and no majority of the write set has kept running, as after a power cut.",
 			NextStep: fmt.Sprintf("Start %s. If that is impossible, run `tilelog recover`; see \"A machine is lost during a cold start\" in the runbook.",

@@ -44,7 +44,7 @@ func (c Cluster) MergeTraffic() (submissions, reads traffic.Report) {
 // isRefusal distinguishes a lack of capacity or availability from a client's error. diagnoseCreation
 // reports a shard that is not created.
 func isRefusal(item traffic.ErrorRate) bool {
-	return item.Status == http.StatusServiceUnavailable && item.Cause != refusal.ShardNotCreated.Cause || item.Cause == refusal.ClientLimit.Cause
+	return item.Status == http.StatusServiceUnavailable && item.Cause != refusal.ShardNotCreated.Cause || item.Status == http.StatusTooManyRequests
 }
 
 // isRejection excludes a frozen shard's answer, which is the purpose of a freeze.

@@ -36,6 +36,8 @@ type ShardDescription struct {
 	NextWriteSet  protocol.WriteSet `json:"next_write_set,omitempty"`
 	// IsRecovered means that the node has accepted a head since its start.
 	IsRecovered bool `json:"is_recovered,omitempty"`
+	// IsStale means that the node's replica is empty, or was found to be copied or damaged.
+	IsStale bool `json:"is_stale,omitempty"`
 	// HasDifferentSettings compares the node's file with the replicated settings.
 	HasDifferentSettings bool `json:"has_different_settings,omitempty"`
 	// Only a node with the sequencer role sets the remaining fields.
