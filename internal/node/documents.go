@@ -31,12 +31,15 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		addRoute(string(shard.Name), metadata.LogPath, jsonType, func(context.Context) ([]byte, error) { return builder.BuildRetiredLog(shard) })
 	}
 	addIndexPage := func(pagePath string, start, end int) {
-		build := func(context.Context) ([]byte, error) { return builder.BuildIndexPage(start, end) }
+		build := func(ctx context.Context) ([]byte, error) {
+			return builder.BuildIndexPage(ctx, start, end, !n.config.PublicTLS.IsZero())
+		}
 		routes[pagePath] = public.Document{Endpoint: "index", ContentType: "text/html; charset=utf-8", Build: build}.NewHandler(c.refusals)
 	}
 	addIndexPage("/", 0, len(n.keys.Logs))
 	for i, log := range n.keys.Logs {
 		addIndexPage("/"+string(log.Name)+"/", i, i+1)
+		routes["/"+string(log.Name)] = routes["/"+string(log.Name)+"/"]
 		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
 		if len(n.config.OutsideEvidence.Witnesses) > 0 {
 			addRoute(string(log.Name), evidence.CosignedPath, textType, func(ctx context.Context) ([]byte, error) { return cosigned.ReadNote(ctx, log) })

@@ -2,9 +2,13 @@ package metadata
 
 import (
 	"bytes"
+	"context"
 	"crypto/x509"
 	"encoding/base64"
 	"html/template"
+	"net"
+	"net/url"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -30,25 +34,44 @@ var indexTemplate = template.Must(template.New("index").Parse(`<!doctype html>
 {{end}}`))
 
 // BuildIndexPage returns an HTML page of the shards from index start up to end.
-func (b Builder) BuildIndexPage(start, end int) ([]byte, error) {
+// hasTLS says whether the nodes' public listeners use TLS.
+func (b Builder) BuildIndexPage(ctx context.Context, start, end int, hasTLS bool) ([]byte, error) {
 	type section struct {
 		Name                                                         ct.ShardName
 		Start, Limit, SubmissionURL, MonitoringURL, LogID, PublicKey string
 	}
+	// During an outage, each ReadState lasts until its timeout.
+	states := make([]ShardState, end)
+	var group sync.WaitGroup
+	for i := start; i < end; i++ {
+		group.Go(func() { states[i] = b.ReadState(ctx, b.Shards[i]) })
+	}
+	group.Wait()
 	var sections []section
 	for i := start; i < end; i++ {
-		shard, log := b.Shards[i], b.Logs[i]
+		shard, log := states[i].Shard, b.Logs[i]
 		publicKey, err := x509.MarshalPKIXPublicKey(log.PublicKey)
 		if err != nil {
 			return nil, err
 		}
 		sections = append(sections, section{
 			Name: shard.Name, Start: shard.NotAfterStart.UTC().Format(time.RFC3339), Limit: shard.NotAfterLimit.UTC().Format(time.RFC3339),
-			SubmissionURL: shard.FormatSubmissionURL(), MonitoringURL: b.Settings.FormatMonitoringURL(shard),
+			SubmissionURL: adjustScheme(shard.FormatSubmissionURL(), hasTLS), MonitoringURL: adjustScheme(b.Settings.FormatMonitoringURL(shard), hasTLS),
 			LogID: base64.StdEncoding.EncodeToString(log.ID[:]), PublicKey: base64.StdEncoding.EncodeToString(publicKey),
 		})
 	}
 	var page bytes.Buffer
 	err := indexTemplate.Execute(&page, sections)
 	return page.Bytes(), err
+}
+
+// adjustScheme returns prefix with the scheme http if it names a loopback address of a cluster
+// without TLS, as the prefixes of `tilelog dev` do. Any other host may be a proxy that terminates TLS.
+func adjustScheme(prefix string, hasTLS bool) string {
+	parsed, err := url.Parse(prefix)
+	if err != nil || hasTLS || !net.ParseIP(parsed.Hostname()).IsLoopback() {
+		return prefix
+	}
+	parsed.Scheme = "http"
+	return parsed.String()
 }

@@ -1,7 +1,7 @@
 // Polls overview.json and renders it.
 
 import { createElement, createLinearScale, createLogarithmicScale, formatNumber, renderPlot, updateChildren } from "./render.js";
-import { TrafficHistory } from "./traffic.js";
+import { HISTORY_MILLISECONDS, TrafficHistory } from "./traffic.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 3000;
@@ -14,6 +14,8 @@ const DATA_KINDS = ["write_set", "segments", "index"];
 const traffic = new TrafficHistory();
 // Newest first. A node loses its takeover records when it restarts, so the page retains them.
 const takeoversByTable = { failovers: [], moves: [] };
+// The plots mark every failover of their period, also those beyond MAX_TAKEOVER_COUNT.
+let failoverTimes = [];
 
 const getStateClass = (state) => `badge ${CLASSES_BY_STATE[state] ?? "error"}`;
 const createBadge = (state) => createElement("span", getStateClass(state), state);
@@ -134,7 +136,8 @@ function renderOverview(overview) {
   renderClients(Object.entries({ submit: overview.submissions, read: overview.reads }));
 
   traffic.addSample(overview.time, overview.activity);
-  const failoverTimes = takeoversByTable.failovers.map((failover) => Date.parse(failover.time));
+  const reportedTimes = takeovers.filter((takeover) => !takeover.is_planned).map((failover) => Date.parse(failover.time));
+  failoverTimes = [...new Set([...failoverTimes, ...reportedTimes])].filter((time) => overview.time - time < HISTORY_MILLISECONDS);
   renderPlot("rate", traffic.samples, { receipts: "primary", refusals: "error", rejections: "warning", duplicates: "muted" }, createLinearScale, failoverTimes);
   renderPlot("latency", traffic.samples, { p50: "primary", p99: "warning" }, createLogarithmicScale, failoverTimes);
 }

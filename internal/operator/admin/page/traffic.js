@@ -1,6 +1,6 @@
 // Derives the cluster's rates and latency quantiles from the nodes' counters.
 
-const HISTORY_MILLISECONDS = 5 * 60 * 1000;
+export const HISTORY_MILLISECONDS = 5 * 60 * 1000;
 // A longer interval, such as that of a hidden tab, leaves a gap, because its average could hide an outage.
 const MAX_SAMPLE_INTERVAL_MILLISECONDS = 3000;
 const COUNTERS = ["receipts", "duplicates", "rejections", "refusals"];
