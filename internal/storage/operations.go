@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -158,8 +159,22 @@ func (s *Store) VerifyCopies(ctx context.Context, id segment.ID, root ct.Hash) [
 	if !isIncomplete || slices.ContainsFunc(reports, func(report CopyReport) bool { return errors.Is(report.Err, segment.ErrCorrupt) }) {
 		return reports
 	}
+	s.waitForSealing(ctx, id)
 	// The catalog may be unreachable or out of date, a copy may have just moved, or a node may be slow.
 	return s.verifyFoundCopies(ctx, id, root, s.client.FindCopies(ctx, id, finalStatTimeout, table.Names()...))
+}
+
+// waitForSealing returns once no node is distributing the copies of segment id.
+func (s *Store) waitForSealing(ctx context.Context, id segment.ID) {
+	const pollInterval = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, remote.TransferTimeout)
+	defer cancel()
+	isSealing := func(reply remote.Copy) bool { return reply.Value.GetIsSealing() }
+	for slices.ContainsFunc(s.client.FindCopies(ctx, id, remote.StatTimeout, s.client.GetTable().Names()...), isSealing) {
+		if !wait.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
 }
 
 func (s *Store) verifyFoundCopies(ctx context.Context, id segment.ID, root ct.Hash, found []remote.Copy) []CopyReport {

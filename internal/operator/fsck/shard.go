@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/client/staticlog/clustersource"
@@ -22,8 +24,12 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// memberTimeout is how long a member may trail the checkpoint.
-const memberTimeout = 5 * time.Second
+const (
+	// memberTimeout is how long a member may trail the checkpoint.
+	memberTimeout = 5 * time.Second
+	// fileCheckTimeout is how long a member may take to read a shard's WAL.
+	fileCheckTimeout = 2 * time.Minute
+)
 
 type shardChecker struct {
 	*checker
@@ -41,7 +47,10 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 	}
 	c := &shardChecker{checker: base, cluster: cluster, isUnreadable: map[ct.SegmentIndex]bool{}}
 	c.digests = new(keystore.Digests)
-	// Copies come first, because reading a bad one replaces it without a report.
+	if err := c.checkWriteSet(ctx, c.checkMemberFiles); err != nil {
+		return c.summary, err
+	}
+	// Files and copies come first, because reading a bad one replaces it without a report.
 	segmentCount := ct.LeafIndex(c.tree.Size).Segment()
 	advance := c.StartPhase("copies", ct.TreeSize(segmentCount.Start()))
 	err = parallel.VisitRange(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
@@ -52,7 +61,7 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 		err = c.checkTiles(ctx, c.isUnreadable)
 	}
 	if err == nil {
-		err = c.checkWriteSet(ctx)
+		err = c.checkWriteSet(ctx, c.checkMember)
 	}
 	if err == nil {
 		err = c.checkIndex(ctx)
@@ -66,8 +75,10 @@ func (c *shardChecker) checkCopies(ctx context.Context, index ct.SegmentIndex) e
 		return err
 	}
 	// Until the write set trims a segment, it needs no other copies.
-	_, err = c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, ct.GetTile(c.tree.Size, 1, uint64(index)))
-	isSealed := err != nil
+	_, err = retryMemberRead(ctx, func(ctx context.Context) ([]byte, error) {
+		return c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, ct.GetTile(c.tree.Size, 1, uint64(index)))
+	})
+	isSealed := err != nil // A write set that stays unreadable does not replace the copies either.
 	reports := c.cluster.Segments.VerifyCopies(ctx, segment.ID{Log: c.Log.ID, Index: index}, root)
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -92,17 +103,27 @@ func (c *shardChecker) checkCopies(ctx context.Context, index ct.SegmentIndex) e
 	return nil
 }
 
-func (c *shardChecker) checkWriteSet(ctx context.Context) error {
+func (c *shardChecker) checkWriteSet(ctx context.Context, checkMember func(context.Context, topology.NodeName) error) error {
 	description, err := c.cluster.WriteSets.Describe(ctx, c.Log.Name)
 	if len(description.WriteSet) == 0 {
 		return err
 	}
 	for _, member := range description.WriteSet {
-		if err := c.checkMember(ctx, member); err != nil && ctx.Err() == nil {
+		if err := checkMember(ctx, member); err != nil && ctx.Err() == nil {
 			c.addProblem(fmt.Errorf("write set member %s: %w", member, err))
 		}
 	}
 	return ctx.Err()
+}
+
+func (c *shardChecker) checkMemberFiles(ctx context.Context, member topology.NodeName) error {
+	ctx, cancel := context.WithTimeout(ctx, fileCheckTimeout)
+	defer cancel()
+	err := c.cluster.WriteSets.CheckMemberFiles(ctx, member, c.Log.Name)
+	if status.Code(err) == codes.Unimplemented {
+		return errors.New("its release cannot verify its WAL; upgrade the node")
+	}
+	return err
 }
 
 // checkMember verifies a member's issuers, segment roots and unsealed entries. The

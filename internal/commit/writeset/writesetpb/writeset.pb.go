@@ -21,6 +21,95 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CheckRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRequest) Reset() {
+	*x = CheckRequest{}
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRequest) ProtoMessage() {}
+
+func (x *CheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
+func (*CheckRequest) Descriptor() ([]byte, []int) {
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type CheckResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first damaged or unreadable file, or empty.
+	Problem       string `protobuf:"bytes,1,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckResponse) Reset() {
+	*x = CheckResponse{}
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckResponse) ProtoMessage() {}
+
+func (x *CheckResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
+func (*CheckResponse) Descriptor() ([]byte, []int) {
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type PageRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -35,7 +124,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +136,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +149,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{0}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PageRequest) GetShard() string {
@@ -106,7 +195,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +207,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +220,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{1}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Page) GetContent() []byte {
@@ -166,7 +255,11 @@ var File_internal_commit_writeset_writesetpb_writeset_proto protoreflect.FileDes
 
 const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\n" +
-	"2internal/commit/writeset/writesetpb/writeset.proto\x12\x13tilelog.writeset.v1\"\x86\x01\n" +
+	"2internal/commit/writeset/writesetpb/writeset.proto\x12\x13tilelog.writeset.v1\"$\n" +
+	"\fCheckRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\")\n" +
+	"\rCheckResponse\x12\x18\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\x86\x01\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\ttile_path\x18\x02 \x01(\tR\btilePath\x12!\n" +
@@ -177,9 +270,11 @@ const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\rR\tendOffset\x12\x17\n" +
 	"\ais_gzip\x18\x03 \x01(\bR\x06isGzip\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed2P\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed2\xa5\x01\n" +
 	"\x05Tiles\x12G\n" +
-	"\bReadPage\x12 .tilelog.writeset.v1.PageRequest\x1a\x19.tilelog.writeset.v1.PageBBZ@navarretrust.example/tilelog/internal/commit/writeset/writesetpbb\x06proto3"
+	"\bReadPage\x12 .tilelog.writeset.v1.PageRequest\x1a\x19.tilelog.writeset.v1.Page\x12S\n" +
+	"\n" +
+	"CheckFiles\x12!.tilelog.writeset.v1.CheckRequest\x1a\".tilelog.writeset.v1.CheckResponseBBZ@navarretrust.example/tilelog/internal/commit/writeset/writesetpbb\x06proto3"
 
 var (
 	file_internal_commit_writeset_writesetpb_writeset_proto_rawDescOnce sync.Once
@@ -193,16 +288,20 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP() []byt
 	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescData
 }
 
-var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_commit_writeset_writesetpb_writeset_proto_goTypes = []any{
-	(*PageRequest)(nil), // 0: tilelog.writeset.v1.PageRequest
-	(*Page)(nil),        // 1: tilelog.writeset.v1.Page
+	(*CheckRequest)(nil),  // 0: tilelog.writeset.v1.CheckRequest
+	(*CheckResponse)(nil), // 1: tilelog.writeset.v1.CheckResponse
+	(*PageRequest)(nil),   // 2: tilelog.writeset.v1.PageRequest
+	(*Page)(nil),          // 3: tilelog.writeset.v1.Page
 }
 var file_internal_commit_writeset_writesetpb_writeset_proto_depIdxs = []int32{
-	0, // 0: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
-	1, // 1: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 0: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
+	0, // 1: tilelog.writeset.v1.Tiles.CheckFiles:input_type -> tilelog.writeset.v1.CheckRequest
+	3, // 2: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
+	1, // 3: tilelog.writeset.v1.Tiles.CheckFiles:output_type -> tilelog.writeset.v1.CheckResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -219,7 +318,7 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc), len(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tiles_ReadPage_FullMethodName = "/tilelog.writeset.v1.Tiles/ReadPage"
+	Tiles_ReadPage_FullMethodName   = "/tilelog.writeset.v1.Tiles/ReadPage"
+	Tiles_CheckFiles_FullMethodName = "/tilelog.writeset.v1.Tiles/CheckFiles"
 )
 
 // TilesClient is the client API for Tiles service.
@@ -29,6 +30,8 @@ const (
 // Tiles serves the committed part of a member's tail to any node.
 type TilesClient interface {
 	ReadPage(ctx context.Context, in *PageRequest, opts ...grpc.CallOption) (*Page, error)
+	// CheckFiles verifies a shard's WAL. Only operators may call it.
+	CheckFiles(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 }
 
 type tilesClient struct {
@@ -49,6 +52,16 @@ func (c *tilesClient) ReadPage(ctx context.Context, in *PageRequest, opts ...grp
 	return out, nil
 }
 
+func (c *tilesClient) CheckFiles(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckResponse)
+	err := c.cc.Invoke(ctx, Tiles_CheckFiles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TilesServer is the server API for Tiles service.
 // All implementations must embed UnimplementedTilesServer
 // for forward compatibility.
@@ -56,6 +69,8 @@ func (c *tilesClient) ReadPage(ctx context.Context, in *PageRequest, opts ...grp
 // Tiles serves the committed part of a member's tail to any node.
 type TilesServer interface {
 	ReadPage(context.Context, *PageRequest) (*Page, error)
+	// CheckFiles verifies a shard's WAL. Only operators may call it.
+	CheckFiles(context.Context, *CheckRequest) (*CheckResponse, error)
 	mustEmbedUnimplementedTilesServer()
 }
 
@@ -68,6 +83,9 @@ type UnimplementedTilesServer struct{}
 
 func (UnimplementedTilesServer) ReadPage(context.Context, *PageRequest) (*Page, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadPage not implemented")
+}
+func (UnimplementedTilesServer) CheckFiles(context.Context, *CheckRequest) (*CheckResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckFiles not implemented")
 }
 func (UnimplementedTilesServer) mustEmbedUnimplementedTilesServer() {}
 func (UnimplementedTilesServer) testEmbeddedByValue()               {}
@@ -108,6 +126,24 @@ func _Tiles_ReadPage_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tiles_CheckFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TilesServer).CheckFiles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tiles_CheckFiles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TilesServer).CheckFiles(ctx, req.(*CheckRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tiles_ServiceDesc is the grpc.ServiceDesc for Tiles service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Tiles_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadPage",
 			Handler:    _Tiles_ReadPage_Handler,
+		},
+		{
+			MethodName: "CheckFiles",
+			Handler:    _Tiles_CheckFiles_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
