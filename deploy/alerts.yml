@@ -84,11 +84,11 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogloginconsistent
 
       - alert: TilelogOutsideCheckFailing
-        expr: tilelog_monitor_up == 0
+        expr: tilelog_monitor_up == 0 or label_replace(tilelog_monitor_metadata_up == 0, "check", "metadata", "", "")
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "The {{ $labels.check }} check of {{ $labels.url }} fails."
+          summary: "The {{ $labels.check }} check of {{ or $labels.url $labels.instance }} fails."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogoutsidecheckfailing
 
       - alert: TilelogMetricsMissing

@@ -322,6 +322,15 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: []}
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="TilelogOutsideCheckFailing"}', value: 1}, {labels: '{alertname="TilelogLogInconsistent"}', value: 1}]}
 
+  - name: the monitor starts while the log is unreachable
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_monitor_metadata_up', values: '0x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 2m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="TilelogOutsideCheckFailing"}', value: 1}]}
+
   - name: a node lacks a shard for longer than a rolling restart
     interval: 1m
     input_series:

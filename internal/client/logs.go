@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +31,8 @@ type Log struct {
 	// Interval is zero for a log that accepts any NotAfter.
 	Interval metadata.Interval
 	Status   metadata.Status
+	// isStatusAssumed means that the metadata has no status, as for a shard that is not created.
+	isStatusAssumed bool
 	// SubmissionURL and MonitoringURL end in a slash.
 	SubmissionURL, MonitoringURL string
 }
@@ -188,6 +191,7 @@ func (c *Catalog) addLog(content []byte, nodeURL string) error {
 		return fmt.Errorf("submission or monitoring URL: %w", err)
 	}
 	log := Log{Interval: file.Interval, Status: cmp.Or(file.Status, metadata.Active), SubmissionURL: joinURL(submissionURL, ""), MonitoringURL: joinURL(monitoringURL, "")}
+	log.isStatusAssumed = file.Status == ""
 	parsed, err := x509.ParsePKIXPublicKey(file.Key)
 	key, isECDSA := parsed.(*ecdsa.PublicKey)
 	if err != nil || !isECDSA {
@@ -215,8 +219,16 @@ func (c Catalog) FindByName(name string) (Log, error) {
 	return c.findLog(fmt.Sprintf("is named %q", name), func(log Log) bool { return string(log.Name) == name || log.Origin == name })
 }
 
-// FindByNotAfter returns the first active log that accepts notAfter.
+// FindByNotAfter returns the first active log that accepts notAfter. Logs without a status come last.
 func (c Catalog) FindByNotAfter(notAfter time.Time) (Log, error) {
+	declared := Catalog{Logs: slices.DeleteFunc(slices.Clone(c.Logs), func(log Log) bool { return log.isStatusAssumed })}
+	if log, err := declared.findActiveLog(notAfter); err == nil {
+		return log, nil
+	}
+	return c.findActiveLog(notAfter)
+}
+
+func (c Catalog) findActiveLog(notAfter time.Time) (Log, error) {
 	return c.findLog("is active and accepts NotAfter "+notAfter.Format(time.RFC3339), func(log Log) bool {
 		return log.Status == metadata.Active && (log.Interval == metadata.Interval{} || log.Interval.Contains(notAfter))
 	})

@@ -78,6 +78,8 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 			errs[i] = err
 			if err == nil {
 				lines[i] = fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
+			} else if isNotCreated(err) && !endpoint.monitor.history.hasCheckpoint() {
+				lines[i], errs[i] = fmt.Sprintf("not created %s\n", endpoint.URL()), nil
 			}
 		})
 	}
