@@ -135,6 +135,8 @@ type Shard struct {
 	RequireServerAuth bool      `json:"require_server_auth,omitempty"`
 	// MonitoringURL is the shard's whole monitoring prefix. It overrides Metadata.MonitoringURL.
 	MonitoringURL string `json:"monitoring_url,omitempty"`
+	// FriendlyName replaces the default friendly_name of the shard's metadata.
+	FriendlyName string `json:"friendly_name,omitempty"`
 	// FreezeAt is the log time from which the shard is permanently frozen. Zero means never.
 	FreezeAt time.Time `json:"freeze_at,omitzero"`
 }

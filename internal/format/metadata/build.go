@@ -74,7 +74,7 @@ func (b Builder) describeShard(shard config.Shard, key []byte) Log {
 		Schema:               schemaPrefix + "log_schema_v2.json",
 		ID:                   id[:],
 		Key:                  key,
-		FriendlyName:         fmt.Sprintf("%s %s", b.getOperatorName(), shard.Name),
+		FriendlyName:         cmp.Or(shard.FriendlyName, fmt.Sprintf("%s %s", b.getOperatorName(), shard.Name)),
 		Specification:        StaticAPI,
 		MaxMergeDelaySeconds: maxMergeDelaySeconds,
 		IntendedUse:          cmp.Or(b.Settings.IntendedUse, config.ProductionUse),

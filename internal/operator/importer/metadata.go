@@ -33,7 +33,11 @@ func ReadSourceSettings(ctx context.Context, source staticlog.Source) ([]string,
 	if err != nil {
 		return nil, err
 	}
-	return formatSettings(convertMetadata(file)), nil
+	lines := formatSettings(convertMetadata(file))
+	if name := cmp.Or(file.FriendlyName, file.Description); name != "" {
+		lines = append(lines, fmt.Sprintf("friendly_name: %q", name))
+	}
+	return lines, nil
 }
 
 func convertMetadata(file metadata.Log) config.Shard {
