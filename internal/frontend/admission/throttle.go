@@ -15,8 +15,6 @@ const (
 	NotShed Shedding = iota
 	// ShedByPriority leaves the capacity to requests of a higher priority.
 	ShedByPriority
-	// ShedInStall is a refusal because nothing commits.
-	ShedInStall
 	// ShedAtSaturation means that further requests are useless, whatever their priority.
 	ShedAtSaturation
 )
@@ -51,7 +49,6 @@ type Throttle struct {
 }
 
 // RecordResponse reports whether the caller must close the connection after the response, or delay an HTTP/2 response.
-// A stall starts no throttling, so that clients get refusals throughout an outage.
 func (t *Throttle) RecordResponse(peer Client, isProxy bool, shedding Shedding) bool {
 	if shedding == NotShed {
 		return false
@@ -59,7 +56,7 @@ func (t *Throttle) RecordResponse(peer Client, isProxy bool, shedding Shedding) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, isThrottled := t.passShares[peer]
-	if shedding == ShedAtSaturation || shedding == ShedInStall && isThrottled {
+	if shedding == ShedAtSaturation {
 		t.saturationTime = time.Now()
 	} else if time.Since(t.saturationTime) > throttleInterval {
 		return false

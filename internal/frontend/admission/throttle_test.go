@@ -49,7 +49,7 @@ func advanceClock(duration time.Duration) {
 func TestThrottleAffectsOnlyPeersThatAreOftenRefusedAtSaturation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, flooder, authority, proxy := newThrottleFixture(), newPeer(1), newPeer(2), newPeer(3)
-		for _, shedding := range []Shedding{NotShed, ShedByPriority, ShedInStall} {
+		for _, shedding := range []Shedding{NotShed, ShedByPriority} {
 			f.refuseRequests(flooder, false, shedding, 1000)
 		}
 		advanceClock(throttleInterval)
@@ -61,7 +61,7 @@ func TestThrottleAffectsOnlyPeersThatAreOftenRefusedAtSaturation(t *testing.T) {
 		advanceClock(throttleInterval)
 		require.Equal(t, map[Client]float64{flooder: 1.0 / 8}, f.getShares())
 
-		require.True(t, f.RecordResponse(flooder, false, ShedInStall))
+		require.True(t, f.RecordResponse(flooder, false, ShedAtSaturation))
 		require.False(t, f.RecordResponse(flooder, false, NotShed))
 		require.False(t, f.RecordResponse(authority, false, ShedAtSaturation))
 		for range 2*maxClientWaste - 1 {

@@ -86,10 +86,11 @@ func (w *Window) ReleaseCredit(isCommitted bool) {
 }
 
 // IsCommitting distinguishes a window that a flood has filled from one that a stall has filled.
+// It is false before a stall has kept a precertificate waiting long enough to be refused.
 func (w *Window) IsCommitting() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return time.Since(w.commitTime) < targetLatency
+	return time.Since(w.commitTime) < targetLatency/2
 }
 
 // updateSize requires the mutex.

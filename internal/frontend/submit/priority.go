@@ -73,12 +73,6 @@ func (s *submission) checkAdmission() error {
 // classifyShedding takes the request's result.
 func (s *submission) classifyShedding(err error) admission.Shedding {
 	switch kind := refusal.GetKind(err); {
-	// Retries that fill a link can prolong an outage forever. Their own bodies are then late.
-	case kind == refusal.RequestTimeout && !s.handler.isCommitting():
-		return admission.ShedAtSaturation
-	// The outage of one shard must not cost a client its connections to the others.
-	case kind == refusal.SequencerUnavailable && !s.handler.isCommitting():
-		return admission.ShedInStall
 	case kind != refusal.QueueDelay && kind != refusal.MemoryLimit && kind != refusal.ClientLimit:
 		return admission.NotShed
 	case s.priority > priorityPrecertificate:
@@ -86,14 +80,5 @@ func (s *submission) classifyShedding(err error) admission.Shedding {
 	case s.shard.window.IsCommitting():
 		return admission.ShedAtSaturation
 	}
-	return admission.ShedInStall
-}
-
-func (h *Handler) isCommitting() bool {
-	for _, shard := range h.shards {
-		if shard.window.IsCommitting() {
-			return true
-		}
-	}
-	return false
+	return admission.NotShed // Clients get refusals throughout an outage.
 }

@@ -48,14 +48,18 @@ func TestSheddingDependsOnWhichShardsCommit(t *testing.T) {
 		classifyRefusal := func(kind refusal.Kind, priority admission.Priority) admission.Shedding {
 			return (&submission{handler: h, shard: h.shards["own"], priority: priority}).classifyShedding(kind.Errorf("refused"))
 		}
-		require.Equal(t, admission.ShedInStall, classifyRefusal(refusal.QueueDelay, priorityPrecertificate))
-		require.Equal(t, admission.ShedInStall, classifyRefusal(refusal.SequencerUnavailable, priorityPrecertificate))
-		require.Equal(t, admission.ShedAtSaturation, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
+		requireNoThrottling := func() {
+			for _, kind := range []refusal.Kind{refusal.QueueDelay, refusal.SequencerUnavailable, refusal.RequestTimeout} {
+				require.Equal(t, admission.NotShed, classifyRefusal(kind, priorityPrecertificate), kind)
+			}
+		}
+		requireNoThrottling()
 		commitEntry("other")
-		require.Equal(t, admission.NotShed, classifyRefusal(refusal.SequencerUnavailable, priorityPrecertificate))
-		require.Equal(t, admission.NotShed, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
+		requireNoThrottling()
 		commitEntry("own")
 		require.Equal(t, admission.ShedAtSaturation, classifyRefusal(refusal.QueueDelay, priorityPrecertificate))
 		require.Equal(t, admission.ShedByPriority, classifyRefusal(refusal.QueueDelay, priorityDuplicate))
+		time.Sleep(maxCreditDelays[priorityPrecertificate] / 2) // A stall causes its first refusals.
+		requireNoThrottling()
 	})
 }
