@@ -24,7 +24,7 @@ func (n *node) serveWhileDiskIsFull(ctx context.Context, fault error) {
 	}
 	slog.Error("serving only reads until the disk has space", "error", fault)
 	n.setDiskStep(fault)
-	n.leaveCluster()
+	n.leaveCluster(ctx)
 	for err := fault; isOutOfSpace(err) && wait.Sleep(ctx, diskProbeInterval); err = probeDisk(n.options.FS, n.config.DataDirectory) {
 		n.setDiskStep(err)
 	}
@@ -40,7 +40,7 @@ func (n *node) waitWhileDirectoryIsReplaced(ctx context.Context) bool {
 	}
 	slog.Error("waiting for a restart", "error", marker.ErrReplaced)
 	n.setStartupStep(fmt.Sprintf("a restart by the operator, once its files are complete: %v", marker.ErrReplaced))
-	n.leaveCluster()
+	n.leaveCluster(ctx)
 	for copyMarker.Verify() != nil {
 		if !wait.Sleep(ctx, diskProbeInterval) {
 			return false
@@ -50,7 +50,7 @@ func (n *node) waitWhileDirectoryIsReplaced(ctx context.Context) bool {
 }
 
 // leaveCluster makes a started node fail for its peers and refuse submissions. It keeps serving reads.
-func (n *node) leaveCluster() {
+func (n *node) leaveCluster(ctx context.Context) {
 	c := n.components.Swap(nil)
 	if c == nil {
 		return
@@ -59,6 +59,7 @@ func (n *node) leaveCluster() {
 		c.publicServer.RefuseSubmissions(errReadOnly)
 	}
 	n.stopTasks()
+	go c.registry.FollowTable(ctx)
 	go c.peerServer.Stop() // A handler that reported the fault never returns.
 }
 
