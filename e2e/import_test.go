@@ -36,7 +36,11 @@ type importFixture struct {
 }
 
 func startImportCluster(t *testing.T) *importFixture {
-	cluster := &importFixture{fixture: startIdleCluster(t, harness.Options{SkipCreation: true})}
+	return newImportFixture(t, harness.Options{SkipCreation: true})
+}
+
+func newImportFixture(t *testing.T, options harness.Options) *importFixture {
+	cluster := &importFixture{fixture: startIdleCluster(t, options)}
 	log := cluster.Target.Logs[0]
 	node, err := config.Load(cluster.GetBundles().ConfigFile("n1"))
 	require.NoError(t, err)
