@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
@@ -40,15 +41,28 @@ command can fork the log: start that node instead.`,
 		if err != nil {
 			return err
 		}
+		ctx, output := command.Context(), command.OutOrStdout()
 		for _, log := range logs {
-			connection.WriteEvidence(command.Context(), command.OutOrStdout(), log)
-			if !isDryRun {
-				err = errors.Join(err, connection.RecoverShard(command.Context(), command.OutOrStdout(), log, checkpoints[log]))
-			} else if known, isSupplied := checkpoints[log]; isSupplied {
-				err = errors.Join(err, connection.CompareCheckpoints(command.Context(), command.OutOrStdout(), log, known))
-			}
+			connection.WriteEvidence(ctx, output, log)
 		}
-		return err
+		// A shard that cannot be recovered must not prolong the outage of the others.
+		errs := parallel.Map(len(logs), logs, func(_ int, log *ct.Log) error {
+			known, isSupplied := checkpoints[log]
+			switch {
+			case isDryRun && isSupplied:
+				return connection.CompareCheckpoints(ctx, output, log, known)
+			case isDryRun:
+				return nil
+			case len(arguments) == 0 && !isSupplied && connection.IsShardAbsent(ctx, log):
+				_, err := fmt.Fprintf(output, "Shard %s is not created, so it is skipped.\n", log.Name)
+				return err
+			}
+			return connection.RecoverShard(ctx, output, log, known)
+		})
+		if len(arguments) == 0 {
+			errs = append(errs, connection.CheckShardsAreKnown(ctx, connection.DescribeMembers(ctx)))
+		}
+		return errors.Join(errs...)
 	})
 }
 

@@ -17,12 +17,16 @@ import (
 const tombstoneDirectory = "retired"
 
 func (n *node) openOperatorService(c *components) error {
-	operatorserver.RegisterServer(c.peerServer, operatorserver.ServerOptions{
+	options := operatorserver.ServerOptions{
 		Registry:     c.registry,
 		Roots:        c.roots,
 		RetireShard:  n.retireShard,
 		DescribeNode: func() operatorpb.NodeDescription { return n.describeNode(c) },
-	})
+	}
+	if c.evidence != nil {
+		options.ReadMirrorSize = c.evidence.ReadMirrorSize
+	}
+	operatorserver.RegisterServer(c.peerServer, options)
 	return nil
 }
 

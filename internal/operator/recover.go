@@ -76,6 +76,19 @@ func (c *Connection) queryStorageNodes(ctx context.Context, log *ct.Log) protoco
 	return slices.DeleteFunc(reports, func(report protocol.Report) bool { return report.Member == "" })
 }
 
+// IsShardAbsent reports whether the lock and the storage nodes prove that a shard was never
+// created. It waits for a lock that is starting.
+func (c *Connection) IsShardAbsent(ctx context.Context, log *ct.Log) bool {
+	var record protocol.LockRecord
+	err := retryCommand(ctx, io.Discard, func(ctx context.Context) (err error) {
+		if !record.MayBeCreated(c.queryStorageNodes(ctx, log)) {
+			record, err = c.ReadLockRecord(ctx, log)
+		}
+		return err
+	})
+	return err == nil && record.ProvesAbsence(c.queryStorageNodes(ctx, log), topology.SelectByRole(c.Table.Nodes(), topology.RoleStorage), c.Config.WriteSetSize)
+}
+
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
 // shard is permanently halted.

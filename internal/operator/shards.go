@@ -107,6 +107,9 @@ func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *c
 	if !description.Frozen {
 		return config.Retirement{}, errors.New("it is not frozen; run `tilelog shard freeze` first")
 	}
+	if err := c.waitUntilMirrored(ctx, progress, log, description.Checkpoint.Size); err != nil {
+		return config.Retirement{}, err
+	}
 	err = retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Retire(ctx, log.Name) })
 	final := description.Checkpoint
 	return config.Retirement{RetiredAt: time.Now().UTC().Truncate(time.Second), FinalRootHash: final.Root[:], FinalTreeSize: int(final.Size)}, err

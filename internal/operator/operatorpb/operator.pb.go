@@ -249,6 +249,102 @@ func (x *RemoveNodeRequest) GetNode() string {
 	return ""
 }
 
+type MirrorSizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorSizeRequest) Reset() {
+	*x = MirrorSizeRequest{}
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorSizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorSizeRequest) ProtoMessage() {}
+
+func (x *MirrorSizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorSizeRequest.ProtoReflect.Descriptor instead.
+func (*MirrorSizeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MirrorSizeRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+type MirrorSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HasMirror     bool                   `protobuf:"varint,1,opt,name=has_mirror,json=hasMirror,proto3" json:"has_mirror,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorSize) Reset() {
+	*x = MirrorSize{}
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorSize) ProtoMessage() {}
+
+func (x *MirrorSize) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorSize.ProtoReflect.Descriptor instead.
+func (*MirrorSize) Descriptor() ([]byte, []int) {
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MirrorSize) GetHasMirror() bool {
+	if x != nil {
+		return x.HasMirror
+	}
+	return false
+}
+
+func (x *MirrorSize) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 var File_internal_operator_operatorpb_operator_proto protoreflect.FileDescriptor
 
 const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
@@ -264,14 +360,22 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node2\x97\x03\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\")\n" +
+	"\x11MirrorSizeRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"?\n" +
+	"\n" +
+	"MirrorSize\x12\x1d\n" +
+	"\n" +
+	"has_mirror\x18\x01 \x01(\bR\thasMirror\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size2\xf2\x03\n" +
 	"\bOperator\x12F\n" +
 	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12I\n" +
 	"\fDescribeNode\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +
 	"\vSetDraining\x12'.tilelog.operator.v1.SetDrainingRequest\x1a\x1a.tilelog.operator.v1.Empty\x12P\n" +
 	"\n" +
 	"RemoveNode\x12&.tilelog.operator.v1.RemoveNodeRequest\x1a\x1a.tilelog.operator.v1.Empty\x12R\n" +
-	"\vRetireShard\x12'.tilelog.operator.v1.RetireShardRequest\x1a\x1a.tilelog.operator.v1.EmptyB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
+	"\vRetireShard\x12'.tilelog.operator.v1.RetireShardRequest\x1a\x1a.tilelog.operator.v1.Empty\x12Y\n" +
+	"\x0eReadMirrorSize\x12&.tilelog.operator.v1.MirrorSizeRequest\x1a\x1f.tilelog.operator.v1.MirrorSizeB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
 
 var (
 	file_internal_operator_operatorpb_operator_proto_rawDescOnce sync.Once
@@ -285,13 +389,15 @@ func file_internal_operator_operatorpb_operator_proto_rawDescGZIP() []byte {
 	return file_internal_operator_operatorpb_operator_proto_rawDescData
 }
 
-var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_operator_operatorpb_operator_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: tilelog.operator.v1.Empty
 	(*Document)(nil),           // 1: tilelog.operator.v1.Document
 	(*SetDrainingRequest)(nil), // 2: tilelog.operator.v1.SetDrainingRequest
 	(*RetireShardRequest)(nil), // 3: tilelog.operator.v1.RetireShardRequest
 	(*RemoveNodeRequest)(nil),  // 4: tilelog.operator.v1.RemoveNodeRequest
+	(*MirrorSizeRequest)(nil),  // 5: tilelog.operator.v1.MirrorSizeRequest
+	(*MirrorSize)(nil),         // 6: tilelog.operator.v1.MirrorSize
 }
 var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	0, // 0: tilelog.operator.v1.Operator.ListNodes:input_type -> tilelog.operator.v1.Empty
@@ -299,13 +405,15 @@ var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	2, // 2: tilelog.operator.v1.Operator.SetDraining:input_type -> tilelog.operator.v1.SetDrainingRequest
 	4, // 3: tilelog.operator.v1.Operator.RemoveNode:input_type -> tilelog.operator.v1.RemoveNodeRequest
 	3, // 4: tilelog.operator.v1.Operator.RetireShard:input_type -> tilelog.operator.v1.RetireShardRequest
-	1, // 5: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
-	1, // 6: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
-	0, // 7: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
-	0, // 8: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
-	0, // 9: tilelog.operator.v1.Operator.RetireShard:output_type -> tilelog.operator.v1.Empty
-	5, // [5:10] is the sub-list for method output_type
-	0, // [0:5] is the sub-list for method input_type
+	5, // 5: tilelog.operator.v1.Operator.ReadMirrorSize:input_type -> tilelog.operator.v1.MirrorSizeRequest
+	1, // 6: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
+	1, // 7: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
+	0, // 8: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
+	0, // 9: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
+	0, // 10: tilelog.operator.v1.Operator.RetireShard:output_type -> tilelog.operator.v1.Empty
+	6, // 11: tilelog.operator.v1.Operator.ReadMirrorSize:output_type -> tilelog.operator.v1.MirrorSize
+	6, // [6:12] is the sub-list for method output_type
+	0, // [0:6] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -322,7 +430,7 @@ func file_internal_operator_operatorpb_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_operator_operatorpb_operator_proto_rawDesc), len(file_internal_operator_operatorpb_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

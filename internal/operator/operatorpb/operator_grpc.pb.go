@@ -19,11 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_ListNodes_FullMethodName    = "/tilelog.operator.v1.Operator/ListNodes"
-	Operator_DescribeNode_FullMethodName = "/tilelog.operator.v1.Operator/DescribeNode"
-	Operator_SetDraining_FullMethodName  = "/tilelog.operator.v1.Operator/SetDraining"
-	Operator_RemoveNode_FullMethodName   = "/tilelog.operator.v1.Operator/RemoveNode"
-	Operator_RetireShard_FullMethodName  = "/tilelog.operator.v1.Operator/RetireShard"
+	Operator_ListNodes_FullMethodName      = "/tilelog.operator.v1.Operator/ListNodes"
+	Operator_DescribeNode_FullMethodName   = "/tilelog.operator.v1.Operator/DescribeNode"
+	Operator_SetDraining_FullMethodName    = "/tilelog.operator.v1.Operator/SetDraining"
+	Operator_RemoveNode_FullMethodName     = "/tilelog.operator.v1.Operator/RemoveNode"
+	Operator_RetireShard_FullMethodName    = "/tilelog.operator.v1.Operator/RetireShard"
+	Operator_ReadMirrorSize_FullMethodName = "/tilelog.operator.v1.Operator/ReadMirrorSize"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -43,6 +44,8 @@ type OperatorClient interface {
 	// RetireShard replaces the write-ahead log of a shard that is no longer in the
 	// node's configuration by a tombstone.
 	RetireShard(ctx context.Context, in *RetireShardRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ReadMirrorSize reads a shard's checkpoint from the mirror of a sequencer node.
+	ReadMirrorSize(ctx context.Context, in *MirrorSizeRequest, opts ...grpc.CallOption) (*MirrorSize, error)
 }
 
 type operatorClient struct {
@@ -103,6 +106,16 @@ func (c *operatorClient) RetireShard(ctx context.Context, in *RetireShardRequest
 	return out, nil
 }
 
+func (c *operatorClient) ReadMirrorSize(ctx context.Context, in *MirrorSizeRequest, opts ...grpc.CallOption) (*MirrorSize, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MirrorSize)
+	err := c.cc.Invoke(ctx, Operator_ReadMirrorSize_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -120,6 +133,8 @@ type OperatorServer interface {
 	// RetireShard replaces the write-ahead log of a shard that is no longer in the
 	// node's configuration by a tombstone.
 	RetireShard(context.Context, *RetireShardRequest) (*Empty, error)
+	// ReadMirrorSize reads a shard's checkpoint from the mirror of a sequencer node.
+	ReadMirrorSize(context.Context, *MirrorSizeRequest) (*MirrorSize, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -144,6 +159,9 @@ func (UnimplementedOperatorServer) RemoveNode(context.Context, *RemoveNodeReques
 }
 func (UnimplementedOperatorServer) RetireShard(context.Context, *RetireShardRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetireShard not implemented")
+}
+func (UnimplementedOperatorServer) ReadMirrorSize(context.Context, *MirrorSizeRequest) (*MirrorSize, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMirrorSize not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -256,6 +274,24 @@ func _Operator_RetireShard_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_ReadMirrorSize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MirrorSizeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).ReadMirrorSize(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_ReadMirrorSize_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).ReadMirrorSize(ctx, req.(*MirrorSizeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -282,6 +318,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RetireShard",
 			Handler:    _Operator_RetireShard_Handler,
+		},
+		{
+			MethodName: "ReadMirrorSize",
+			Handler:    _Operator_ReadMirrorSize_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

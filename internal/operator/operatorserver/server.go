@@ -25,6 +25,8 @@ type ServerOptions struct {
 	Registry     *cluster.Registry
 	DescribeNode func() operatorpb.NodeDescription
 	RetireShard  func(ct.ShardName, ct.LogID) error
+	// ReadMirrorSize is nil on a node that publishes no outside evidence.
+	ReadMirrorSize func(context.Context, ct.ShardName) (size ct.TreeSize, hasMirror bool, _ error)
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
 }
@@ -93,4 +95,12 @@ func (s *server) RetireShard(ctx context.Context, request *operatorpb.RetireShar
 		return nil, err
 	}
 	return &operatorpb.Empty{}, s.options.RetireShard(ct.ShardName(request.Shard), logID)
+}
+
+func (s *server) ReadMirrorSize(ctx context.Context, request *operatorpb.MirrorSizeRequest) (*operatorpb.MirrorSize, error) {
+	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil || s.options.ReadMirrorSize == nil {
+		return &operatorpb.MirrorSize{}, err
+	}
+	size, hasMirror, err := s.options.ReadMirrorSize(ctx, ct.ShardName(request.Shard))
+	return &operatorpb.MirrorSize{HasMirror: hasMirror, Size: uint64(size)}, err
 }

@@ -3,6 +3,7 @@ package rollout
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -67,6 +68,11 @@ func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {
 		if _, err := h.runCommand(ctx, nil, "systemctl", "enable", "--now", "tilelog"); err != nil {
 			return err
 		}
+		if r.mayRunOutdatedConfig(h) {
+			if _, err := h.runCommand(ctx, nil, "systemctl", "restart", "tilelog"); err != nil {
+				return err
+			}
+		}
 	}
 	for _, h := range hosts {
 		if err := r.waitForAnswer(ctx, h, func() bool { return r.getMember(h).State != topology.StateDown }); err != nil {
@@ -74,6 +80,16 @@ func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {
 		}
 	}
 	return nil
+}
+
+// mayRunOutdatedConfig reports whether a node that does not answer may be running, outside
+// the cluster, with the config.yaml that this run has replaced.
+func (r *rollout) mayRunOutdatedConfig(h *host) bool {
+	if r.cluster == nil || h.installedConfig.Name == "" || reflect.DeepEqual(h.installedConfig, h.nextConfig) {
+		return false
+	}
+	row, err := r.cluster.Table.FindNode(h.name)
+	return err != nil || row.State == topology.StateDown || row.Address != h.nextConfig.Advertise.Peer
 }
 
 func (r *rollout) restartNode(ctx context.Context, h *host) error {

@@ -29,6 +29,9 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 	if newest == nil {
 		return nil
 	}
+	if r.cluster != nil && (len(newest.installedConfig.ExternalLock.Endpoints) == 0) != (len(newest.nextConfig.ExternalLock.Endpoints) == 0) {
+		return errors.New("external_lock cannot be added or deleted while nodes run, because the cluster would use two locks")
+	}
 	installedSeeds, nextSeeds := newest.installedConfig.Seeds, newest.nextConfig.Seeds
 	if err := r.checkLockChange(installedSeeds, nextSeeds); err != nil && !r.AllowsOutage {
 		return err

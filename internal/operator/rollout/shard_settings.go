@@ -12,7 +12,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// checkShardSettings refuses a changed NotAfter range and a new, past freeze_at. Unlike the
+// checkShardSettings refuses a changed NotAfter range, a new, past freeze_at, and the return of a retired shard.
+// Unlike the
 // checks of package setup, it compares with the hosts and the lock, because the files in the
 // operator's directory may never have been applied.
 func (r *rollout) checkShardSettings(ctx context.Context) (err error) {
@@ -22,7 +23,7 @@ func (r *rollout) checkShardSettings(ctx context.Context) (err error) {
 	for _, shard := range r.hosts[0].nextConfig.Shards {
 		if !slices.Contains(r.ConfirmedShards, string(shard.Name)) {
 			logID := r.hosts[0].next.LogIDs[shard.Name]
-			err = errors.Join(err, r.checkFreezeTime(ctx, shard, logID), r.checkRange(ctx, shard, logID))
+			err = errors.Join(err, r.checkFreezeTime(ctx, shard, logID), r.checkRange(ctx, shard, logID), r.checkAddedShard(ctx, shard.Name, logID))
 		}
 	}
 	return err
@@ -67,6 +68,19 @@ func (r *rollout) checkRange(ctx context.Context, shard config.Shard, logID stri
 		}
 		return errors.Join(fmt.Errorf("the NotAfter range of shard %s is %s to %s on the hosts, and browsers rely on it; to change it regardless, add --confirm %[1]s",
 			shard.Name, installed.NotAfterStart.Format(time.RFC3339), installed.NotAfterLimit.Format(time.RFC3339)), err)
+	}
+	return nil
+}
+
+// checkAddedShard refuses a shard whose storage may be deleted, because a node then does not start with it.
+func (r *rollout) checkAddedShard(ctx context.Context, name ct.ShardName, logID string) error {
+	wasRetired := slices.ContainsFunc(r.hosts, func(h *host) bool { return h.installed.RetiredLogIDs[name] == logID })
+	if !wasRetired && len(r.listInstalledShards(name)) > 0 {
+		return nil
+	}
+	record, err := r.readLockRecord(ctx, logID)
+	if record.Head.Lifecycle == protocol.Retired || wasRetired && !record.Head.IsCreated() {
+		return errors.Join(fmt.Errorf("shard %s was retired, so it must keep `retired: true`; if its storage was never deleted, add --confirm %[1]s", name), err)
 	}
 	return nil
 }
