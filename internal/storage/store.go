@@ -137,7 +137,7 @@ func Open(options Options) (*Store, error) {
 	}
 	var err error
 	s.disk, err = disk.Open(disk.Options{
-		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
+		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, ReadRoot: s.readRoot, Fail: options.Fail, Logger: logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open segment directory: %w", err)

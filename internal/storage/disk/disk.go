@@ -6,6 +6,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,6 +49,8 @@ type Options struct {
 	// ReserveBytes is the free space below which no segment is accepted. Zero
 	// selects 2 GiB, but at least 1% and at most 10% of the file system.
 	ReserveBytes uint64
+	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
+	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
 	// Fail is called after an unrecoverable disk error.
 	Fail   func(error)
 	Logger *slog.Logger
@@ -181,7 +184,15 @@ func (d *Disk) DeleteLog(logID ct.LogID) error {
 	if d.isConfigured(logID) {
 		return fmt.Errorf("log %x is still in the node's configuration; remove its shard and restart the node first", logID[:])
 	}
-	return os.RemoveAll(d.getLogPath(logID))
+	return errors.Join(os.RemoveAll(d.getLogPath(logID)), os.RemoveAll(d.getLogPath(logID)+verifiedSuffix))
+}
+
+// CheckLog returns an error unless the log is configured.
+func (d *Disk) CheckLog(logID ct.LogID) error {
+	if !d.isConfigured(logID) {
+		return fmt.Errorf("log %x is not in the node's configuration", logID[:])
+	}
+	return nil
 }
 
 func (d *Disk) isConfigured(logID ct.LogID) bool {

@@ -43,8 +43,8 @@ func (d *Disk) Install(id segment.ID, write func(io.WriterAt) error, verify func
 }
 
 func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.WriterAt) error, verify func(*segment.Reader) error) error {
-	if !d.isConfigured(id.Log) {
-		return fmt.Errorf("log %x is not in the node's configuration", id.Log[:])
+	if err := d.CheckLog(id.Log); err != nil {
+		return err
 	}
 	if err := d.Inspect(id, func(*segment.Reader) error { return nil }); errors.Is(err, segment.ErrVersion) {
 		return err
@@ -81,6 +81,11 @@ func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.Wr
 	if err := durable.SyncDirectory(vfs.Default, d.getLogPath(id.Log)); err != nil {
 		return d.checkFault(err)
 	}
+	// The rename has set the change time.
+	if info, err = file.Stat(); err != nil {
+		return d.checkFault(err)
+	}
+	d.storeVerification(id, computeVerificationRecord(info, reader))
 	// A lost segment stays lost until ClearLoss, because one copy is not f+1.
 	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Add(uint32(id.Index)) })
 	return nil

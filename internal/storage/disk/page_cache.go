@@ -74,8 +74,12 @@ func (d *Disk) keepCopyOpen(key copyKey) {
 	if err != nil {
 		return
 	}
-	reader, err := segment.NewReader(pageCacheReader{descriptor}, key.id)
+	info, err := file.Stat()
 	if err != nil {
+		return
+	}
+	reader, err := segment.NewReader(pageCacheReader{descriptor}, key.id)
+	if err != nil || !d.isVerified(key.id, computeVerificationRecord(info, reader)) {
 		return
 	}
 	d.mutex.Lock()

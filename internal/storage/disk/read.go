@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,10 +16,10 @@ import (
 // checked. If the copy is missing or unreadable, or use returns
 // segment.ErrCorrupt, the copy is quarantined and the segment becomes lost.
 func (d *Disk) Inspect(id segment.ID, use func(*segment.Reader) error) error {
-	return d.inspectFile(id, func(_ *os.File, reader *segment.Reader) error { return use(reader) })
+	return d.inspectFile(id, func(_ *os.File, reader *segment.Reader, _ verificationRecord) error { return use(reader) })
 }
 
-func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader) error) error {
+func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader, verificationRecord) error) error {
 	if !d.Holds(id) {
 		return fmt.Errorf("%w: %s", ErrNotHeld, id)
 	}
@@ -37,7 +38,7 @@ func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader) er
 	}
 	reader, err := openComplete(file, info, id)
 	if err == nil {
-		err = use(file, reader)
+		err = use(file, reader, computeVerificationRecord(info, reader))
 	}
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		d.quarantineCopy(id, info, err)
@@ -45,11 +46,17 @@ func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader) er
 	return err
 }
 
-// Read is like Inspect, but falls back to a copy that was quarantined. The
+// Read is like Inspect, but checks the root, and falls back to a copy that was quarantined. The
 // reader still returns only blocks that match their checksums, so a segment
 // stays readable while each block is intact in some copy.
-func (d *Disk) Read(id segment.ID, use func(*segment.Reader) error) error {
-	inspectErr := d.Inspect(id, use)
+func (d *Disk) Read(ctx context.Context, id segment.ID, use func(*segment.Reader) error) error {
+	useVerified := func(_ *os.File, reader *segment.Reader, record verificationRecord) error {
+		if err := d.checkRoot(ctx, id, reader, record); err != nil {
+			return err
+		}
+		return use(reader)
+	}
+	inspectErr := d.inspectFile(id, useVerified)
 	if inspectErr == nil {
 		return nil
 	}
@@ -58,11 +65,15 @@ func (d *Disk) Read(id segment.ID, use func(*segment.Reader) error) error {
 		return inspectErr
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
 	reader, err := segment.NewReader(file, id)
 	if err != nil {
 		return err
 	}
-	return use(reader)
+	return useVerified(file, reader, computeVerificationRecord(info, reader))
 }
 
 // openComplete returns a reader of file if it has the length that its header states.

@@ -22,7 +22,7 @@ func (d *Disk) VerifyChecksums(id segment.ID, waitForBudget func() error) error 
 		return fmt.Errorf("allocate a page-aligned buffer: %w", err)
 	}
 	defer func() { _ = unix.Munmap(buffer) }() // It fails only for an invalid mapping.
-	return d.inspectFile(id, func(file *os.File, _ *segment.Reader) error {
+	return d.inspectFile(id, func(file *os.File, _ *segment.Reader, _ verificationRecord) error {
 		// Direct reads neither trust nor displace the page cache. A file system without them gives the same bytes.
 		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 		reader, err := segment.NewReader(&alignedReader{file: file, buffer: buffer[:0], waitForBudget: waitForBudget}, id)

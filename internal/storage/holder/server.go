@@ -86,7 +86,7 @@ func newChunkWriter(stream chunkStream) io.Writer {
 }
 
 // ReadTilePage implements the Segments service.
-func (s *Server) ReadTilePage(_ context.Context, request *storagepb.ReadTileRequest) (*storagepb.TilePage, error) {
+func (s *Server) ReadTilePage(ctx context.Context, request *storagepb.ReadTileRequest) (*storagepb.TilePage, error) {
 	id, err := request.GetSegment().Parse()
 	if err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (s *Server) ReadTilePage(_ context.Context, request *storagepb.ReadTileRequ
 		tile.Kind, tile.Level = ct.DataTile, 0
 	}
 	var page segment.Page
-	err = s.options.Disk.Read(id, func(reader *segment.Reader) error {
+	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
 		page, err = s.pages.ReadPage(reader, tile, int(request.GetPageIndex()))
 		return err
 	})
@@ -104,7 +104,7 @@ func (s *Server) ReadTilePage(_ context.Context, request *storagepb.ReadTileRequ
 }
 
 // ReadKeys implements the Segments service.
-func (s *Server) ReadKeys(_ context.Context, request *storagepb.ReadKeysRequest) (*storagepb.Chunk, error) {
+func (s *Server) ReadKeys(ctx context.Context, request *storagepb.ReadKeysRequest) (*storagepb.Chunk, error) {
 	id, err := request.GetSegment().Parse()
 	if err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (s *Server) ReadKeys(_ context.Context, request *storagepb.ReadKeysRequest)
 		return nil, status.Errorf(codes.InvalidArgument, "key prefix range %d to %d exceeds 16 bits", first, last)
 	}
 	var keys []segment.IndexedKey
-	err = s.options.Disk.Read(id, func(reader *segment.Reader) error {
+	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
 		keys, err = reader.ReadKeys(segment.KeyRange{First: uint16(first), Last: uint16(last)})
 		return err
 	})
@@ -139,6 +139,10 @@ func (s *Server) ReadInventory(_ context.Context, request *storagepb.LogRequest)
 	logID, err := storagepb.ParseLogID(request.GetLogId())
 	if err != nil {
 		return nil, err
+	}
+	// The node may have files of a log that its configuration lacks.
+	if err := s.options.Disk.CheckLog(logID); err != nil {
+		return nil, status.Error(codes.NotFound, err.Error())
 	}
 	return s.options.Disk.GetInventory(logID).Encode(), nil
 }

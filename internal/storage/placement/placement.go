@@ -140,6 +140,20 @@ func (t Table) ChooseCoordinator(logID ct.LogID) topology.NodeName {
 	return coordinator
 }
 
+// ListCoordinatorCandidates returns the result of ChooseCoordinator and its successors. The first
+// that has the log coordinates it. At most f of them, fewer than CopyCount, lack a created log.
+func (t Table) ListCoordinatorCandidates(logID ct.LogID) (candidates []topology.NodeName) {
+	for len(candidates) < CopyCount {
+		chosen, isFound := t.Find(t.ChooseCoordinator(logID))
+		if !isFound {
+			break
+		}
+		candidates = append(candidates, chosen.Name)
+		t = t.Filter(func(node topology.Node) bool { return node.Host != chosen.Host })
+	}
+	return candidates
+}
+
 // ChooseSurveyors returns the live nodes that a starting caller asks for surveys, in
 // order. Each first choice has about callersPerSurveyor callers, however many nodes start at once.
 func (t Table) ChooseSurveyors(caller topology.NodeName) []topology.NodeName {

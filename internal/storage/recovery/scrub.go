@@ -50,8 +50,8 @@ func (s *shard) scrubHeaders(ctx context.Context, checked *roaring.Bitmap, limit
 		if err := errors.Join(err, limiter.Wait(ctx)); err != nil {
 			return err
 		}
-		// Inspect quarantines a bad copy.
-		if err := s.options.Disk.Inspect(id, func(reader *segment.Reader) error { return reader.VerifyRoot(root) }); s.isUnresolved(id, err) {
+		// VerifyRoot quarantines a bad copy.
+		if err := s.options.Disk.VerifyRoot(id, root); s.isUnresolved(id, err) {
 			lastErr = err
 		} else {
 			checked.Add(index)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/placement"
@@ -48,7 +47,7 @@ func (c *Client) locateHolders(ctx context.Context, id segment.ID) (holders []to
 	cached, _ := c.locations.Get(getGroup(id))
 	holders = cached.view.FindHolders(id.Index)
 	if (len(holders) == 0 || cached.isStale) && time.Since(cached.receivedAt) >= locateInterval {
-		cached = location{view: c.fetchLocations(ctx, table.ChooseCoordinator(id.Log), id), receivedAt: time.Now()}
+		cached = location{view: c.fetchLocations(ctx, table.ListCoordinatorCandidates(id.Log), id), receivedAt: time.Now()}
 		c.locations.Add(getGroup(id), cached)
 		holders = cached.view.FindHolders(id.Index)
 	}
@@ -75,11 +74,13 @@ func (c *Client) invalidateLocation(id segment.ID) {
 }
 
 // fetchLocations returns nil if the coordinator gives no valid answer.
-func (c *Client) fetchLocations(ctx context.Context, coordinator topology.NodeName, id segment.ID) catalog.View {
+func (c *Client) fetchLocations(ctx context.Context, candidates []topology.NodeName, id segment.ID) catalog.View {
 	// The outcome is cached, so it must not depend on one reader's cancellation.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), locateTimeout)
 	defer cancel()
-	response, err := storagepb.NewCoordinatorClient(c.options.Pool.Conn(coordinator, peer.Read)).Locate(ctx, storagepb.EncodeID(id))
+	response, err := callCoordinator(c, candidates, func(coordinator storagepb.CoordinatorClient) (*storagepb.Locations, error) {
+		return coordinator.Locate(ctx, storagepb.EncodeID(id))
+	})
 	if err != nil {
 		return nil
 	}

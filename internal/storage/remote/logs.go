@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/cluster/peer"
@@ -55,22 +58,25 @@ func (c *Client) Survey(ctx context.Context, logID ct.LogID) (deficient *roaring
 	defer cancel()
 	surveyors := c.GetTable().ChooseSurveyors(c.options.Name)
 	hedgeDelay := surveyHedgeDelay + surveyHedgeDelayPerNode*time.Duration(len(c.GetTable()))
-	result, err := hedge.Read(ctx, surveyors, hedgeDelay, func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
-		return storagepb.NewCoordinatorClient(c.options.Pool.Conn(name, peer.Repair)).Survey(ctx, &storagepb.LogRequest{LogId: logID[:]})
-	})
+	var isLogMissing atomic.Bool
+	requestSurvey := func(ctx context.Context, name topology.NodeName) (*storagepb.SurveyResult, error) {
+		result, err := storagepb.NewCoordinatorClient(c.options.Pool.Conn(name, peer.Repair)).Survey(ctx, &storagepb.LogRequest{LogId: logID[:]})
+		if status.Code(err) == codes.NotFound {
+			isLogMissing.Store(true)
+		}
+		return result, err
+	}
+	result, err := hedge.Read(ctx, surveyors, hedgeDelay, requestSurvey)
+	// A surveyor may get a new shard only after this node serves. Other failures are
+	// transient, and must not make every starting node read the whole catalog.
+	if err != nil && isLogMissing.Load() {
+		result, err = requestSurvey(ctx, c.options.Name)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	inventory, err := catalog.ParseInventory(result.GetDeficient())
 	return inventory.Lost, result.GetSilentNodes(), err
-}
-
-// ReadRedundancy asks a log's coordinator for its latest figures.
-func (c *Client) ReadRedundancy(ctx context.Context, logID ct.LogID) (*storagepb.Redundancy, error) {
-	ctx, cancel := context.WithTimeout(ctx, redundancyTimeout)
-	defer cancel()
-	coordinator := storagepb.NewCoordinatorClient(c.options.Pool.Conn(c.GetTable().ChooseCoordinator(logID), peer.Read))
-	return coordinator.ReadRedundancy(ctx, &storagepb.LogRequest{LogId: logID[:]})
 }
 
 // DeleteLog deletes a log's segments from every storage node.

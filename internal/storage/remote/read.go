@@ -94,7 +94,7 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 				value, err = readRemote(ctx, c.connect(name, peer.Read))
 				return err
 			}
-			return c.options.Disk.Read(id, func(reader *segment.Reader) error {
+			return c.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
 				value, err = readLocal(reader)
 				return err
 			})

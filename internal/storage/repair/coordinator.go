@@ -94,7 +94,7 @@ func (c *coordinator) run(ctx context.Context) {
 		switch {
 		case !c.options.IsRegistered():
 			interval /= pollsPerDelay
-		case table.ChooseCoordinator(c.log.ID) == c.options.Name:
+		case c.options.Client.IsCoordinator(ctx, c.log.ID):
 			c.executePlan(ctx, c.createPlan(ctx, table), min(maxTasks, tasksPerNode*len(table)))
 		default:
 			c.latest.Store(nil)

@@ -80,11 +80,18 @@ func (s *Service) GetRedundancy(logID ct.LogID) (topology.Redundancy, error) {
 	return latest.redundancy, nil
 }
 
+// newMissingLogError makes the caller ask another node.
+func newMissingLogError(logID ct.LogID) error {
+	return status.Errorf(codes.NotFound, "log %x is not in the node's configuration", logID[:])
+}
+
 func (s *Service) getSnapshot(logID ct.LogID) (*snapshot, error) {
-	if coordinator, found := s.coordinators[logID]; found {
-		if latest := coordinator.latest.Load(); latest != nil {
-			return latest, nil
-		}
+	coordinator, found := s.coordinators[logID]
+	if !found {
+		return nil, newMissingLogError(logID)
+	}
+	if latest := coordinator.latest.Load(); latest != nil {
+		return latest, nil
 	}
 	return nil, status.Errorf(codes.FailedPrecondition, "node has not read the catalog of log %x", logID[:])
 }

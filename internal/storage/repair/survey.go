@@ -49,7 +49,10 @@ func (s *Service) Survey(ctx context.Context, request *storagepb.LogRequest) (*s
 		return nil, err
 	}
 	target, calledAt := s.surveyors[logID], time.Now()
-	if target == nil || !target.options.IsRegistered() {
+	if target == nil {
+		return nil, newMissingLogError(logID)
+	}
+	if !target.options.IsRegistered() {
 		return nil, status.Errorf(codes.FailedPrecondition, "node has not joined a cluster with log %x", logID[:])
 	}
 	target.mutex.Lock()

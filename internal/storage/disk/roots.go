@@ -1,0 +1,78 @@
+package disk
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+// verifiedSuffix names a log's array of verificationRecord, by segment index. The file is a
+// cache: a missing or damaged record only causes another comparison with the published root.
+const verifiedSuffix = ".verified"
+
+// verificationRecord states that one file has the published root of its segment. It covers
+// the file's inode and change time, so it applies to no replaced, modified or restored file.
+type verificationRecord [sha256.Size]byte
+
+func computeVerificationRecord(info fs.FileInfo, reader *segment.Reader) verificationRecord {
+	stat := info.Sys().(*syscall.Stat_t)
+	return sha256.Sum256(fmt.Appendln(nil, reader.Root(), stat.Ino, stat.Ctim.Nano()))
+}
+
+func (d *Disk) isVerified(id segment.ID, expected verificationRecord) bool {
+	file, err := os.Open(d.getLogPath(id.Log) + verifiedSuffix)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var stored verificationRecord
+	_, err = file.ReadAt(stored[:], int64(id.Index)*sha256.Size)
+	return err == nil && stored == expected
+}
+
+// storeVerification ignores errors, so that a node with a full disk still serves reads.
+func (d *Disk) storeVerification(id segment.ID, record verificationRecord) {
+	if file, err := os.OpenFile(d.getLogPath(id.Log)+verifiedSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		defer file.Close()
+		_, _ = file.WriteAt(record[:], int64(id.Index)*sha256.Size)
+	}
+}
+
+// VerifyRoot compares the held copy of segment id with its published root, and quarantines it like Inspect.
+func (d *Disk) VerifyRoot(id segment.ID, published ct.Hash) error {
+	return d.inspectFile(id, func(_ *os.File, reader *segment.Reader, record verificationRecord) error {
+		return d.compareRoot(id, reader, record, published)
+	})
+}
+
+func (d *Disk) compareRoot(id segment.ID, reader *segment.Reader, record verificationRecord, published ct.Hash) error {
+	err := reader.VerifyRoot(published)
+	if err == nil {
+		d.storeVerification(id, record)
+	}
+	return err
+}
+
+// checkRoot returns an error unless the file of record is known to have the published root.
+// A shard that is being imported has no published roots; the importer compares them.
+func (d *Disk) checkRoot(ctx context.Context, id segment.ID, reader *segment.Reader, record verificationRecord) error {
+	if d.isVerified(id, record) {
+		return nil
+	}
+	published, err := d.options.ReadRoot(ctx, id)
+	if errors.Is(err, writeset.ErrNotCreated) {
+		return nil
+	} else if err != nil {
+		// The cause is not wrapped, because a member's EIO must not quarantine this copy.
+		return fmt.Errorf("the copy of %s is not verified: %s", id, err.Error())
+	}
+	return d.compareRoot(id, reader, record, published)
+}
