@@ -4,10 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/catalog"
+	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -25,6 +29,10 @@ func TestIntactTilesAreReadFromDamagedCopiesOnLowRankedNodes(t *testing.T) {
 	for index, node := range holders {
 		writeCopies(0, node)
 		node.corruptTile(getID(0).GetDataTile(index))
+		// An earlier boot has verified the root.
+		files, err := disk.Open(disk.Options{Directory: node.directory, LogIDs: []ct.LogID{testLog.ID}})
+		require.NoError(t, err)
+		require.NoError(t, files.VerifyRoot(getID(0), getRoot(t, 0)))
 	}
 	cluster.isWriteSetDown.Store(true) // Without the root, the segment is not rebuilt.
 	for _, node := range cluster.nodes {

@@ -42,6 +42,9 @@ func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader, ve
 	}
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		d.quarantineCopy(id, info, err)
+		if reader != nil && !errors.Is(err, segment.ErrWrongRoot) {
+			d.renewVerification(id, file, info, reader)
+		}
 	}
 	return err
 }

@@ -46,6 +46,13 @@ func (d *Disk) storeVerification(id segment.ID, record verificationRecord) {
 	}
 }
 
+// renewVerification keeps a file verified after a rename, which sets its change time.
+func (d *Disk) renewVerification(id segment.ID, file *os.File, previous fs.FileInfo, reader *segment.Reader) {
+	if current, err := file.Stat(); err == nil && d.isVerified(id, computeVerificationRecord(previous, reader)) {
+		d.storeVerification(id, computeVerificationRecord(current, reader))
+	}
+}
+
 // VerifyRoot compares the held copy of segment id with its published root, and quarantines it like Inspect.
 func (d *Disk) VerifyRoot(id segment.ID, published ct.Hash) error {
 	return d.inspectFile(id, func(_ *os.File, reader *segment.Reader, record verificationRecord) error {
