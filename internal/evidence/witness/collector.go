@@ -20,6 +20,8 @@ type Collector struct {
 	recent []cosignedCheckpoint
 	// newestTimestamp is that of the newest checkpoint, cosigned or not.
 	newestTimestamp ct.Timestamp
+	// minTimestamp excludes the attempts that were pending at the last Clear.
+	minTimestamp ct.Timestamp
 }
 
 type cosignedCheckpoint struct {
@@ -31,7 +33,7 @@ func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string,
 	c.DiscardExpired(checkpoint.Timestamp)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if checkpoint.Timestamp+maxAge < c.newestTimestamp {
+	if checkpoint.Timestamp+maxAge < c.newestTimestamp || checkpoint.Timestamp < c.minTimestamp {
 		return
 	}
 	for _, other := range c.recent {
@@ -55,7 +57,7 @@ func (c *Collector) DiscardExpired(timestamp ct.Timestamp) {
 func (c *Collector) Clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.recent = nil
+	c.recent, c.minTimestamp = nil, c.newestTimestamp+1
 }
 
 // BuildNote returns the newest of the recent checkpoints that have the most
