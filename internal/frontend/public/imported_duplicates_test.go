@@ -67,3 +67,20 @@ func TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt(t *testing.T) {
 	actual := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf)).body
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
+
+func TestPrecertificateKeepsItsIndexBesideAnotherEncoding(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	body := encodeCertificates(leaf, root)
+	expected := f.expectSuccess("POST", addPreChainPath, body).body
+
+	tbs := leaf.TBS
+	tbs.Extensions = nil
+	other := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: []byte{0}, IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
+	}
+	f.AppendLeaves([]ct.Leaf{testutil.Must(other.Encode())}, nil)
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, body).body)
+}

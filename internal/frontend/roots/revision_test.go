@@ -81,3 +81,19 @@ func TestEmptyLockDoesNotSynchronizeAnEmptyNode(t *testing.T) {
 	empty.pollSources(t.Context())
 	require.True(t, empty.Store().IsSynchronized())
 }
+
+// The running node's files come from a restored operator directory, or it runs a release without revisions.
+func TestNewerFilesWithLowerRevisionApply(t *testing.T) {
+	for _, revision := range []ConfigurationRevision{0, 2} {
+		lock := startLock(t)
+		running, stopped := newTestManager(t, lock, "running", rootA), newTestManager(t, lock, "stopped", rootA)
+		setRevision(running, revision)
+		setRevision(stopped, 3)
+		checkConvergence(t, []*Manager{running, stopped}, rootA)
+		writeFile(t, running.options.Files.Roots[0], chaintest.EncodePEM(rootA, rootB))
+		for range 3 {
+			running.pollSources(t.Context())
+		}
+		testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasExactly(running.Store().Current(), rootA, rootB)) })
+	}
+}

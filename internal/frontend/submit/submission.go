@@ -165,8 +165,12 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 			return receipt{}, err
 		}
 	}
-	if logged, isFound, err := s.findLoggedEntry(ctx, slices.Values(s.otherEncodings)); isFound || err != nil {
-		return logged, err
+	if len(s.otherEncodings) > 0 {
+		// The entry itself may be above the watermark, and then has precedence.
+		leaves := append([]ct.Leaf{s.parsed.Leaf()}, s.otherEncodings...)
+		if logged, isFound, err := s.findLoggedEntry(ctx, slices.Values(leaves)); isFound || err != nil {
+			return logged, err
+		}
 	}
 	s.otherEncodings = nil
 	return s.forwardEntry(ctx)
