@@ -83,3 +83,24 @@ func TestPausedSequencerHaltsNothingBehindItsSuccessor(t *testing.T) {
 	w.runFor(15 * time.Second)
 	w.expectRecovery()
 }
+
+func TestGapDuringInterruptedClaimHaltsNothing(t *testing.T) {
+	w, _, _, _ := startSchedule(t, 3)
+	claimCount := 0
+	w.mirror = &mirror{interceptClaim: func(execute func()) {
+		switch claimCount++; claimCount {
+		case 1: // It is lost, so the next cold start claims two generations.
+		case 2:
+			owner := w.hosts[0].resolveName(w.getLockRecord().Epoch.Owner)
+			owner.clockOffset += 5 * time.Second
+			w.schedule(500*time.Millisecond, owner.submitNew)
+			w.schedule(510*time.Millisecond, execute)
+		default:
+			w.schedule(0, execute)
+		}
+	}}
+	w.restartAllHosts()
+	w.expect(w.runUntil(time.Minute, func() bool { return claimCount == 3 }), "three claims")
+	w.runFor(time.Second)
+	w.expectReceipts(1)
+}

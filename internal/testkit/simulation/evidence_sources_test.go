@@ -67,3 +67,12 @@ func TestOneFileWithoutMirrorCreatesNoShard(t *testing.T) {
 		t.Error(w.violation)
 	}
 }
+
+func TestDrainedSequencerNodeDoesNotDelayColdStart(t *testing.T) {
+	w := startWorldWithRoles(t, 6, "ABC", "DEF")
+	w.nodes[2].Draining = true
+	w.restartAllHosts()
+	w.hosts[1].crash()
+	w.hosts[2].crash()
+	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
+}

@@ -34,6 +34,8 @@ func (t *term) advanceGapCheck(head protocol.Head) bool {
 	switch gap := &t.gap; {
 	case !t.machine.HasMirror || head.IsPinned():
 		return true
+	case t.claim.proposed != (protocol.Generation{}) && !t.claim.isGranted:
+		return true // Nothing is signed before the claim, which changes the generation that a check would compare.
 	case gap.isPending:
 	case gap.conflict != nil && head.Membership.HasMajority(gap.fences.reports.IsTrusted):
 		t.haltPermanently(fmt.Sprintf("mirror: %v: %v", tree.ErrFork, gap.conflict))

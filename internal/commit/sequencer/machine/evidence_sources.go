@@ -15,7 +15,7 @@ type EvidenceSources struct {
 	Names    []string
 }
 
-// sourceSurvey collects the EvidenceSources of the standbys. Other nodes' files name no mirror.
+// sourceSurvey collects the EvidenceSources of the standbys that are not drained. Other nodes' files name no mirror.
 type sourceSurvey struct {
 	own EvidenceSources
 	// nodes includes the local one.
@@ -60,7 +60,7 @@ func (s sourceSurvey) checkMissingSources() error {
 // checkOwnEvidenceSources keeps this node's file from deciding alone which sources a cold start asks.
 func (t *term) checkOwnEvidenceSources(writeSet protocol.WriteSet) error {
 	m := t.machine
-	standbys, _ := policy.ListStandbys(t.env.Nodes())
+	standbys, _ := policy.ListStandbys(slices.DeleteFunc(slices.Clone(t.env.Nodes()), func(node topology.Node) bool { return node.Draining }))
 	survey := sourceSurvey{
 		own: m.EvidenceSources, nodes: protocol.WriteSet{m.Name}.Union(standbys),
 		answers: map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources},
