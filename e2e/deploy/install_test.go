@@ -16,7 +16,10 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
-var previousRevision = flag.String("previous-revision", "HEAD", "git `revision` from which TestRollingUpgradeAndRevert starts")
+// previousRelease is the latest release. It has format version 2.
+const previousRelease = "f1036ee"
+
+var previousRevision = flag.String("previous-revision", previousRelease, "git `revision` from which TestRollingUpgradeAndRevert starts")
 
 func startDev(t *testing.T, binary string) *harness.Dev {
 	dev, err := harness.NewDev(harness.DevOptions{Directory: t.ArtifactDir(), Binary: binary, NodeCount: 3, Arguments: []string{"--shards", "2"}})
@@ -56,8 +59,9 @@ func TestDebianPackage(t *testing.T) {
 func installRevision(t *testing.T, revision, version string) (binary string) {
 	repository, err := filepath.Abs(repositoryRoot)
 	require.NoError(t, err)
-	if _, err := os.Stat(filepath.Join(repository, ".git")); err != nil {
-		t.Skip("the source tree is not a git repository")
+	if err := exec.CommandContext(t.Context(), "git", "-C", repository, "cat-file", "-e", revision).Run(); err != nil {
+		require.NotEqual(t, "true", os.Getenv("CI"), "the git history lacks commit %s: %v", revision, err)
+		t.Skipf("the git history lacks commit %s: %v", revision, err)
 	}
 	commit := strings.TrimSpace(runProgram(t, repository, requireProgram(t, "git"), "rev-parse", revision))
 	checkout, binaryDirectory := t.TempDir(), t.TempDir()

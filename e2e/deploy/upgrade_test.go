@@ -17,9 +17,6 @@ import (
 const firstRelease = "7b3c1ef"
 
 func TestUpgradeFromFirstReleaseUnderLoad(t *testing.T) {
-	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", firstRelease).Run(); err != nil {
-		t.Skipf("the git history lacks commit %s: %v", firstRelease, err)
-	}
 	previousBinary := installRevision(t, firstRelease, "v0.0.1")
 	t.Parallel()
 	dev := startDev(t, previousBinary)
