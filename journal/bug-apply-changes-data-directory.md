@@ -7,3 +7,4 @@
 - **Elsewhere:** A stopped node is not checked: `apply` cannot see whether its directory was moved.
 - **Cost:** The change of one running node is refused too.
 - **Test:** `TestStorageRoleIsRemovedOnlyAfterDrain`.
+- **Open:** `TestApplyRefusesEmptyDataDirectoryOfStoppedNode` is an expected failure.

@@ -7,3 +7,4 @@
 - **Elsewhere:** Such a node also reported an empty inventory, so its drain ended at once; it now refuses, and its catalog record counts. The index still assigns it partitions.
 - **Cost:** Two more nodes per shard call the coordinator in each poll.
 - **Test:** `TestRepairContinuesIfTheCoordinatorLacksTheShard`, `TestNodeThatLacksTheShardStillCountsAsItsHolder`.
+- **Open:** Each partition that is assigned to such a node has one replica less. `TestPartitionsHaveAllReplicasWhileANodeLacksTheShard` is an expected failure.

@@ -15,3 +15,5 @@ configuration.
 empty directory.
 
 **Test.** `TestDirectoryOfClusterWithOtherShardNamesIsRefused`, `TestDirectoryMustShareCAOrLogWithConfiguration`.
+
+**Open.** A directory without `owner.json` is accepted if its shard names differ. `TestForeignDirectoryWithoutOwnerFileIsRefused` is an expected failure.

@@ -8,3 +8,4 @@
 - **Elsewhere:** Reads for peers, the page cache path and damaged copies use the same check. A shard that is not created has no published roots, so during an import only the importer compares them. An index that already has foreign keys is not detected.
 - **Cost:** Each uncached read also reads the record. The first read of a restored or upgraded file needs one member of the write set.
 - **Test:** `TestForeignSegmentIsNeverRead`, `TestOnlyVerifiedFilesAreReadWithoutTheWriteSet`.
+- **Open:** `TestForeignSegmentIsNotReadDuringAnImport` and `TestIndexWithForeignKeysIsRebuilt` are expected failures. The index compares only one early entry with the log, so a later entry can be a false miss, and be logged again. The second test also checks the remedy: stop the node and delete its store.

@@ -17,3 +17,5 @@ change times would halt originals after a backup.
 is a hard-link copy whose original last ran the previous release.
 
 **Test.** `TestRestoreBeforeRestartHalts`, `TestRefreshKeepsEvidenceOfRestore`, `TestHardLinkCopyIsDetected`.
+
+**Open.** The marker is outside `wal/`, so a restore of that directory alone leaves it valid. `TestRestoreOfOnlyTheWALIsDetected` is an expected failure.

@@ -16,3 +16,5 @@ priority.
 
 **Test.** `TestOneClientLeavesMemoryAtEveryPriority`. One step of `TestMemoryLimits` asserted the old refusal, and now asserts the new
 boundary.
+
+**Open.** Two addresses' uploads exclude other clients' old certificates and duplicates. `TestTwoClientsLeaveMemoryAtEveryPriority` is an expected failure.

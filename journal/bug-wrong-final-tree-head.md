@@ -14,3 +14,5 @@ head, and asks the lock while it sees only an accepted one.
 **Cost and limits.** A node that first sees a frozen shard while the lock is unreachable and a batch is in flight does not yet report it as frozen.
 
 **Test.** `TestShardIsFrozenOnlyOnceFrozenHeadIsCommitted`.
+
+**Open.** `TestFrozenShardIsReportedWithoutTheLock` shows that limit as an expected failure.
