@@ -25,6 +25,7 @@ func TestApplyRefusesEmptyDataDirectoryOfStoppedNode(t *testing.T) {
 
 func TestRefusedApplyKeepsTheOperatorFile(t *testing.T) {
 	s := newSite(t)
+	s.replaceLine("name: n3", "${0}  - {name: n4, address: 192.0.2.4}\n")
 	s.deployCluster()
 	path := filepath.Join(s.workstation, "operator", "operator.yaml")
 	expected := s.readFile(path)
