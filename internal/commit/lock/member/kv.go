@@ -57,7 +57,7 @@ func (i *instance) runTransaction(ctx context.Context, request *etcdserverpb.Txn
 			case <-attemptCtx.Done():
 			}
 		}(i.Server.LeaderChangedNotify())
-		response, err := v3rpc.NewKVServer(i.Server).Txn(attemptCtx, request)
+		response, err := i.attemptTransaction(attemptCtx, request)
 		cancel()
 		if code := status.Code(err); ctx.Err() != nil || code != codes.Canceled && code != codes.Unknown && code != codes.Unavailable {
 			return response, err
@@ -67,6 +67,24 @@ func (i *instance) runTransaction(ctx context.Context, request *etcdserverpb.Txn
 			return nil, errNotServing
 		case <-time.After(2 * time.Millisecond):
 		}
+	}
+}
+
+// attemptTransaction keeps etcd from closing its database, as a removed member does, until
+// the call returns. The caller must then cancel ctx.
+func (i *instance) attemptTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	var response *etcdserverpb.TxnResponse
+	errs := make(chan error, 1)
+	i.Server.GoAttach(func() {
+		var err error
+		response, err = v3rpc.NewKVServer(i.Server).Txn(ctx, request)
+		errs <- err
+	})
+	select {
+	case err := <-errs:
+		return response, err
+	case <-i.Server.StoppingNotify():
+		return nil, errNotServing
 	}
 }
 
