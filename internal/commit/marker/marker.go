@@ -66,7 +66,7 @@ func (s fileState) isOriginal() bool {
 // only after the first Refresh: if it exists without a marker, the copy missed the marker.
 // The caller must store a true WasCopied durably before it calls Refresh or Run.
 func Open(directory, contentName string) (*Marker, error) {
-	state, err := readInitialState(directory)
+	state, err := readState(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -168,22 +168,6 @@ func writeTemporaryFile(root *os.Root) (identity string, _ error) {
 	identity, statErr := formatIdentity(file)
 	_, writeErr := file.WriteString(identity)
 	return identity, errors.Join(statErr, writeErr, file.Sync(), file.Close())
-}
-
-// readInitialState deletes a marker that two consecutive boots cannot read.
-func readInitialState(directory string) (fileState, error) {
-	failurePath := filepath.Join(directory, FileName+".unreadable")
-	state, err := readState(directory)
-	if errors.Is(err, unix.EIO) {
-		if _, statErr := os.Stat(failurePath); statErr != nil {
-			return state, errors.Join(err, os.WriteFile(failurePath, nil, 0o600))
-		}
-		state, err = fileState{}, os.Remove(filepath.Join(directory, FileName))
-	}
-	if err != nil {
-		return state, err
-	}
-	return state, os.RemoveAll(failurePath)
 }
 
 func readState(directory string) (fileState, error) {

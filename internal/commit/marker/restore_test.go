@@ -80,18 +80,14 @@ func TestCopyIsDetectedWithoutBirthTimes(t *testing.T) {
 	require.False(t, openMarker(t, m.directory).WasCopied, "an earlier release's marker has no file handle")
 }
 
-func TestUnreadableMarkerCountsAsCopyOnceTheErrorRepeats(t *testing.T) {
+func TestReadErrorsLeaveMarkerIntact(t *testing.T) {
 	m, parent := createBackup(t, "true")
 	// Offset 0 of a process's memory is unmapped, so reading it gives EIO.
-	const injectReadError = "mv data/marker intact && ln -s /proc/self/mem data/marker"
-	runScript(t, parent, injectReadError)
-	_, err := Open(m.directory, "wal")
-	require.ErrorIs(t, err, unix.EIO)
+	runScript(t, parent, "mv data/marker intact && ln -s /proc/self/mem data/marker")
+	for range 3 {
+		_, err := Open(m.directory, "wal")
+		require.ErrorIs(t, err, unix.EIO)
+	}
 	runScript(t, parent, "mv -T intact data/marker")
 	require.False(t, openMarker(t, m.directory).WasCopied, "the error was transient")
-
-	runScript(t, parent, injectReadError)
-	_, err = Open(m.directory, "wal")
-	require.ErrorIs(t, err, unix.EIO)
-	require.True(t, openMarker(t, m.directory).WasCopied)
 }

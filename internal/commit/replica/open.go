@@ -71,8 +71,7 @@ func (s *Set) openReplicas() error {
 // independent of the journal, so that nothing is lost if the shard returns. It also fills s.storedLogs.
 func (s *Set) detachFormerShards() error {
 	attached, err := s.journal.ListShards()
-	isListLost := isUnreadable(err)
-	if err != nil && !isListLost {
+	if err != nil {
 		return err
 	}
 	names, err := s.listShardDirectories()
@@ -90,7 +89,7 @@ func (s *Set) detachFormerShards() error {
 			s.storedLogs[name] = r.log.ID
 		}
 		// A snapshot also makes the suspect flag durable.
-		if isListLost || slices.Contains(attached, name) || r.state.suspect {
+		if slices.Contains(attached, name) || r.state.suspect {
 			err = r.detachFromJournal()
 		}
 		if err := errors.Join(err, r.closeFiles()); err != nil {

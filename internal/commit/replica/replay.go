@@ -39,7 +39,7 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 		return nil, err
 	}
 	switch err = r.restoreState(suspect); {
-	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch) || isUnreadable(err) && r.isVerificationRequested():
+	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
 		s.discardCount.Add(1)
 		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
 		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
@@ -47,9 +47,6 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 		}
 		return s.openReplica(log, true)
 	case err != nil:
-		if isUnreadable(err) {
-			r.requestVerification()
-		}
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory, err), r.closeFiles())
 	}
 	return r, nil

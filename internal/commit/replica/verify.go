@@ -5,17 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
-	"syscall"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// verificationFileName is an empty file that makes the next Open read all of a shard's files,
-// and treat an unreadable one as damaged.
+// verificationFileName is an empty file that makes the next Open read all of a shard's files.
 const verificationFileName = "verify"
 
 // Run reads and verifies the stored bytes that Open has skipped, and compacts the WAL
@@ -86,14 +83,6 @@ func (s *Set) CountDamage() uint64 {
 	return count
 }
 
-// isUnreadable reports whether a read failed as it does for a bad sector. One such error proves
-// no damage, because a transient fault of shared storage gives it for every file of every member.
-func isUnreadable(err error) bool {
-	pathErr, isPathError := errors.AsType[*fs.PathError](err)
-	return isPathError && pathErr.Op == "read" &&
-		(errors.Is(pathErr, syscall.EIO) || errors.Is(pathErr, syscall.EBADMSG) || errors.Is(pathErr, syscall.EUCLEAN))
-}
-
 func (r *Replica) requestVerification() {
 	// If this fails, the next boot finds the damage again.
 	if file, err := r.options.FS.Create(r.joinPath(verificationFileName)); err == nil {
@@ -108,7 +97,7 @@ func (r *Replica) isVerificationRequested() bool {
 
 // reportDiskFault restarts the node, which then replaces what is damaged from its peers.
 func (r *Replica) reportDiskFault(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) || isUnreadable(err) {
+	if errors.Is(err, wal.ErrCorrupt) {
 		r.requestVerification()
 	}
 	err = fmt.Errorf("WAL of shard %s: %w", r.log.Name, err)
