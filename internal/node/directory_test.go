@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/commit/marker"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -35,4 +38,18 @@ func TestUnmountedVolumeIsNotReplacedByItsMountPoint(t *testing.T) {
 		require.NoError(t, testutil.Must(lockMountedDirectory(directory)).Close())
 		require.Equal(t, testutil.Must(findMountPoint(directory)), os.Getenv(mountPointVariable))
 	}
+}
+
+func TestUnmountedVolumeIsNoRestore(t *testing.T) {
+	directory, n := t.TempDir(), &node{}
+	n.config = &config.Node{DataDirectory: directory}
+	require.NoError(t, marker.Refresh(directory))
+	n.copyMarker.Store(testutil.Must(marker.Open(directory, walDirectory)))
+	require.NoError(t, os.Remove(filepath.Join(directory, marker.FileName)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	t.Setenv(mountPointVariable, "")
+	require.False(t, n.waitWhileDirectoryIsReplaced(ctx), "a restore needs an operator")
+	t.Setenv(mountPointVariable, directory)
+	require.True(t, n.waitWhileDirectoryIsReplaced(ctx), "the next boot waits for the volume")
 }

@@ -89,18 +89,25 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 // lockMountedDirectory locks directory, unless the volume that this process first found it on was
 // unmounted. The node would otherwise store entries below the mount point, where the next mount hides them.
 func lockMountedDirectory(directory string) (io.Closer, error) {
+	if err := checkMountPoint(directory); err != nil {
+		return nil, err
+	}
+	return dirlock.Acquire(directory)
+}
+
+var errUnmounted = errors.New("no volume is mounted")
+
+// checkMountPoint compares the mount point of directory with the one that earlier calls have recorded.
+func checkMountPoint(directory string) error {
 	expected := os.Getenv(mountPointVariable)
 	actual, err := findMountPoint(directory)
 	switch {
 	case err != nil:
-		return nil, err
+		return err
 	case len(actual) < len(expected):
-		return nil, fmt.Errorf("no volume is mounted at %s any more", expected)
+		return fmt.Errorf("%w at %s any more", errUnmounted, expected)
 	}
-	if err := os.Setenv(mountPointVariable, actual); err != nil {
-		return nil, err
-	}
-	return dirlock.Acquire(directory)
+	return os.Setenv(mountPointVariable, actual)
 }
 
 // findMountPoint returns the last directory in path whose device differs from its parent's. path need not exist.

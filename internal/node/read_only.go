@@ -35,13 +35,15 @@ func (n *node) serveWhileDiskIsFull(ctx context.Context, fault error) {
 // the next boot would mark its remaining files as originals.
 func (n *node) waitWhileDirectoryIsReplaced(ctx context.Context) bool {
 	copyMarker := n.copyMarker.Load()
-	if copyMarker == nil || !errors.Is(copyMarker.Verify(), marker.ErrReplaced) {
+	// An unmounted volume is no restore. Only a restart releases it, and the next boot waits for its return.
+	isMounted := func() bool { return !errors.Is(checkMountPoint(n.config.DataDirectory), errUnmounted) }
+	if copyMarker == nil || !errors.Is(copyMarker.Verify(), marker.ErrReplaced) || !isMounted() {
 		return true
 	}
 	slog.Error("waiting for a restart", "error", marker.ErrReplaced)
 	n.setStartupStep(fmt.Sprintf("a restart by the operator, once its files are complete: %v", marker.ErrReplaced))
 	n.leaveCluster(ctx)
-	for copyMarker.Verify() != nil {
+	for copyMarker.Verify() != nil && isMounted() {
 		if !wait.Sleep(ctx, diskProbeInterval) {
 			return false
 		}
