@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -51,8 +52,8 @@ func (r record) mergeDecisions(stored record) (merged record, isChanged bool) {
 	case r.Removed && stored.RemovalCount < r.RemovalCount:
 		r.revision = stored.revision
 		return r, true
-	case !stored.Removed && stored.RemovalCount <= r.RemovalCount && stored.DrainCount < r.DrainCount:
-		stored.Draining, stored.DrainCount = r.Draining, r.DrainCount
+	case !stored.Removed && cmp.Or(stored.RemovalCount-r.RemovalCount, stored.DrainCount-r.DrainCount) < 0:
+		stored.Draining, stored.DrainCount, stored.RemovalCount = r.Draining, r.DrainCount, r.RemovalCount
 		return stored, true
 	default:
 		return stored, false

@@ -80,3 +80,28 @@ func TestCloneWithAddressOfItsOriginalExits(t *testing.T) {
 	}
 	require.Equal(t, original.BootID(), c.readRecord("n3").BootID)
 }
+
+func TestRestoreOfLockDoesNotDrainNodeThatWasAddedAgain(t *testing.T) {
+	restored := record{Node: topology.Node{Draining: true}, DrainCount: 1, revision: 7}
+	merged, isChanged := record{RemovalCount: 1}.mergeDecisions(restored)
+	require.Equal(t, record{RemovalCount: 1, revision: 7}, merged)
+	require.True(t, isChanged)
+}
+
+func TestDrainOutlastsColdStartWithEmptyDisk(t *testing.T) {
+	c := startCluster(t, 4)
+	require.NoError(t, c.nodes[0].SetDraining(t.Context(), "n4", true))
+	var cacheFiles []string
+	for _, node := range c.nodes[:3] {
+		cacheFiles = append(cacheFiles, c.copyCache(node, `"drain_counts":`))
+	}
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	c.wipeLock()
+	for i, cacheFile := range append(cacheFiles, "") {
+		c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
+	}
+	c.waitForState(c.nodes, "n4", topology.StateReady)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.readRecord("n4").Draining) })
+}
