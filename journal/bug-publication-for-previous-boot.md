@@ -6,4 +6,7 @@
 
 **Fix.** It delegates only to a boot that answers its polls. Every other call to a follower names the boot, and is repeated by the sequencer itself.
 
-**Test.** `TestRestartedMemberGetsReceiptsBeforeRenewal` failed before.
+A submit node also offers its member only while that follows, which covers a restart between two polls, and an upgrade beside an older sequencer.
+
+**Tests.** `TestRestartedMemberGetsReceiptsBeforeRenewal` and `TestRestartedNodeDoesNotOfferToPublish` failed before.
+Once `TestRollingUpgradeAndRevert` used the real f1036ee, its revert met this bug between two nodes of that release. It accepts this one refusal, and only during the revert.

@@ -238,7 +238,8 @@ func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, 
 		return callMachine(ctx, local, func(done func(*sequencerpb.SubmitResponse, error)) { local.submit(request, done) })
 	}
 	response := &sequencerpb.SubmitResponse{}
-	if c.options.Replicas != nil {
+	// Until the member follows, the sequencer may address its previous boot.
+	if c.options.Replicas != nil && c.options.Replicas.Get(ct.ShardName(request.Shard)).IsFollowing() {
 		request.Member = string(c.options.Replicas.Name())
 	}
 	if err := c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, policy.ComputeForwardInterval(c.CountSubmitNodes())); err != nil {
