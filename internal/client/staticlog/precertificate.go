@@ -16,14 +16,20 @@ const issuerCacheBytes = 16 << 20
 // MatchesPrecertificate reports whether a log may have derived the logged TBSCertificate of entry from
 // its precertificate, which no leaf hash covers. issuerDER is the first certificate of its chain, or nil.
 func MatchesPrecertificate(entry ct.Entry, issuerDER []byte) bool {
-	parsed, err := certificate.Parse(entry.Precertificate)
+	isLogged := func(tbs []byte) bool { return bytes.Equal(tbs, entry.Certificate) }
+	return hasStrictEncoding(entry.Precertificate, issuerDER, isLogged) ||
+		slices.ContainsFunc(certificate.ListLenientTBSEncodings(entry.Precertificate, issuerDER), isLogged)
+}
+
+// hasStrictEncoding reports whether the front end can parse the precertificate der, and one of its encodings satisfies isLogged.
+func hasStrictEncoding(der, issuerDER []byte, isLogged func(tbs []byte) bool) bool {
+	parsed, err := certificate.Parse(der)
 	if err != nil {
 		return false
 	}
 	if hasPoison, _ := parsed.CheckPoison(); !hasPoison {
 		return false
 	}
-	isLogged := func(tbs []byte) bool { return bytes.Equal(tbs, entry.Certificate) }
 	if isLogged(parsed.RemovePoison()) {
 		return true
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	ctasn1 "github.com/google/certificate-transparency-go/asn1"
 	ctx509 "github.com/google/certificate-transparency-go/x509"
 	"github.com/google/certificate-transparency-go/x509/pkix"
 	"golang.org/x/crypto/cryptobyte"
@@ -24,9 +25,33 @@ func (c *Certificate) ListTBSEncodings(issuer *Certificate) (encodings [][]byte)
 	} else {
 		encodings = append(encodings, c.RemovePoison())
 	}
-	reencoded, err := ctx509.BuildPrecertTBS(c.tbs, signer)
+	return slices.CompactFunc(append(encodings, reencodeTBS(c.tbs, signer)...), bytes.Equal)
+}
+
+// ListLenientTBSEncodings returns the TBSCertificates that a log which re-encodes may have derived from the
+// precertificate der, signed by issuerDER, which may be nil. Like the parsers of such logs, and unlike Parse,
+// it ignores trailing elements in a SEQUENCE.
+func ListLenientTBSEncodings(der, issuerDER []byte) [][]byte {
+	var precertificate struct {
+		TBS       ctasn1.RawValue
+		Algorithm pkix.AlgorithmIdentifier
+		Signature ctasn1.BitString
+	}
+	if rest, err := ctasn1.Unmarshal(der, &precertificate); err != nil || len(rest) > 0 {
+		return nil
+	}
+	signer, _ := ctx509.ParseCertificate(issuerDER) // Only a fatal error returns nil.
+	if signer != nil && !slices.Contains(signer.ExtKeyUsage, ctx509.ExtKeyUsageCertificateTransparency) {
+		signer = nil
+	}
+	return reencodeTBS(precertificate.TBS.FullBytes, signer)
+}
+
+// reencodeTBS returns the DER encodings of poisonedTBS without its poison extension. signer may be nil.
+func reencodeTBS(poisonedTBS []byte, signer *ctx509.Certificate) (encodings [][]byte) {
+	reencoded, err := ctx509.BuildPrecertTBS(poisonedTBS, signer)
 	if err != nil {
-		return encodings // A log that re-encodes has refused c.
+		return nil // A log that re-encodes has refused poisonedTBS.
 	}
 	encodings = append(encodings, reencoded)
 	if parsed := (&Certificate{tbs: reencoded}); parsed.parseTBS() == nil && len(parsed.extensions) == 0 {
@@ -34,7 +59,7 @@ func (c *Certificate) ListTBSEncodings(issuer *Certificate) (encodings [][]byte)
 		builder.AddASN1(asn1.SEQUENCE, func(tbs *cryptobyte.Builder) { tbs.AddBytes(parsed.tbsFields) })
 		encodings = append(encodings, builder.BytesOrPanic())
 	}
-	return slices.CompactFunc(encodings, bytes.Equal)
+	return encodings
 }
 
 // convertSigningCertificate returns the fields of c that ctx509.BuildPrecertTBS reads.

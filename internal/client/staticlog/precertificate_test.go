@@ -1,0 +1,45 @@
+package staticlog_test
+
+import (
+	"bytes"
+	"encoding/asn1"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/client/staticlog/synthetic/synthetictest"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// appendNull appends a NULL to the descendant of the DER element der that childIndexes selects.
+func appendNull(der []byte, childIndexes ...int) []byte {
+	var element, child asn1.RawValue
+	testutil.Must(asn1.Unmarshal(der, &element))
+	content := slices.Concat(element.Bytes, asn1.NullBytes)
+	if len(childIndexes) > 0 {
+		rest := element.Bytes
+		for range childIndexes[0] + 1 {
+			rest = testutil.Must(asn1.Unmarshal(rest, &child))
+		}
+		offset := len(element.Bytes) - len(rest) - len(child.FullBytes)
+		content = slices.Concat(element.Bytes[:offset], appendNull(child.FullBytes, childIndexes[1:]...), rest)
+	}
+	element.Bytes, element.FullBytes = content, nil
+	return testutil.Must(asn1.Marshal(element))
+}
+
+func TestMatchesPrecertificateIgnoresTrailingElements(t *testing.T) {
+	reencoded, rewritten := synthetictest.IssueForeignPrecertificates(t)
+	for _, logged := range []synthetictest.Precertificate{reencoded, rewritten} {
+		assert.True(t, staticlog.MatchesPrecertificate(logged.Entry, appendNull(logged.Issuer.DER)), "issuer")
+		for name, childIndexes := range map[string][]int{"Certificate": nil, "TBSCertificate": {0}, "Validity": {0, 4}, "Extension": {0, 7, 0, 0}} {
+			entry := logged.Entry
+			entry.Precertificate = appendNull(entry.Precertificate, childIndexes...)
+			assert.True(t, staticlog.MatchesPrecertificate(entry, logged.Issuer.DER), name)
+			entry.Precertificate = bytes.Replace(entry.Precertificate, []byte("leaf"), []byte("loaf"), 1)
+			assert.False(t, staticlog.MatchesPrecertificate(entry, logged.Issuer.DER), "%s with a damaged subject", name)
+		}
+	}
+}
