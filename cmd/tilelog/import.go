@@ -121,8 +121,10 @@ func newImportCutoverCommand() *cobra.Command {
 		switch {
 		case *sunlightLock != "":
 			cutover.ApplyFence, checkFence = fence.NewSunlightFence(*sunlightLock), fence.NewSunlightCheck(*sunlightLock)
+			cutover.DetectFence = fence.NewSunlightDetector(*sunlightLock)
 		case *tesseractDirectory != "":
 			cutover.ApplyFence, checkFence = fence.NewTesseraCTFence(*tesseractDirectory), fence.NewTesseraCTCheck(*tesseractDirectory)
+			cutover.DetectFence = fence.NewTesseraCTDetector(*tesseractDirectory)
 		case key.File != "" && key.FinalCheckpointFile == "":
 			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":

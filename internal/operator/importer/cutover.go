@@ -27,6 +27,8 @@ type Outcome struct {
 // Cutover says how to end the source.
 type Cutover struct {
 	ApplyFence fence.Fence
+	// DetectFence is required unless the cutover is pinned or has a FinalCheckpoint.
+	DetectFence fence.Detector
 	// IsFrozen keeps the shard from extending the source's tree.
 	IsFrozen bool
 	// IsPinned makes the shard serve the source's checkpoint and sign no other. It is for an
@@ -50,6 +52,9 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 	if unsealed != nil {
 		if err := m.checkCluster(ctx, unsealed, cutover.IsPinned); err != nil {
 			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
+		}
+		if err := m.recordFenceAttempt(ctx, cutover); err != nil {
+			return Outcome{}, fmt.Errorf("%w\nThis run has not fenced the source", err)
 		}
 	}
 	start := time.Now()
@@ -145,12 +150,6 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("source: %w", err)
-	}
-	// A repetition cannot see the fenced source running.
-	if unsealed != nil && cutover.needsRunningSource() {
-		if err := m.state.putFencedCheckpoint(ctx, published); err != nil {
-			return Outcome{}, err
-		}
 	}
 	final.Timestamp = max(final.Timestamp, published.Timestamp)
 	tree, err := m.openTree(ctx, final.Source, final.TreeHead)

@@ -20,11 +20,29 @@ func (m *Importer) checkSourceIsCurrent(ctx context.Context, cutover Cutover) er
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	if !cutover.needsRunningSource() || published.TreeHead == m.state.fencedCheckpoint.TreeHead {
+	if !cutover.needsRunningSource() {
 		return nil
+	}
+	// A fenced source publishes nothing. The record alone does not suffice, because the fence may have failed.
+	if recorded := m.state.fencedCheckpoint; recorded.Note != nil && published.Timestamp >= recorded.Timestamp {
+		if isFenced, err := cutover.DetectFence(ctx, m.Log); err != nil || isFenced {
+			return err
+		}
 	}
 	m.Logger.Info("waiting for the source's next checkpoint")
 	return fence.WaitForNextCheckpoint(ctx, m.Log, m.Source, published.TreeHead)
+}
+
+// recordFenceAttempt must precede the fence, so that checkSourceIsCurrent admits a repetition after any interruption.
+func (m *Importer) recordFenceAttempt(ctx context.Context, cutover Cutover) error {
+	if !cutover.needsRunningSource() {
+		return nil
+	}
+	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
+	if err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
+	return m.state.putFencedCheckpoint(ctx, published)
 }
 
 // verifyFinalCheckpoint accepts any tree if expected is zero.

@@ -35,7 +35,7 @@ const (
 // resume or share the work. The keys below /imports/LOG_ID/v1/ are:
 //
 //	checkpoint             a checkpoint that every later tree of the source must extend
-//	fenced-while-running   the last checkpoint of a source that a cutover has seen running, and fenced
+//	fenced-while-running   the checkpoint of a source that a cutover has seen running; written before the fence
 //	fenced                 ignored, because earlier releases write it also for a stale copy
 //	fingerprints/RANDOM    concatenated fingerprints of issuers, which the cutover reads from the source
 //	issuer/FINGERPRINT     a certificate; only the first release writes it

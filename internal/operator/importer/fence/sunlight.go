@@ -42,12 +42,22 @@ func NewSunlightFence(databaseFile string) Fence {
 
 // querySunlightLock runs statement, which may be empty, and then reads the log's checkpoint.
 func querySunlightLock(ctx context.Context, databaseFile string, log *ct.Log, statement string) (ct.TreeHead, error) {
+	body, err := querySunlightRow(ctx, databaseFile, log, statement)
+	if err != nil {
+		return ct.TreeHead{}, err
+	}
+	checkpoint, err := log.VerifyCheckpoint(bytes.TrimPrefix(body, []byte(Marker)))
+	return checkpoint.TreeHead, err
+}
+
+// querySunlightRow runs statement, which may be empty, and then reads the body of the log's row.
+func querySunlightRow(ctx context.Context, databaseFile string, log *ct.Log, statement string) ([]byte, error) {
 	path, err := filepath.Abs(databaseFile)
 	if err == nil {
 		_, err = os.Stat(path) // sqlite3 would create it.
 	}
 	if err != nil {
-		return ct.TreeHead{}, err
+		return nil, err
 	}
 	script := fmt.Sprintf("PRAGMA synchronous = FULL; %s SELECT hex(body) FROM checkpoints WHERE logID = x'%x';", statement, log.ID)
 	command := exec.CommandContext(ctx, "sqlite3", "-batch", "-bail", "-init", os.DevNull, "-cmd", ".timeout 10000", path, script)
@@ -55,14 +65,13 @@ func querySunlightLock(ctx context.Context, databaseFile string, log *ct.Log, st
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
-		return ct.TreeHead{}, fmt.Errorf("run sqlite3: %w: %s", err, strings.TrimSpace(diagnostics.String()))
+		return nil, fmt.Errorf("run sqlite3: %w: %s", err, strings.TrimSpace(diagnostics.String()))
 	}
 	body, err := hex.DecodeString(strings.TrimSpace(string(output)))
 	if err != nil || len(body) == 0 {
-		return ct.TreeHead{}, fmt.Errorf("no record of log ID %x", log.ID)
+		return nil, fmt.Errorf("no record of log ID %x", log.ID)
 	}
-	checkpoint, err := log.VerifyCheckpoint(bytes.TrimPrefix(body, []byte(Marker)))
-	return checkpoint.TreeHead, err
+	return body, nil
 }
 
 // addStagedTiles overlays source with the staging bundle of committed, if there is

@@ -1,0 +1,15 @@
+# A repeated cutover refused the source that it had fenced
+
+Found by an independent tester of migration, as a regression of the [check for copies](bug-cutover-accepts-recent-copy.md).
+
+**Symptom.** After a failure directly after the fence, the repetition waited 2 minutes for a checkpoint and reported a stale copy. Neither log accepted submissions.
+
+**Cause.** The record that the source had been running was written after the fence.
+
+**Fix.** It is written before the fence. A repetition skips the wait if the source's checkpoint is no older than the record, and the source has the fence's marker.
+
+**Rejected.** The record alone would admit a copy after a fence that had failed. The marker alone would admit an old copy that was fenced in a rehearsal.
+
+**Related code, cost and limits.** It covers Sunlight and TesseraCT; `--source-key` always has `--final-checkpoint`. It costs one more read of the checkpoint before the fence. A copy made after a failed fence is accepted if another command has fenced that copy, which needs a wrong `--final-checkpoint`.
+
+**Test.** `TestCutoverIsRepeatableAfterFailureDirectlyAfterFence`, `TestSunlightDetectorReportsFence`.
