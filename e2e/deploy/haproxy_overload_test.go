@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // smallFlowCount pending requests of a flow are always forwarded.
@@ -19,53 +20,89 @@ const smallFlowCount = 16
 // deterministicEdits make the counts independent of the machine's speed and of concurrent threads.
 var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(250ms)", "(1h)", "expire 10s", "expire 1h", "600ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 
+const burstSize = 40
+
+// countForwardedRequests returns how many of burstSize simultaneous submissions reach the node after sendEarlierRequests.
+func countForwardedRequests(t *testing.T, configEdits []string, sendEarlierRequests func(url string)) int {
+	var forwardedCount, decidedCount atomic.Int32
+	allDecided := make(chan struct{})
+	countDecision := func() {
+		if decidedCount.Add(1) == burstSize {
+			close(allDecided)
+		}
+	}
+	edits := strings.NewReplacer(slices.Concat(configEdits, deterministicEdits)...)
+	url := startEditedHAProxy(t, edits, func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("refuse") {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		if request.URL.Query().Has("silent") {
+			<-t.Context().Done()
+		}
+		if request.URL.Query().Has("hold") {
+			forwardedCount.Add(1)
+			countDecision()
+			select {
+			case <-allDecided:
+			case <-t.Context().Done():
+			}
+		}
+	}) + "/shard/ct/v1/add-chain"
+	sendEarlierRequests(url)
+	parallel.Map(burstSize, make([]struct{}, burstSize), func(int, struct{}) string {
+		defer countDecision()
+		return fetchText(t, http.MethodPost, url+"?hold", "{}")
+	})
+	return int(forwardedCount.Load())
+}
+
 func TestHAProxyLimitsPendingSubmissions(t *testing.T) {
-	const requestCount = 40
 	for name, test := range map[string]struct {
 		edits                                     []string
 		refusalCount, receiptCount, expectedCount int
 	}{
-		"in a burst after a pause": {[]string{"gt 500", "gt 0"}, 0, 0, requestCount},
+		"in a burst after a pause": {[]string{"gt 500", "gt 0"}, 0, 0, burstSize},
 		"in an outage":             {[]string{"gt 500", "gt 0"}, 1, 0, smallFlowCount},
 		"after an outage":          {[]string{"gt 500", "gt 0"}, 1, 14, 28},
 		"in a takeover":            {[]string{"gt 500", "gt 0", "(250ms)", "(1ms)"}, 1, 31, 30},
 		"at the total limit":       {[]string{"gt 3000", "gt 0"}, 0, 30, smallFlowCount},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var forwardedCount, decidedCount atomic.Int32
-			allDecided := make(chan struct{})
-			countDecision := func() {
-				if decidedCount.Add(1) == requestCount {
-					close(allDecided)
+			forwardedCount := countForwardedRequests(t, test.edits, func(url string) {
+				for range test.refusalCount {
+					require.Empty(t, fetchText(t, http.MethodPost, url+"?refuse", "{}"))
 				}
-			}
-			edits := strings.NewReplacer(slices.Concat(test.edits, deterministicEdits)...)
-			url := startEditedHAProxy(t, edits, func(response http.ResponseWriter, request *http.Request) {
-				if request.URL.Query().Has("refuse") {
-					response.WriteHeader(http.StatusServiceUnavailable)
+				for range test.receiptCount {
+					require.Empty(t, fetchText(t, http.MethodPost, url, "{}"))
 				}
-				if request.URL.Query().Has("hold") {
-					forwardedCount.Add(1)
-					countDecision()
-					select {
-					case <-allDecided:
-					case <-t.Context().Done():
-					}
-				}
-			}) + "/shard/ct/v1/add-chain"
-			for range test.refusalCount {
-				require.Empty(t, fetchText(t, http.MethodPost, url+"?refuse", "{}"))
-			}
-			for range test.receiptCount {
-				require.Empty(t, fetchText(t, http.MethodPost, url, "{}"))
-			}
-			parallel.Map(requestCount, make([]struct{}, requestCount), func(int, struct{}) string {
-				defer countDecision()
-				return fetchText(t, http.MethodPost, url+"?hold", "{}")
 			})
-			require.EqualValues(t, test.expectedCount, forwardedCount.Load())
+			require.Equal(t, test.expectedCount, forwardedCount)
 		})
 	}
+}
+
+func TestHAProxyShedsLoadAfterResponseTimeout(t *testing.T) {
+	const rule = "    http-request track-sc0 "
+	for name, backlogLimit := range map[string]string{"with retries": "gt 2000", "without retries in a backlog": "ge 0"} {
+		t.Run(name, func(t *testing.T) {
+			edits := []string{"gt 500", "gt 0", "gt 2000", backlogLimit, "1800ms", "1m", rule, "    http-request set-timeout server 50ms if { query -m str silent }\n" + rule}
+			require.Equal(t, smallFlowCount, countForwardedRequests(t, edits, func(url string) {
+				require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"?silent", "{}"))
+			}))
+		})
+	}
+}
+
+func TestHAProxyShedsLoadAfterConnectTimeout(t *testing.T) {
+	const option = "    option allbackups\n"
+	edits := []string{
+		"gt 500", "gt 0", "timeout connect 600ms", "timeout connect 1s", "retries 2", "retries 0",
+		option, option + "    server unreachable " + listenWithFullBacklog(t) + " weight 0\n    use-server unreachable if { query -m str unreachable }\n",
+	}
+	forwardedCount := countForwardedRequests(t, edits, func(url string) {
+		require.Equal(t, "unavailable: no node is reachable\n", fetchText(t, http.MethodPost, url+"?unreachable", "{}"))
+	})
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, smallFlowCount, forwardedCount) })
 }
 
 func TestHAProxyLeavesPrioritiesToTheNodes(t *testing.T) {
