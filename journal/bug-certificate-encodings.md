@@ -13,7 +13,6 @@ points, and RSA with NULL parameters, without any, or labeled RSA-PSS. A listed 
 comparison.
 
 **Cost and limits.** Up to five hashes per uncached certificate, only with a blocklist. The same report showed that RSA-PSS verification
-ignores the declared salt length and mask function. That is unchanged: such a signature was still made by the CA's key, and one whose mask
-function really has another hash is still refused.
+ignores the declared salt length and mask function. That is [still open](bug-pss-parameters-ignored.md).
 
 **Test.** `TestKeyIsBlockedInEveryEncoding`.

@@ -25,6 +25,9 @@ import (
 // witnessFixture is a shard with one witness, which cosigns everything until refusal is set.
 type witnessFixture struct {
 	*shard
+	service *Service
+	log     *tilestest.Log
+	server  *httptest.Server
 	refusal atomic.Pointer[http.HandlerFunc]
 }
 
@@ -51,7 +54,7 @@ func newWitnessFixture(t *testing.T) *witnessFixture {
 		Signers: []*ct.Signer{log.Signer}, Tiles: log.NewReader(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	f.shard = service.shards[tilestest.Shard]
+	f.shard, f.service, f.log, f.server = service.shards[tilestest.Shard], service, log, server
 	return f
 }
 
