@@ -17,7 +17,7 @@ one has a fix that was not checked here, and one was open at the last run.
 | I7; [Storage](../docs/storage.md#recovery), [Deduplication](../docs/deduplication.md#damage) | Damage is detected, never served, and repaired. A node with a full disk serves reads. | 5, 17, 35 |
 | I8; [Capacity](../docs/capacity.md#sizing) | Memory and other resources are bounded. | 9, 10, 13 |
 | I9; [Runbook](../docs/runbook.md) | Cold starts, `recover`, replacements, drains, growth and the upgrade work as described. | 6, 22, 23, 24, 32 |
-| I10; the target of 3,000/s | Slowness reduces the throughput, never to zero. No outage outlasts its cause. | 26, 27, 28, 36, 37 |
+| The target of 3,000/s | Slowness reduces the throughput, never to zero. No outage outlasts its cause. | 26, 27, 28, 36, 37 |
 | [Safety](../docs/safety.md#settings-and-time) | Up to f clocks may be wrong. | 14 |
 | [Outside evidence](../docs/outside-evidence.md) | The mirror and the witness are consistent, complete and current, and delay no receipt. | 7, 8, 20, 25 |
 | [Architecture](../docs/architecture.md#placement-of-sequencers), [Monitoring](../docs/monitoring.md#logs) | Sequencers are stable, and a healthy node logs nothing. | 15, 16, 29, 38 |
