@@ -14,6 +14,9 @@ import (
 
 // checkNodes returns an error if the new bundles take data out of service, or replace the lock.
 func (r *rollout) checkNodes(ctx context.Context) error {
+	if err := r.checkDirectoryChanges(); err != nil {
+		return err
+	}
 	for _, h := range r.hosts {
 		if err := r.checkStorageChange(ctx, h); err != nil {
 			return err
@@ -48,6 +51,21 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 	return err
 }
 
+func (h *host) changesDataDirectory() bool {
+	return h.installedConfig.DataDirectory != "" && h.installedConfig.DataDirectory != h.nextConfig.DataDirectory
+}
+
+// checkDirectoryChanges permits one host per run, because a new directory may be empty or a copy, and so stale.
+func (r *rollout) checkDirectoryChanges() error {
+	changed := r.selectHosts(func(h *host) bool {
+		return h.changesDataDirectory() && h.installedConfig.HasRole(topology.RoleStorage) && !r.getMember(h).Draining
+	})
+	if slices.ContainsFunc(changed, func(h *host) bool { return h.nextConfig.Host != changed[0].nextConfig.Host }) {
+		return fmt.Errorf("data_directory would change on %s; change one host per run, and run `tilelog node wait` before the next", joinNames(changed))
+	}
+	return nil
+}
+
 // checkStorageChange returns an error if the node would stop serving data that the cluster needs.
 func (r *rollout) checkStorageChange(ctx context.Context, h *host) error {
 	member := r.getMember(h)
@@ -55,7 +73,7 @@ func (r *rollout) checkStorageChange(ctx context.Context, h *host) error {
 	switch {
 	case !h.nextConfig.HasRole(topology.RoleStorage):
 		change = fmt.Sprintf("node %s would lose the storage role; first run `tilelog node drain %[1]s`, or `tilelog node remove %[1]s` if it is lost", h.name)
-	case member.State != topology.StateDown && h.installedConfig.DataDirectory != "" && h.installedConfig.DataDirectory != h.nextConfig.DataDirectory:
+	case member.State != topology.StateDown && h.changesDataDirectory():
 		change = fmt.Sprintf("node %s would restart with another data_directory; first stop it and move its directory, or run `tilelog node drain %[1]s`", h.name)
 	default:
 		return nil
