@@ -14,8 +14,8 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-func TestCutoverIsRepeatableAfterFailureDirectlyAfterFence(t *testing.T) {
-	cluster := startImportCluster(t)
+// serveSourceUntilFence returns a running TesseraCT whose server answers 403 after the fence.
+func (cluster *importFixture) serveSourceUntilFence() (string, *httptest.Server) {
 	cluster.checkpointAge = time.Hour
 	directory, head := cluster.writeTesseraCT(90, 100), cluster.generateSource(90).Checkpoint.TreeHead
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -30,7 +30,13 @@ func TestCutoverIsRepeatableAfterFailureDirectlyAfterFence(t *testing.T) {
 		}
 		http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
 	}))
-	defer server.Close()
+	cluster.t.Cleanup(server.Close)
+	return directory, server
+}
+
+func TestCutoverIsRepeatableAfterFailureDirectlyAfterFence(t *testing.T) {
+	cluster := startImportCluster(t)
+	directory, server := cluster.serveSourceUntilFence()
 
 	// The record of a failed fence must not admit an unfenced source, which may be a copy.
 	cluster.requireFailure("fence the source", "import cutover", server.URL, "--tesseract-directory", t.TempDir())
@@ -41,4 +47,15 @@ func TestCutoverIsRepeatableAfterFailureDirectlyAfterFence(t *testing.T) {
 
 	cluster.requireFailure("The source is fenced", "import cutover", server.URL, "--tesseract-directory", directory)
 	cluster.requireOutput("took over at tree size 100", "import cutover", directory, "--tesseract-directory", directory)
+}
+
+func TestCutoverIsRepeatableAfterColdStart(t *testing.T) {
+	cluster := startImportCluster(t)
+	directory, server := cluster.serveSourceUntilFence()
+	cluster.requireFailure("The source is fenced", "import cutover", server.URL, "--tesseract-directory", directory)
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
+	_, err := cluster.runOnShard("import cutover", directory, "--tesseract-directory", directory)
+	cluster.requireOutput("took over at tree size 100", "import cutover", listStoppedSourceArguments(directory)...)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
