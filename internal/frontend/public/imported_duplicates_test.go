@@ -33,14 +33,15 @@ func TestImportedPrecertificateKeepsItsIndex(t *testing.T) {
 			f := newFixture(t)
 			f.setRoots(root)
 			f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
-			issuePrecertificate := func() (chaintest.TBS, string) {
+			issuePrecertificate := func() (*chaintest.Certificate, string) {
 				leaf := chaintest.Issue(test.issuers[0], "leaf", chaintest.WithExtensions(chaintest.Poison))
-				return leaf.TBS, encodeCertificates(append([]*chaintest.Certificate{leaf}, test.issuers...)...)
+				return leaf, encodeCertificates(append([]*chaintest.Certificate{leaf}, test.issuers...)...)
 			}
-			tbs, body := issuePrecertificate()
+			leaf, body := issuePrecertificate()
+			tbs := leaf.TBS
 			tbs.Issuer, tbs.Extensions = test.finalIssuer.Subject, nil
 			imported := ct.Entry{
-				IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: []byte{0},
+				IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: leaf.DER,
 				IssuerKeyHash: sha256.Sum256(test.finalIssuer.PublicKeyInfo.FullBytes),
 			}
 			f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
@@ -75,12 +76,26 @@ func TestPrecertificateKeepsItsIndexBesideAnotherEncoding(t *testing.T) {
 	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
 	body := encodeCertificates(leaf, root)
 	expected := f.expectSuccess("POST", addPreChainPath, body).body
+	f.appendOtherEncoding(leaf, root)
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, body).body)
+}
 
+func TestPrecertificateDoesNotGetReceiptOfAnotherPrecertificate(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	f.appendOtherEncoding(leaf, root)
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root))
+	require.Equal(t, 2, f.GetSize())
+}
+
+// appendOtherEncoding logs another precertificate whose TBSCertificate is the re-encoded one of leaf.
+func (f *fixture) appendOtherEncoding(leaf, root *chaintest.Certificate) {
 	tbs := leaf.TBS
 	tbs.Extensions = nil
 	other := ct.Entry{
 		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: []byte{0}, IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
 	}
 	f.AppendLeaves([]ct.Leaf{testutil.Must(other.Encode())}, nil)
-	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, body).body)
 }

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -19,28 +20,58 @@ const maxTailKeyCount = 1 << 15
 // covers the entries above the watermark without the sequencer, which would log an absent one.
 func (s *submission) findLoggedEntry(ctx context.Context, leaves iter.Seq[ct.Leaf]) (logged receipt, isFound bool, err error) {
 	var checkpoint ct.Checkpoint
+	var ownTBS []byte
 	for leaf := range leaves {
-		key := leaf.Key()
-		result, err := s.lookupKey(ctx, key)
-		if err != nil {
+		entry := leaf.Entry()
+		if ownTBS == nil {
+			ownTBS = entry.Certificate
+		}
+		logged, isFound, err = s.findLeaf(ctx, leaf, &checkpoint)
+		// Another precertificate can have the same re-encoded TBSCertificate.
+		if isFound && err == nil && !bytes.Equal(entry.Certificate, ownTBS) {
+			isFound, err = s.hasPrecertificate(ctx, logged.leaf.Index(), entry.Precertificate)
+		}
+		if isFound || err != nil {
+			return logged, isFound, err
+		}
+	}
+	return receipt{}, false, nil
+}
+
+func (s *submission) hasPrecertificate(ctx context.Context, index ct.LeafIndex, precertificate []byte) (bool, error) {
+	encoded, err := s.handler.tiles.ReadEntry(ctx, s.shard.Signer.Name, index)
+	if err != nil {
+		return false, refusal.DuplicateUnverified.Wrap(err)
+	}
+	leaves, err := ct.ParseLeaves(encoded)
+	if err != nil {
+		return false, refusal.DuplicateUnverified.Wrap(err)
+	}
+	return len(leaves) == 1 && bytes.Equal(leaves[0].Entry().Precertificate, precertificate), nil
+}
+
+// findLeaf reads checkpoint if it needs it and it is zero.
+func (s *submission) findLeaf(ctx context.Context, leaf ct.Leaf, checkpoint *ct.Checkpoint) (logged receipt, isFound bool, _ error) {
+	key := leaf.Key()
+	result, err := s.lookupKey(ctx, key)
+	if err != nil {
+		return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
+	}
+	if result.Found {
+		logged, err = s.verifyHit(ctx, leaf, result)
+		return logged, true, err
+	}
+	if checkpoint.Timestamp == 0 {
+		if *checkpoint, err = s.handler.tiles.ReadCheckpoint(ctx, s.shard.Signer.Name); err != nil {
 			return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
 		}
-		if result.Found {
-			logged, err = s.verifyHit(ctx, leaf, result)
-			return logged, true, err
-		}
-		if checkpoint.Timestamp == 0 {
-			if checkpoint, err = s.handler.tiles.ReadCheckpoint(ctx, s.shard.Signer.Name); err != nil {
-				return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
-			}
-		}
-		if result, err = s.shard.tail.findKey(ctx, key, result.Watermark, checkpoint.Size); err != nil {
-			return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
-		}
-		if result.Found {
-			logged, err = s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
-			return logged, true, err
-		}
+	}
+	if result, err = s.shard.tail.findKey(ctx, key, result.Watermark, checkpoint.Size); err != nil {
+		return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
+	}
+	if result.Found {
+		logged, err = s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
+		return logged, true, err
 	}
 	return receipt{}, false, nil
 }
