@@ -9,3 +9,5 @@
 **Elsewhere.** The table, the catalog and the roots used the balancer directly, without any timeout per attempt. The first run of the test hung on that. They now share the router.
 
 **Test.** `TestExternalClientAvoidsIsolatedMember` did not finish before.
+
+**A fault of the fix.** An independent tester of the core noticed that the router lacked the etcd client's limit for responses, so gRPC's 4 MB applied. `TestExternalClientReadsLargeRange` failed until it was restored.

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func NewExternalClient(endpoints []string, tlsConfig *tls.Config) (*Client, erro
 		member, err := clientv3.New(clientv3.Config{
 			Endpoints: []string{endpoint}, TLS: tlsConfig, Logger: zap.NewNop(),
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 2 * time.Second,
-			DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{
+			DialOptions: []grpc.DialOption{grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.5, MaxDelay: time.Second}, MinConnectTimeout: 2 * time.Second,
 			})},
 		})

@@ -2,6 +2,7 @@ package lock_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -9,9 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/commit/lock"
+	"navarretrust.example/tilelog/internal/commit/lock/locktest"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -59,4 +62,15 @@ func TestExternalClientAvoidsIsolatedMember(t *testing.T) {
 		}
 		member.isIsolated.Store(false)
 	}
+}
+
+func TestExternalClientReadsLargeRange(t *testing.T) {
+	const keyCount = 8
+	etcd := locktest.Start(t).Etcd()
+	for index := range keyCount {
+		testutil.Must(etcd.Put(t.Context(), fmt.Sprint("key", index), string(make([]byte, 1<<20))))
+	}
+	response, err := etcd.Get(t.Context(), "key", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Len(t, response.Kvs, keyCount)
 }
