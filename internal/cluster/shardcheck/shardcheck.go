@@ -108,7 +108,7 @@ func (c *Checker) Unverified() []string {
 	return []string{"its list of shards"}
 }
 
-// Waiting is empty unless this node may be a member of the write set of a shard that it does not store.
+// Waiting is empty unless this node may be needed by the write set of a shard that it does not store.
 func (c *Checker) Waiting() []string {
 	if last := c.last.Load(); last != nil {
 		return last.waits
@@ -164,8 +164,8 @@ func (c *Checker) compareShards(ctx context.Context) *comparison {
 		case err != nil:
 			result.reasons = append(result.reasons, fmt.Sprintf("the write set of shard %s (%v)", log.Name, err))
 			result.waits = append(result.waits, fmt.Sprintf("the lock, to learn the write set of shard %s", log.Name))
-		case slices.Contains(state.Members, c.options.Self.Name):
-			reason := fmt.Sprintf("shard %s, whose write set includes this node although it does not store the shard; %s", log.Name, advice)
+		case c.isNeededBy(state.Members, result.faultCount):
+			reason := fmt.Sprintf("shard %s, whose write set needs this node although it does not store the shard; %s", log.Name, advice)
 			result.reasons, result.waits = append(result.reasons, reason), append(result.waits, reason)
 		}
 		if index < len(knowledge.missingLogs) {
@@ -181,6 +181,12 @@ func (c *Checker) compareShards(ctx context.Context) *comparison {
 	}
 	slices.Sort(result.reasons)
 	return result
+}
+
+// isNeededBy reports whether this node is among members, or could complete them after they have shrunk.
+func (c *Checker) isNeededBy(members []topology.NodeName, faultCount int) bool {
+	hasShrunk := len(members) > 0 && len(members) <= 2*faultCount
+	return slices.Contains(members, c.options.Self.Name) || hasShrunk && c.options.Self.HasRole(topology.RoleStorage)
 }
 
 // queryPeers returns an error, and an incomplete result, unless faultCount other hosts answer.

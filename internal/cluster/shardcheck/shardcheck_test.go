@@ -15,7 +15,7 @@ import (
 func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 	logs := []*ct.Log{{Name: "common", ID: ct.LogID{1}}, {Name: "uncreated", ID: ct.LogID{2}}, {Name: "ended", ID: ct.LogID{3}}, {Name: "added", ID: ct.LogID{4}}}
 	cluster := peertest.New(t, 3)
-	faultCount, members := 1, []topology.NodeName{"n2", "n3"}
+	faultCount, members := 1, []topology.NodeName{"n2", "n3", "n4", "n5", "n6"}
 	var checkers []*Checker
 	for _, member := range cluster.Peers[:2] {
 		checkers = append(checkers, New(Options{
@@ -50,6 +50,8 @@ func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 
 	faultCount = 1
 	require.Empty(t, restored.compareShards(t.Context()).waits)
+	members = members[:2]
+	require.Len(t, restored.compareShards(t.Context()).waits, 2, "the write set has shrunk without this node")
 	members = append(members, "n1")
 	require.Len(t, restored.compareShards(t.Context()).waits, 2, "a member that lacks a shard has failed")
 	restored.options.Logs, restored.options.Self.Roles = logs, nil
