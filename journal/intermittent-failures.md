@@ -76,4 +76,5 @@ its deadline, and reported whichever step the deadline interrupted. It now repor
 ## Open: a transfer of the lock's leadership after a start
 
 `TestMetricsAndLogs` once failed because the sequencer's node received the lock's leadership 4 s after its start, and logged the election. The test permits no log line then.
-The lock's leader follows the sequencer by design, so the two probably began on different nodes. Why they did, and how often they do, is unknown. The test is unchanged.
+The lock's leader follows the sequencer by design, so the two probably began on different nodes. Why they did, and how often they do, was unknown. The test is unchanged.
+The harness could [create a shard on any node](bug-clone-test-assumed-roles.md), which would explain it, and no longer does.
