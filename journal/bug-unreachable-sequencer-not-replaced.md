@@ -15,6 +15,9 @@ nodes that can run the shard, and of two nodes the standby suffices.
 Two nodes with a broken link would then depose each other every second. A standby therefore leaves 20 s to an owner that it has not reached during its whole epoch.
 The first design doubled that time without limit, for every cluster size. It was dropped on paper: a node that had been unreachable for an hour, and then won a failover, would have kept the shard for an hour.
 
+The smaller majority at first counted anyone's suspicion. `TestSecondLockOfCloneDoesNotFenceSequencer` then failed once: a node that returned from a partition made a standby replace a sequencer
+that it reached itself. That majority now needs the standby's own suspicion; `TestSuspicionOfReturningNodeReplacesNoSequencer` failed before.
+
 **Elsewhere.** A failed standby outside the write set counted as available for a handover until it was down. Its failed status query now excludes it.
 
 **Cost.** Ten queries a second from each standby to a dedicated sequencer. Two sequencer nodes with a broken link alternate every 20 s.

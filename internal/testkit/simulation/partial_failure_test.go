@@ -172,3 +172,16 @@ func TestSequencerWithGrowingPausesIsReplaced(t *testing.T) {
 	}
 	w.expect(w.getLockRecord().Epoch.Owner != a.name, "another sequencer")
 }
+
+func TestSuspicionOfReturningNodeReplacesNoSequencer(t *testing.T) {
+	for phase := range 10 {
+		w, a, b, c := startSchedule(t, 3)
+		w.setPartition(true, c, a, b)
+		c.setState(topology.StateDown)
+		w.runFor(13*time.Second + time.Duration(phase)*100*time.Millisecond)
+		// Its polls arrive before their responses do.
+		w.network.isBlocked[[2]*host{c, a}], w.network.isBlocked[[2]*host{c, b}] = false, false
+		w.runFor(2 * time.Second)
+		w.expect(w.getLockRecord().Epoch.Owner == a.name, "no takeover")
+	}
+}

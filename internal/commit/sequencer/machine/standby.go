@@ -69,6 +69,9 @@ func (s *shard) isOwnerPolled() bool {
 // countRequiredSuspicions returns a majority of the nodes that can run the shard. Of two, the standby
 // suffices. The fault may then be in their link, so it waits before it replaces an owner that it has never reached.
 func (s *shard) countRequiredSuspicions() int {
+	if s.encodeSuspicion() == nil {
+		return len(s.plan.standbys)/2 + 1 // The suspicions may be those of down nodes that are returning.
+	}
 	nodes := protocol.WriteSet{s.machine.Name}.Union(protocol.WriteSet{s.latestEpoch.Owner}).Union(s.plan.standbys[:s.plan.healthyStandbyCount])
 	nodeCount, epochAge := len(nodes)-nodes.Count(s.isMissingOn), s.env.Now().Sub(s.epochTime)
 	if nodeCount == 2 && epochAge > min(s.getOwnerSilence(), policy.BrokenLinkTimeout) {
