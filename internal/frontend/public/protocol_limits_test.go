@@ -23,7 +23,12 @@ func TestLargeTileIsNotChunkedForHTTP10(t *testing.T) {
 		f := newProtocolFixture(t, protocol, nil)
 		f.AppendRandomEntries(ct.TileWidth, 20_000)
 		for method, expected := range map[string][]byte{"HEAD": nil, "GET": segment.CompressTile(f.BuildTile(ct.Tile{Kind: ct.DataTile, Width: ct.TileWidth}))} {
-			text := testutil.Must(io.ReadAll(f.sendRaw(method + " /2027h1/tile/data/000 HTTP/1.0\r\n\r\n")))
+			var text []byte
+			// With the race detector, compressing the first pages can exceed a read's timeout.
+			testutil.WaitUntil(t, time.Minute, "the read is not refused", func() bool {
+				text = testutil.Must(io.ReadAll(f.sendRaw(method + " /2027h1/tile/data/000 HTTP/1.0\r\n\r\n")))
+				return !bytes.HasPrefix(text, []byte("HTTP/1.1 503"))
+			})
 			header, body, _ := bytes.Cut(text, []byte("\r\n\r\n"))
 			require.Contains(t, string(header), "Content-Encoding: gzip")
 			require.NotContains(t, string(header), "Transfer-Encoding")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -19,6 +20,8 @@ type Cluster struct {
 
 	t         testing.TB
 	authority *pki.Authority
+	// mutex lets running nodes call Nodes during Add.
+	mutex sync.Mutex
 }
 
 // Peer is one node's end of the peer network. Register services on Server, then call Start.
@@ -67,7 +70,9 @@ func (c *Cluster) Add(name topology.NodeName, roles ...topology.Role) *Peer {
 		t:           c.t,
 	}
 	added.listen()
+	c.mutex.Lock()
 	c.Peers = append(c.Peers, added)
+	c.mutex.Unlock()
 	for _, other := range c.Peers {
 		added.Pool.SetAddress(other.Name, other.Address)
 		other.Pool.SetAddress(name, added.Address)
@@ -86,6 +91,8 @@ func (c *Cluster) Start() {
 
 // Nodes returns the peers as a membership table in which every node is ready.
 func (c *Cluster) Nodes() []topology.Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var nodes []topology.Node
 	for _, member := range c.Peers {
 		nodes = append(nodes, member.Node)
