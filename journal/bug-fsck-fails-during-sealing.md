@@ -11,3 +11,6 @@ Found by an independent tester of migration.
 **Related code, cost and limits.** One failed read of the write set also counted as trimming, and is now retried. A node that stopped seconds ago is still reported as not checked.
 
 **Test.** `TestVerifyCopiesWaitsForSealing`.
+
+The test failed once under the race detector, after 43 s. Either a status call exceeded 1 s and counted as "not sealing", or the transfer exceeded the sealer's 15 s; which is unknown.
+The call now has 10 s, and the test no longer runs with `-short`.

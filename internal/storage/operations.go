@@ -170,7 +170,7 @@ func (s *Store) waitForSealing(ctx context.Context, id segment.ID) {
 	ctx, cancel := context.WithTimeout(ctx, remote.TransferTimeout)
 	defer cancel()
 	isSealing := func(reply remote.Copy) bool { return reply.Value.GetIsSealing() }
-	for slices.ContainsFunc(s.client.FindCopies(ctx, id, remote.StatTimeout, s.client.GetTable().Names()...), isSealing) {
+	for slices.ContainsFunc(s.client.FindCopies(ctx, id, finalStatTimeout, s.client.GetTable().Names()...), isSealing) {
 		if !wait.Sleep(ctx, pollInterval) {
 			return
 		}
