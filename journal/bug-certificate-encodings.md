@@ -13,6 +13,6 @@ points, and RSA with NULL parameters, without any, or labeled RSA-PSS. A listed 
 comparison.
 
 **Cost and limits.** Up to five hashes per uncached certificate, only with a blocklist. The same report showed that RSA-PSS verification
-ignores the declared salt length and mask function. That is [still open](bug-pss-parameters-ignored.md).
+ignored [the declared salt length and mask function](bug-pss-parameters-ignored.md).
 
 **Test.** `TestKeyIsBlockedInEveryEncoding`.

@@ -1,12 +1,19 @@
-# Open: RSA-PSS signatures that violate their declared parameters are accepted
+# RSA-PSS signatures that violated their declared parameters were accepted
 
 **Found by** an independent tester of the public API, with `openssl verify` as the reference.
 
 **How it showed.** Two invalid certificates got receipts. One declared a salt of 32 bytes and used 20. The other declared MGF1 with SHA-512 and used SHA-256.
-Both need a signature by an accepted CA's key. A valid signature with SHA-256 and MGF1 with SHA-512 was refused.
+Both need a signature by an accepted CA's key.
 
-**Cause.** `parsePSSHash` reads only the message hash. Verification uses it for MGF1 too, and recovers the salt length from the signature.
+**Cause.** The parser read only the message hash. Verification used it for MGF1 too, and recovered the salt length from the signature.
 
-**Fix.** None was attempted.
+**Fix.** All four parameters are parsed, and the signature must have the declared salt length. `crypto/rsa` takes lengths 0 and -1 as "any" and "the hash's",
+so negative lengths are refused, and length 0 has a check of its own.
 
-**Test.** `TestSignatureThatViolatesItsPSSParametersIsRejected` has an expected failure for the salt length, and one for the mask's hash.
+**Elsewhere.** Leaves and intermediates share this code. No other code verifies RSA-PSS.
+
+**Cost and limits.** `crypto/rsa` has no separate hash for MGF1, so a valid signature with two different hashes is still refused, now as `unsupported_algorithm`.
+The Baseline Requirements allow no such signature. A certificate that is already logged keeps its receipt.
+
+**Tests.** `TestSignatureThatViolatesItsPSSParametersIsRejected` was an expected failure. `TestPSSSignatureWithoutSaltVerifiesOnlyWithLengthZero` is new.
+The accepted case "RSA-PSS SHA-384" had declared MGF1 with SHA-1 by omission, and so had required the bug. It now declares SHA-384.

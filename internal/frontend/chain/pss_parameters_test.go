@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,9 +33,11 @@ func TestSignatureThatViolatesItsPSSParametersIsRejected(t *testing.T) {
 		return err
 	}
 	require.NoError(t, validateLeaf(oidSHA256, 32))
-	for name, err := range map[string]error{"salt length": validateLeaf(oidSHA256, 20), "mask hash": validateLeaf(oidSHA512, 32)} {
-		t.Run(name, func(t *testing.T) {
-			testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
-		})
+	for name, err := range map[string]error{
+		"salt length": validateLeaf(oidSHA256, 20), "mask hash": validateLeaf(oidSHA512, 32),
+		"no salt": validateLeaf(oidSHA256, 0), "negative salt length": validateLeaf(oidSHA256, rsa.PSSSaltLengthEqualsHash),
+		"huge salt length": validateLeaf(oidSHA256, math.MaxInt),
+	} {
+		t.Run(name, func(t *testing.T) { require.Error(t, err) })
 	}
 }

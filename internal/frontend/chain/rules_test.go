@@ -186,7 +186,8 @@ func checkEntry(t *testing.T, c ruleCase, entry ct.Entry, issuers []ct.Issuer) {
 }
 
 func TestAcceptedCertificates(t *testing.T) {
-	const pssSHA384 = "\x30\x11\xa0\x0f\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x02\x05\x00"
+	const sha384 = "\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x02\x05\x00"
+	const pssSHA384 = "\x30\x2f\xa0\x0f" + sha384 + "\xa1\x1c\x30\x1a\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x08" + sha384
 	issueOnCurve := func(curve elliptic.Curve) *chaintest.Certificate {
 		return issueCA(root, "CA", withKey(testutil.Must(ecdsa.GenerateKey(curve, rand.Reader))))
 	}

@@ -2,7 +2,6 @@ package certificate
 
 import (
 	"crypto/ecdsa"
-	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
@@ -99,7 +98,7 @@ func (k *PublicKey) Verify(verifier *sigverify.Verifier, signature Signature) bo
 	case schemePKCS1:
 		return k.rsa != nil && k.rsa.VerifyPKCS1v15(signature.hash, digest, signature.value)
 	case schemePSS:
-		return k.rsa != nil && rsa.VerifyPSS(k.rsa.PublicKey, signature.hash, digest, signature.value, nil) == nil
+		return k.rsa != nil && k.rsa.VerifyPSS(signature.hash, digest, signature.value, signature.saltLength)
 	case schemeECDSA:
 		return k.ecdsa != nil && verifier.VerifyECDSA(k.ecdsa, digest, signature.value)
 	}

@@ -34,7 +34,8 @@ const (
 	arcSHA2  OID = "\x60\x86\x48\x01\x65\x03\x04\x02" // 2.16.840.1.101.3.4.2
 	arcOIW   OID = "\x2b\x0e\x03\x02"                 // 1.3.14.3.2
 
-	oidPSS = arcPKCS1 + "\x0a"
+	oidMGF1 = arcPKCS1 + "\x08"
+	oidPSS  = arcPKCS1 + "\x0a"
 )
 
 var signatureAlgorithms = map[OID]algorithm{
@@ -64,6 +65,8 @@ var hashAlgorithms = map[OID]crypto.Hash{
 type Signature struct {
 	algorithm
 	message, value []byte
+	// saltLength is in bytes, and applies to schemePSS.
+	saltLength int
 }
 
 // ParseSignature checks the signature's algorithm and encoding.
@@ -83,27 +86,51 @@ func (c *Certificate) ParseSignature() (Signature, error) {
 	if !found {
 		return Signature{}, fmt.Errorf("%w signature algorithm %s, expected RSA or ECDSA with SHA-1 or SHA-2", ErrUnsupported, formatOID(id))
 	}
+	var saltLength int
 	if parsed.scheme == schemePSS {
-		if parsed.hash = parsePSSHash(parameters); parsed.hash == 0 {
-			return Signature{}, fmt.Errorf("%w RSA-PSS parameters, expected SHA-1 or SHA-2", ErrUnsupported)
+		if parsed.hash, saltLength = parsePSSParameters(parameters); parsed.hash == 0 {
+			return Signature{}, fmt.Errorf("%w RSA-PSS parameters, expected SHA-1 or SHA-2, MGF1 with the same hash, a salt length from 0 to %d and trailer field 1", ErrUnsupported, maxRSABits/8)
 		}
 	}
-	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:]}, nil
+	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:], saltLength: saltLength}, nil
 }
 
-// parsePSSHash returns the hash in RSASSA-PSS-params, or zero. Verification uses
-// MGF1 with the same hash and recovers the salt length from the signature.
-func parsePSSHash(input cryptobyte.String) crypto.Hash {
-	tagHash := asn1.Tag(0).ContextSpecific().Constructed()
-	var parameters, tagged, identifier, id cryptobyte.String
-	if !input.ReadASN1(&parameters, asn1.SEQUENCE) {
-		return 0
+// parsePSSParameters returns the hash and the salt length in RSASSA-PSS-params (RFC 4055, section 3.1). The hash
+// is zero unless the parameters are valid and their mask function is MGF1 with that hash, as crypto/rsa requires.
+func parsePSSParameters(input cryptobyte.String) (hash crypto.Hash, saltLength int) {
+	const defaultSaltLength, requiredTrailerField = 20, 1
+	getTag := func(number asn1.Tag) asn1.Tag { return number.ContextSpecific().Constructed() }
+	var parameters, hashField, maskField, maskFunction, id cryptobyte.String
+	var hasHash, hasMask bool
+	var trailerField int
+	if !input.ReadASN1(&parameters, asn1.SEQUENCE) ||
+		!parameters.ReadOptionalASN1(&hashField, &hasHash, getTag(0)) ||
+		!parameters.ReadOptionalASN1(&maskField, &hasMask, getTag(1)) ||
+		!parameters.ReadOptionalASN1Integer(&saltLength, getTag(2), defaultSaltLength) ||
+		!parameters.ReadOptionalASN1Integer(&trailerField, getTag(3), requiredTrailerField) ||
+		!parameters.Empty() || saltLength < 0 || saltLength > maxRSABits/8 || trailerField != requiredTrailerField {
+		return 0, 0
 	}
-	if !parameters.PeekASN1Tag(tagHash) {
-		return crypto.SHA1
+	hash, maskHash := crypto.SHA1, crypto.SHA1
+	if hasHash {
+		hash = parseHashAlgorithm(hashField)
 	}
-	if !parameters.ReadASN1(&tagged, tagHash) || !tagged.ReadASN1(&identifier, asn1.SEQUENCE) ||
-		!identifier.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) {
+	if hasMask {
+		if !maskField.ReadASN1(&maskFunction, asn1.SEQUENCE) || !maskFunction.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) || OID(id) != oidMGF1 {
+			return 0, 0
+		}
+		maskHash = parseHashAlgorithm(maskFunction)
+	}
+	if maskHash != hash {
+		return 0, 0
+	}
+	return hash, saltLength
+}
+
+// parseHashAlgorithm returns zero unless input is an AlgorithmIdentifier in hashAlgorithms.
+func parseHashAlgorithm(input cryptobyte.String) crypto.Hash {
+	var identifier, id cryptobyte.String
+	if !input.ReadASN1(&identifier, asn1.SEQUENCE) || !identifier.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) {
 		return 0
 	}
 	return hashAlgorithms[OID(id)]
