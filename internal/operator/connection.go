@@ -24,6 +24,8 @@ import (
 // is safe for concurrent use.
 type Connection struct {
 	Config *config.Operator
+	// AuthorityKeyID identifies the cluster by its CA.
+	AuthorityKeyID []byte
 	// Logs and RetiredLogs are in the order of Config.Shards and Config.RetiredShards.
 	Logs, RetiredLogs []*ct.Log
 	Pool              *peer.Pool
@@ -50,7 +52,7 @@ func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("load operator directory: %w", err)
 	}
-	c.Pool = peer.NewPool(credentials)
+	c.Pool, c.AuthorityKeyID = peer.NewPool(credentials), credentials.Certificate().AuthorityKeyId
 	c.Table = newTable(c.Pool, c.Config.Seeds)
 	refreshCtx, stopRefresh := context.WithCancel(context.WithoutCancel(ctx))
 	c.stopRefresh = stopRefresh
