@@ -54,9 +54,13 @@ func addPrefix(prefix string, lines []string) (prefixed []string) {
 func (c Cluster) describeDownNodes(consequence string) Finding {
 	names := c.listDownNodes()
 	finding := Finding{
-		Cause: formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
-		NextStep: fmt.Sprintf("Start or reconnect %s. If a node runs, `journalctl -u tilelog` gives the cause, such as a full disk. "+
-			`If a machine is lost, follow "Replace a dead host" in the runbook.`, formatNames("node", names)),
+		Cause:    formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
+		NextStep: fmt.Sprintf("Start or reconnect %s. If a node runs, `journalctl -u tilelog` gives the cause, such as a full disk. ", formatNames("node", names)),
+	}
+	if len(c.listPossibleHolders()) > 0 {
+		finding.NextStep += "Erase no disk unless every shard that is not created is new."
+	} else {
+		finding.NextStep += `If a machine is lost, follow "Replace a dead host" in the runbook.`
 	}
 	for _, name := range names {
 		node := c.findNode(name)

@@ -188,13 +188,26 @@ func (c Cluster) DiagnoseRedundancy() []Finding {
 	})
 }
 
+// listPossibleHolders returns the down storage nodes, if a shard that no answering node holds may exist on them.
+func (c Cluster) listPossibleHolders() []topology.NodeName {
+	if !slices.ContainsFunc(c.Shards, func(shard Shard) bool { return shard.IsNotCreated }) {
+		return nil
+	}
+	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && node.HasRole(topology.RoleStorage) })
+}
+
 func (c Cluster) diagnoseCreation() []Finding {
 	names := c.selectShards(func(shard Shard) bool { return shard.IsNotCreated })
-	return reportIf(len(names) > 0, Finding{
+	finding := Finding{
 		Health: Degraded, Cause: formatClause("Shard", names, "is", "are") + " not created.",
 		Effect:   "Such a shard serves nothing yet. Other shards are unaffected.",
 		NextStep: "For a new shard, run `tilelog shard create`. An imported shard is in this state until `tilelog import cutover`.",
-	})
+	}
+	if holders := c.listPossibleHolders(); len(holders) > 0 {
+		finding.NextStep = fmt.Sprintf("If such a shard has ever signed, %s may have its only copy: erase no disk, and do not create the shard, which would fork it. ",
+			formatNames("node", holders)) + finding.NextStep
+	}
+	return reportIf(len(names) > 0, finding)
 }
 
 func (c Cluster) diagnoseClocks() []Finding {
