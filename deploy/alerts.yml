@@ -12,6 +12,14 @@ groups:
           summary: "Writes have stopped after a cold start without node {{ $labels.member }}. Start it, or else run `tilelog recover`."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogrecoveryneeded
 
+      - alert: TilelogHistoryUnverified
+        expr: count(max by (shard) (tilelog_shard_history_unverified) == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes have stopped, because the mirror cannot rule out a restore or a copy of the cluster. If there was none, run `tilelog recover`."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloghistoryunverified
+
   - name: tilelog
     rules:
       - alert: TilelogShardUnavailable

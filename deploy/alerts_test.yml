@@ -145,6 +145,16 @@ tests:
       - {expr: *firing, eval_time: 7m, exp_samples: []}
       - {expr: *firing, eval_time: 9m, exp_samples: [{labels: '{alertname="TilelogClocksDisagree"}', value: 1}]}
 
+  - name: a power cut follows an outage of the mirror
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_history_unverified{instance="n1",shard="a"}', values: '0 1 1'}
+      - {series: 'tilelog_shard_history_unverified{instance="n2",shard="a"}', values: '0 0 0'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="TilelogHistoryUnverified"}', value: 1}]}
+
   - name: a machine is absent after a power cut
     interval: 1m
     input_series:

@@ -18,14 +18,16 @@ func newRecoverCommand() *cobra.Command {
 	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "recover [SHARD...]",
-		Short: "Resume shards that wait for a lost machine or a wiped lock",
+		Short: "Resume shards that wait for a lost machine, a wiped lock or a confirmation",
 		Long: `Show what the lock and each storage node hold of each shard (default: all), and
 resume it if every majority of its write set includes an intact data directory.
 Otherwise the shard signs nothing. A shard that is serving is not changed.
 
 A volume that was rolled back to a snapshot is detected only if another member or
 outside evidence has a later state. Otherwise, while a node does not answer, this
-command can fork the log: start that node instead.`,
+command can fork the log: start that node instead. The command also overrides a
+mirror that cannot confirm the history, so it forks the log if all hosts were
+restored from snapshots, or are copies.`,
 	}
 	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal, or halt a shard that has forked (repeatable)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence, and compare the served trees with --checkpoint")

@@ -61,6 +61,8 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	for _, shard := range n.describeShards(c) {
 		setGauge("tilelog_shard_lacks_clock_agreement", "1 if this node sequences the shard although fewer than f+1 members' clocks agree.",
 			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.LacksClockAgreement))
+		setGauge("tilelog_shard_history_unverified", "1 if this node does not resume the shard, because the mirror cannot rule out a restore or a copy.",
+			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(diagnosis.IsHistoryUnverified(shard.TakeoverError)))
 	}
 	if hasStalledShard {
 		cluster := n.newCluster(now, status, n.collectActivity(ctx, c), make([]diagnosis.Shard, len(status.Shards)))

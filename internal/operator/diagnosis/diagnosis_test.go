@@ -59,6 +59,9 @@ func TestEachCauseIsOneFinding(t *testing.T) {
 		"^No sequencer can take over. halted .* shard b get": {Outage, func(c *Cluster) {
 			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError = time.Time{}, "halted"
 		}},
+		"^The mirror cannot confirm .*tilelog recover": {Outage, func(c *Cluster) {
+			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError = time.Time{}, "the mirror cannot rule out a restore or a copy of the cluster"
+		}},
 		"^The mirror does not answer after a cold start. waiting for the mirror: denied New .*power cut while the mirror": {Outage, func(c *Cluster) {
 			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError, c.Nodes[1].Shards[1].TakeoverError = time.Time{}, "waiting for [n2]", "waiting for the mirror: denied"
 		}},

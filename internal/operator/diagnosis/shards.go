@@ -102,6 +102,9 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 		}
 	}
 	// The other nodes' errors may date from before all members had started.
+	if refusals := slices.DeleteFunc(slices.Clone(finding.Details), func(text string) bool { return !IsHistoryUnverified(text) }); len(refusals) > 0 {
+		return describeUnverifiedHistory(refusals)
+	}
 	if waits := slices.DeleteFunc(slices.Clone(finding.Details), func(text string) bool { return !strings.Contains(text, mirrorWaitText) }); len(waits) > 0 {
 		return Finding{
 			Cause: "The mirror does not answer after a cold start.", Details: waits,
