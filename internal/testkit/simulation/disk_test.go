@@ -40,10 +40,13 @@ func (f faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opt
 	return faultyFile{file, f.host}, err
 }
 
+// isFaultDue writes nothing without a countdown, because the shards of a starting host write concurrently.
 func (f faultyFile) isFaultDue() bool {
-	isDue := f.host.writesUntilFault == 1
-	f.host.writesUntilFault = max(0, f.host.writesUntilFault-1)
-	return isDue
+	if f.host.writesUntilFault == 0 {
+		return false
+	}
+	f.host.writesUntilFault--
+	return f.host.writesUntilFault == 0
 }
 
 func (f faultyFile) Write(data []byte) (int, error) {
