@@ -22,7 +22,7 @@ func (cluster fixture) runRounds(rounds []scenario.Round, rate float64, maxWrite
 }
 
 func TestFailoverUnderLoad(t *testing.T) {
-	cluster, _ := startDev(t, "--shards", "1")
+	cluster, _ := startSerialDev(t, "--shards", "1")
 	cluster.waitUntilReady(cluster.Nodes...)
 	cluster.runRounds(scenario.PlanFailovers(3, 18*time.Second, scenario.Kill, scenario.Pause), 300, scenario.MaxFailoverGap)
 }

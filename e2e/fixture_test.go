@@ -49,6 +49,12 @@ func newFixture(t *testing.T, cluster *harness.Cluster) fixture {
 func startIdleCluster(t *testing.T, options harness.Options) fixture {
 	t.Helper()
 	t.Parallel()
+	return startSerialCluster(t, options)
+}
+
+// startSerialCluster is for tests with a limit on a duration, which would otherwise measure the other tests' use of the processors.
+func startSerialCluster(t *testing.T, options harness.Options) fixture {
+	t.Helper()
 	options.Directory, options.Binaries = t.ArtifactDir(), binaries
 	cluster, err := harness.Start(t.Context(), options)
 	require.NoError(t, err)
@@ -67,6 +73,12 @@ func startCluster(t *testing.T, options harness.Options) fixture {
 func startDev(t *testing.T, arguments ...string) (fixture, *harness.Dev) {
 	t.Helper()
 	t.Parallel()
+	return startSerialDev(t, arguments...)
+}
+
+// startSerialDev is to startDev what startSerialCluster is to startIdleCluster.
+func startSerialDev(t *testing.T, arguments ...string) (fixture, *harness.Dev) {
+	t.Helper()
 	dev, err := harness.NewDev(harness.DevOptions{Directory: t.ArtifactDir(), Binary: binaries[harness.Tilelog], NodeCount: 3, Arguments: arguments})
 	require.NoError(t, err)
 	cluster := newFixture(t, dev.Cluster)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,16 +81,21 @@ func TestReadyAfterRestoreOfAnOlderConfiguration(t *testing.T) {
 		configuration.Shards = configuration.Shards[1:]
 		require.NoError(t, configuration.Save(node.GetConfigFile()))
 		cluster.startNodes(node)
-		_, err = cluster.runOperator(30*time.Second, "node", "wait", "--serving", node.Name)
-		require.NoError(t, err)
-
-		// The first wait outlasts the node's removal from the write set.
-		timeout := []string{"30s", "3s", "3s"}[index]
-		_, err = cluster.runOperator(time.Minute, "node", "wait", "--timeout", timeout, node.Name)
-		require.ErrorContains(t, err, "shard "+cluster.Target.Logs[0].Name+", which its configuration lacks")
-		cluster.waitForStatus(cluster.Nodes, "the state serving", func(status harness.Status) bool { return status.GetState(node) == "serving" })
+		reason := "shard " + cluster.Target.Logs[0].Name + ", whose write set needs this node although it does not store the shard"
+		cluster.waitForStatus(nodeList{node}, reason, func(status harness.Status) bool {
+			require.Equal(t, "recovering", status.GetState(node), status.Text)
+			return strings.Contains(status.Text, reason)
+		})
+		if index == 0 {
+			cluster.waitForWriteSetSize(2, cluster.Exclude(node)...) // Its removal must not end the wait.
+		}
+		for _, condition := range []string{"--serving=false", "--serving"} {
+			_, err = cluster.runOperator(time.Minute, "node", "wait", "--timeout", "3s", condition, node.Name)
+			require.ErrorContains(t, err, reason)
+		}
+		cluster.waitForStatus(cluster.Nodes, "the state recovering", func(status harness.Status) bool { return status.GetState(node) == "recovering" })
 		output, _ := cluster.runOperator(time.Minute, "status")
-		require.Regexp(t, node.Name+" +serving", output)
+		require.Regexp(t, node.Name+" +recovering", output)
 
 		require.NoError(t, os.WriteFile(node.GetConfigFile(), currentConfiguration, 0o600))
 		cluster.restartNodes(node)

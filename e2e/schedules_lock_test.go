@@ -148,7 +148,7 @@ func (cluster fixture) waitForLogMessage(text string, nodes ...*harness.Node) {
 
 // The cluster has no proxies, which would buffer what the paused node does not read.
 func TestRemovalOfSilentMemberDoesNotStopWrites(t *testing.T) {
-	cluster, _ := startDev(t, "--shards", "1")
+	cluster, _ := startSerialDev(t, "--shards", "1")
 	leader, err := harness.FindLockLeader(t.Context(), cluster.Nodes...)
 	require.NoError(t, err)
 	silent := cluster.Exclude(leader, cluster.findSequencer(cluster.Nodes...))[0]
@@ -175,7 +175,8 @@ func TestRemovalOfSilentMemberDoesNotStopWrites(t *testing.T) {
 }
 
 func TestWritesResumeAfterRaftConnectionsStall(t *testing.T) {
-	cluster := startCluster(t, harness.Options{})
+	cluster := startSerialCluster(t, harness.Options{})
+	cluster.startLoad()
 	for _, node := range cluster.Nodes {
 		configuration, err := config.Load(node.GetConfigFile())
 		require.NoError(t, err)

@@ -7,3 +7,6 @@
 **Fix.** A storage node that lacks the shard does too.
 
 **Test.** `TestComparisonNamesMissingShardsAndAnswers` had required the bug, with a write set of two. Its new assertion failed before.
+
+**A missed test.** `TestReadyAfterRestoreOfAnOlderConfiguration` also required the bug: it waited for such a node to become `serving`. Only the package's
+own tests were run after the fix, so CI found that. The test now waits until the write set has shrunk, and requires that the node stays `recovering`, and that `node wait` fails with and without `--serving`.

@@ -64,7 +64,6 @@ func TestHAProxyHidesNodeFailures(t *testing.T) {
 // startBalancers runs the setup of docs/deployment.md: two balancers, with TLS on both sides.
 func startBalancers(t *testing.T) *harness.Cluster {
 	requireProgram(t, "haproxy")
-	t.Parallel()
 	cluster := startCluster(t, 1)
 	require.NoError(t, cluster.EnablePublicTLS(t.Context()))
 	for range 2 {
@@ -74,6 +73,7 @@ func startBalancers(t *testing.T) *harness.Cluster {
 	return cluster
 }
 
+// It is serial, because it limits the write gap.
 func TestLossOfMachineWithBalancerAndSequencerIsNoOutage(t *testing.T) {
 	cluster := startBalancers(t)
 	traffic, err := cluster.StartLoad(t.Context(), harness.NewLoadOptions(submissionRate))
@@ -103,6 +103,7 @@ func TestLossOfMachineWithBalancerAndSequencerIsNoOutage(t *testing.T) {
 
 // The balancer has no connection for these requests, so their handshakes wait for the stall's end.
 func TestHAProxyKeepsHandshakesThroughStall(t *testing.T) {
+	t.Parallel()
 	cluster := startBalancers(t)
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Process().Pause())

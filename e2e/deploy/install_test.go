@@ -77,11 +77,11 @@ func installRevision(t *testing.T, revision, version string) (binary string) {
 	return filepath.Join(binaryDirectory, "tilelog")
 }
 
+// It is serial, because a node that lacks CPU time refuses submissions.
 func TestRollingUpgradeAndRevert(t *testing.T) {
 	requireProgram(t, "haproxy")
 	previousBinary := installRevision(t, *previousRevision, "v0.0.1")
 	require.Contains(t, runProgram(t, "", previousBinary, "version"), "tilelog v0.0.1 ")
-	t.Parallel()
 	dev := startDev(t, previousBinary)
 	_, err := dev.StartHAProxy(t.Context(), false)
 	require.NoError(t, err)

@@ -89,8 +89,8 @@ func waitForMetrics(t *testing.T, cluster *harness.Cluster, node *harness.Node, 
 	return metrics
 }
 
+// It is serial, because a node that lacks CPU time logs warnings.
 func TestMetricsAndLogs(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 1)
 	sequencer := findSequencer(t, cluster.Nodes)
 	startupLog := readText(t, sequencer.LogFile)

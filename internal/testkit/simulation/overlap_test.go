@@ -33,6 +33,7 @@ func TestEpochOfSilentSuccessorDelaysTakeoverByOnePoll(t *testing.T) {
 // The sequencer fails while the members' tails differ, and another node at a random step of
 // the takeover. The limit is twice the detection of a silent node, and one takeover.
 func TestSecondFailureDuringTakeover(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
 		w := newWorld(seed, 5, 5)
 		w.createShard()

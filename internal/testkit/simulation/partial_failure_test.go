@@ -81,6 +81,7 @@ func TestStallOfAllDisksChangesNoRole(t *testing.T) {
 }
 
 func TestSequencerThatAcceptsNoConnectionsIsReplacedWithAnyRoles(t *testing.T) {
+	t.Parallel()
 	for name, roles := range map[string][2]string{
 		"all roles": {"ABC", "ABC"}, "outside the write set": {"ABC", "BCD"}, "two sequencers": {"AB", "ABC"}, "two dedicated sequencers": {"AB", "CDE"},
 	} {
@@ -104,6 +105,7 @@ func TestTwoSequencersWithBrokenLinkRarelyReplaceEachOther(t *testing.T) {
 }
 
 func TestMemberThatAcceptsNoConnectionsLeavesWriteSet(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		sequencers, storageNodes string
 		timeout                  time.Duration
@@ -135,6 +137,7 @@ func TestMemberWithStalledDiskIsReplacedBySlowSpare(t *testing.T) {
 }
 
 func TestWriteSetShrinksWithoutMemberWithStalledDisk(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := startSchedule(t, 3)
 	held := w.holdMessages(func(m message) bool { return m.to == c && isWrite(m) })
 	w.expectWriteSetWithin(15*time.Second, "A", "B")
@@ -174,6 +177,7 @@ func TestSequencerWithGrowingPausesIsReplaced(t *testing.T) {
 }
 
 func TestSuspicionOfReturningNodeReplacesNoSequencer(t *testing.T) {
+	t.Parallel()
 	for phase := range 10 {
 		w, a, b, c := startSchedule(t, 3)
 		w.setPartition(true, c, a, b)

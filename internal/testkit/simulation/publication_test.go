@@ -96,6 +96,7 @@ func TestReadsCoverReceiptsDuringWriteSetChange(t *testing.T) {
 
 // A restart discards a member's checkpoint, so each boot that the sequencer counted matters.
 func TestDelegatedPublicationSurvivesRestartAtEachStep(t *testing.T) {
+	t.Parallel()
 	for name, restartedIndex := range map[string]int{"sequencer": 0, "caller": 1} {
 		t.Run(name, func(t *testing.T) {
 			for step, wasComplete := 0, false; !wasComplete && !t.Failed(); step++ {
