@@ -1,5 +1,9 @@
-# Open: changing one data directory per run starts the other renamed nodes empty
+# The advice to change one `data_directory` per run started the other nodes empty
 
-**Found by** an independent tester of [that guard](bug-apply-changes-data-directory.md). All nodes were stopped, and all directories renamed. After the first run the shard halted; the other two paths restored every entry.
-
-**Cause.** `apply` starts each stopped node, and cannot see that its installed directory is gone. No fix was tried, and no test shows this bug yet.
+- **Found by:** An independent tester of the operator's tools.
+- **Symptom:** All directories of a stopped cluster were renamed. `apply` demanded one host per run, and then also started the other two on their former paths. The shards halted.
+- **Cause:** `apply` could not distinguish a renamed directory from a copy, and started every stopped node without a look at its directory.
+- **Fix:** The hosts [report their directories](bug-guards-skipped-without-connection.md). Any number of hosts may change to an original, if the former path has no data, which would be newer.
+  If no node answers and a host has data, `apply` refuses to start more than f hosts with an empty directory.
+- **Cost and limits:** That start needs `--allow-outage`, also after a first deployment that was interrupted and then stopped. A host with an earlier release is not counted as empty.
+- **Test:** `TestApplyStartsAStoppedClusterOnRenamedDirectories`.

@@ -83,6 +83,22 @@ func newBundleCommand() *cobra.Command {
 			},
 		},
 		&cobra.Command{
+			Use:   "inspect-data",
+			Short: "Print the state of each data directory in the JSON array on standard input",
+			Args:  cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				var paths []string
+				if err := json.NewDecoder(command.InOrStdin()).Decode(&paths); err != nil {
+					return fmt.Errorf("decode standard input: %w", err)
+				}
+				var states []rollout.DirectoryState
+				for _, path := range paths {
+					states = append(states, rollout.InspectDirectory(path))
+				}
+				return json.NewEncoder(command.OutOrStdout()).Encode(states)
+			},
+		},
+		&cobra.Command{
 			Use:   "install DIRECTORY",
 			Short: "Check the bundle on standard input, and install it",
 			Args:  cobra.ExactArgs(1),

@@ -1,6 +1,10 @@
 package manual
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestApplyMovesOneDataDirectoryPerRun(t *testing.T) {
 	s := newSite(t)
@@ -9,4 +13,26 @@ func TestApplyMovesOneDataDirectoryPerRun(t *testing.T) {
 	s.runScript("sed -i -E 's,(n[12])/data,\\1/other,' cluster.yaml")
 	s.controlNodes("start", "n3")
 	s.requireApplyRefusal("--allow-outage", "change one host per run")
+}
+
+func TestApplyRefusesEmptyDataDirectoryOfStoppedNode(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.controlNodes("stop", "n1")
+	s.runScript("sed -i s,n1/data,n1/other, cluster.yaml")
+	s.requireApplyRefusal("--dry-run --allow-outage", "node n1 would start with the empty data_directory")
+
+	// A copy, and the replacement of a lost disk, are permitted.
+	s.runScript("cp -a ../hosts/n1/data ../hosts/n1/other; " + applyCommand + " --dry-run")
+	s.runScript("rm -r ../hosts/n1/data ../hosts/n1/other; " + applyCommand + "; tilelog node wait n1")
+}
+
+func TestApplyStartsAStoppedClusterOnRenamedDirectories(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.controlNodes("stop", "n1 n2 n3")
+	s.runScript("for node in n1 n2 n3; do mv ../hosts/$node/data ../hosts/$node/other; done; sed -i s,n1/data,n1/other, cluster.yaml")
+	s.requireApplyRefusal("", "n2, n3 would start with an empty data_directory")
+	s.runScript("sed -i -E 's,(n[23])/data,\\1/other,' cluster.yaml; " + applyCommand + "; tilelog status --wait 1m")
+	require.Positive(t, s.submitChains("2027h2", "n1").Receipts)
 }

@@ -26,11 +26,12 @@ type Options struct {
 
 // Initialize writes or updates the CA, log keys and bundles in the directory of the cluster file.
 func Initialize(options Options) error {
-	return UseBundles(options, func(bundle.Plan) error { return nil })
+	return UseBundles(options, func(bundle.Plan, bundle.OperatorSnapshot) error { return nil })
 }
 
 // UseBundles is Initialize, followed by a call of use while no other process can change the directory.
-func UseBundles(options Options, use func(bundle.Plan) error) error {
+// The snapshot precedes the changes.
+func UseBundles(options Options, use func(bundle.Plan, bundle.OperatorSnapshot) error) error {
 	plan, err := LoadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
 	if err != nil {
 		return err
@@ -42,6 +43,10 @@ func UseBundles(options Options, use func(bundle.Plan) error) error {
 	}
 	defer lock.Close()
 	directory, nodesDirectory := bundle.Directory(plan.SourceDirectory), filepath.Join(plan.SourceDirectory, "nodes")
+	previous, err := directory.ReadOperatorSnapshot()
+	if err != nil {
+		return err
+	}
 	if options.RotateAuthority != "" {
 		if err := directory.RotateAuthority(options.RotateAuthority); err != nil {
 			return err
@@ -73,5 +78,5 @@ func UseBundles(options Options, use func(bundle.Plan) error) error {
 	if err != nil {
 		return err
 	}
-	return use(plan)
+	return use(plan, previous)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -40,6 +41,7 @@ func (r *rollout) checkRevisions() (unknown []bundle.Revision, _ error) {
 
 // checkShards protects the log keys on the hosts, and the identity of each created shard.
 func (r *rollout) checkShards(ctx context.Context) error {
+	listStoredShards := sync.OnceValue(func() []ct.ShardName { return r.cluster.ListStoredShards(ctx) })
 	for _, h := range r.hosts {
 		if err := h.installed.CheckSuccessor(h.next); err != nil {
 			return fmt.Errorf("node %s: %w", h.name, err)
@@ -53,6 +55,8 @@ func (r *rollout) checkShards(ctx context.Context) error {
 			switch {
 			case err != nil:
 				return fmt.Errorf("cannot confirm that shard %s (%s) was never created, or is retired: %w", shard, origin, err)
+			case !record.Exists() && !slices.Contains(r.ConfirmedShards, string(shard)) && slices.Contains(listStoredShards(), shard):
+				return fmt.Errorf("storage holds shard %s, but the lock has no record of it; first run `tilelog recover`, or add --confirm %[1]s if the shard must never sign again", shard)
 			case id == h.next.RetiredLogIDs[shard]:
 				if err := r.checkRetirement(shard, record); err != nil {
 					return err

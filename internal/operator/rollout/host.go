@@ -25,6 +25,10 @@ type host struct {
 	restartDigest   config.RestartDigest
 	// installedConfig is zero if the host has no config.yaml, or a damaged one.
 	installedConfig, nextConfig config.Node
+	// installedState and nextState describe the two data directories. They are unknown
+	// if the node answers or is new, or if inspectionErr is set.
+	installedState, nextState DirectoryState
+	inspectionErr             error
 }
 
 // runCommand runs a command as root. No argument may need quoting.
@@ -39,6 +43,12 @@ func (h *host) runCommand(ctx context.Context, input []byte, arguments ...string
 	return output, nil
 }
 
+// decodeLastLine skips the text that a login script may print before a command's one line of JSON.
+func decodeLastLine(output []byte, value any) error {
+	output = bytes.TrimSpace(output)
+	return json.Unmarshal(output[bytes.LastIndexByte(output, '\n')+1:], value)
+}
+
 // readBundles describes the generated bundle and the installed one.
 func (h *host) readBundles(ctx context.Context) (err error) {
 	if h.next, err = bundle.Summarize(filepath.Dir(h.configFile)); err != nil {
@@ -51,9 +61,7 @@ func (h *host) readBundles(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w\nTo continue without this host, add --skip %s", err, h.name)
 	}
-	// A login script may print text before the command's one line.
-	output = bytes.TrimSpace(output)
-	if err := json.Unmarshal(output[bytes.LastIndexByte(output, '\n')+1:], &h.installed); err != nil {
+	if err := decodeLastLine(output, &h.installed); err != nil {
 		return fmt.Errorf("node %s: decode the description of its bundle: %w", h.name, err)
 	}
 	h.installedConfig, _ = h.installed.DecodeConfig() // An installation repairs a damaged file.

@@ -22,6 +22,9 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.checkEmptyStarts(); err != nil {
+		return err
+	}
 	// A host that earlier runs skipped has outdated seeds.
 	var newest *host
 	for _, h := range r.hosts {
@@ -32,8 +35,8 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 	if newest == nil {
 		return nil
 	}
-	if r.cluster != nil && (len(newest.installedConfig.ExternalLock.Endpoints) == 0) != (len(newest.nextConfig.ExternalLock.Endpoints) == 0) {
-		return errors.New("external_lock cannot be added or deleted while nodes run, because the cluster would use two locks")
+	if err := r.checkLockIdentity(ctx, newest); err != nil {
+		return err
 	}
 	installedSeeds, nextSeeds := newest.installedConfig.Seeds, newest.nextConfig.Seeds
 	if err := r.checkLockChange(installedSeeds, nextSeeds); err != nil && !r.AllowsOutage {
@@ -44,50 +47,57 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 		return nil
 	}
 	isRunning, err := operator.ProbeSeeds(ctx, r.directory.OperatorFiles(), installedSeeds)
-	if isRunning {
-		return errors.New("the cluster is running, but none of the new seeds is, so the changed nodes could not join it; " +
-			"keep the address and the lock role of a running node, and change them in a later run")
+	if isRunning || slices.ContainsFunc(r.hosts, r.isRunning) {
+		return errors.New("the cluster is running, but none of the new seeds is answering, so the changed nodes could not join it; " +
+			"keep the address and the lock role of a running node and change them in a later run, or stop all nodes")
 	}
 	return err
 }
 
-func (h *host) changesDataDirectory() bool {
-	return h.installedConfig.DataDirectory != "" && h.installedConfig.DataDirectory != h.nextConfig.DataDirectory
-}
-
-// checkDirectoryChanges permits one host per run, because a new directory may be empty or a copy, and so stale.
-func (r *rollout) checkDirectoryChanges() error {
-	changed := r.selectHosts(func(h *host) bool {
-		return h.changesDataDirectory() && h.installedConfig.HasRole(topology.RoleStorage) && !r.getMember(h).Draining
-	})
-	if slices.ContainsFunc(changed, func(h *host) bool { return h.nextConfig.Host != changed[0].nextConfig.Host }) {
-		return fmt.Errorf("data_directory would change on %s; change one host per run, and run `tilelog node wait` before the next", joinNames(changed))
+// checkLockIdentity returns an error if running nodes would use two locks. newest has the cluster's settings.
+func (r *rollout) checkLockIdentity(ctx context.Context, newest *host) error {
+	next := newest.nextConfig.ExternalLock.Endpoints
+	changesKind := func(h *host) bool {
+		return h.installedConfig.Name != "" && (len(h.installedConfig.ExternalLock.Endpoints) == 0) != (len(next) == 0)
 	}
-	return nil
+	refusal := errors.New("external_lock cannot be added or deleted while nodes run, because the cluster would use two locks")
+	switch installed := newest.installedConfig.ExternalLock.Endpoints; {
+	case changesKind(newest) && r.cluster != nil:
+		return refusal
+	case changesKind(newest):
+		return r.requireStopped(r.hosts, refusal)
+	case slices.Equal(installed, next):
+	case r.cluster == nil:
+		if err := r.requireStopped(r.hosts, errors.New("external_lock.endpoints cannot change while nodes run and none answers; restore the connection, or stop them")); err != nil {
+			return err
+		}
+	default:
+		if err := r.cluster.CheckLockEndpoints(ctx, r.directory.OperatorFiles(), slices.Concat(installed, next)); err != nil {
+			return fmt.Errorf("%w, so the cluster would use two locks; correct external_lock.endpoints, or stop all nodes first", err)
+		}
+	}
+	// An earlier run with --skip may have changed only the other hosts.
+	return r.requireStopped(r.selectHosts(changesKind), refusal)
 }
 
 // checkStorageChange returns an error if the node would stop serving data that the cluster needs.
 func (r *rollout) checkStorageChange(ctx context.Context, h *host) error {
-	member := r.getMember(h)
-	var change string
-	switch {
-	case !h.nextConfig.HasRole(topology.RoleStorage):
-		change = fmt.Sprintf("node %s would lose the storage role; first run `tilelog node drain %[1]s`, or `tilelog node remove %[1]s` if it is lost", h.name)
-	case member.State != topology.StateDown && h.changesDataDirectory():
-		change = fmt.Sprintf("node %s would restart with another data_directory; first stop it and move its directory, or run `tilelog node drain %[1]s`", h.name)
-	default:
-		return nil
+	member, refusal := r.getMember(h), r.checkDirectoryMove(h)
+	if !h.nextConfig.HasRole(topology.RoleStorage) {
+		refusal = fmt.Errorf("node %s would lose the storage role; first run `tilelog node drain %[1]s`, or `tilelog node remove %[1]s` if it is lost", h.name)
 	}
 	switch {
+	case refusal == nil:
+		return nil
 	case r.cluster == nil && h.installedConfig.HasRole(topology.RoleStorage):
-		return errors.New(change + "; no node answers, so start the nodes with their installed bundles")
+		return fmt.Errorf("%w; no node answers, and a drain needs the nodes to run with their installed bundles", refusal)
 	case !member.HasRole(topology.RoleStorage):
 		return nil
 	case !member.Draining:
-		return errors.New(change)
+		return refusal
 	}
 	if pending := r.cluster.ListRemainingData(ctx, h.name); len(pending) > 0 {
-		return fmt.Errorf("%s; its drain is incomplete: %s", change, strings.Join(pending, "; "))
+		return fmt.Errorf("%w; its drain is incomplete: %s", refusal, strings.Join(pending, "; "))
 	}
 	return nil
 }

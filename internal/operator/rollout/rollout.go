@@ -52,7 +52,7 @@ type rollout struct {
 
 // Apply makes the hosts run the cluster file. It stops at the first failure.
 func Apply(ctx context.Context, options Options) error {
-	return setup.UseBundles(options.Options, func(plan bundle.Plan) error {
+	return setup.UseBundles(options.Options, func(plan bundle.Plan, previous bundle.OperatorSnapshot) error {
 		r := &rollout{Options: options, directory: bundle.Directory(plan.SourceDirectory)}
 		defer func() {
 			if r.cluster != nil {
@@ -60,6 +60,10 @@ func Apply(ctx context.Context, options Options) error {
 			}
 		}()
 		hasActions, err := r.prepareActions(ctx, plan)
+		if err != nil || r.IsDryRun {
+			// The operator directories must describe what the hosts run.
+			err = errors.Join(err, previous.Restore())
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nNo host was changed", err)
 		} else if !hasActions {
@@ -84,6 +88,7 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	printChanges(r.Output, r.hosts)
 	if slices.ContainsFunc(r.hosts, func(h *host) bool { return len(h.installed.Files) > 0 }) {
 		r.refreshMembers(ctx)
+		r.inspectDirectories(ctx)
 	}
 	replaced, err := r.checkRevisions()
 	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), ctx.Err()); err != nil {
