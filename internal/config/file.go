@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"github.com/goccy/go-yaml"
-
 	"navarretrust.example/tilelog/internal/base/durable"
 )
 
@@ -34,7 +32,7 @@ func Load(path string) (*Node, error) {
 
 // Save atomically writes the configuration to path.
 func (n *Node) Save(path string) error {
-	content, err := yaml.Marshal(n)
+	content, err := Encode(n)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/goccy/go-yaml"
-
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -57,7 +55,7 @@ func LoadOperator(directory string) (*Operator, []*ct.Log, error) {
 
 // Save atomically writes the OperatorFile in directory.
 func (o *Operator) Save(directory string) error {
-	content, err := yaml.Marshal(o)
+	content, err := Encode(o)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/goccy/go-yaml"
-
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/config"
@@ -68,7 +66,7 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 }
 
 func (d Directory) writeShardSettings(plan Plan) error {
-	content, err := yaml.Marshal(config.Operator{Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false)})
+	content, err := config.Encode(config.Operator{Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false)})
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestValueWithYAMLKeyIndicatorGivesReadableFiles(t *testing.T) {
@@ -16,10 +15,12 @@ func TestValueWithYAMLKeyIndicatorGivesReadableFiles(t *testing.T) {
 	} {
 		t.Run(field, func(t *testing.T) {
 			enterDirectory(t)
-			initErr := runInitialize(t, edit[0], edit[1])
-			require.FileExists(t, "nodes/n1/config.yaml", "init returned %v", initErr)
-			_, loadErr := config.Load("nodes/n1/config.yaml")
-			testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, loadErr, "init returned %v", initErr) })
+			require.NoError(t, runInitialize(t, edit[0], edit[1]))
+			node, err := config.Load("nodes/n1/config.yaml")
+			require.NoError(t, err)
+			require.Contains(t, []string{node.Zone, node.Metadata.OperatorName}, "? x")
+			_, _, err = config.LoadOperator("operator")
+			require.NoError(t, err)
 		})
 	}
 }
