@@ -13,6 +13,6 @@ waits up to seven polls for them. Seeds retry twenty times per poll meanwhile.
 **Rejected and failed attempts.** Waiting without a limit would stop a new cluster in which one of two submit nodes is dead.
 
 **Cost and limits.** A node that has not reached the lock since its start logs nothing. A running node that is cut off from the lock keeps
-its last roots. After the seven polls, an empty node beside an empty lock uses its own files.
+its last roots. The limit of seven polls for another node's record [was later removed](bug-empty-node-trusts-own-roots.md).
 
 **Test.** `TestUnsynchronizedRootsDecideNothing`, `TestEmptyLockDoesNotSynchronizeAnEmptyNode`.

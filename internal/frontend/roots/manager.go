@@ -75,7 +75,7 @@ const (
 )
 
 // Manager keeps the Store of every submit node identical: the roots in the files
-// of any node with the highest configuration revision, and all that CCADB has ever listed, without
+// of any node that later files have not replaced, and all that CCADB has ever listed, without
 // the keys that any such node blocks. An update that fails leaves the accepted roots unchanged.
 type Manager struct {
 	options       Options
@@ -150,6 +150,9 @@ func (m *Manager) Store() *Store { return m.store }
 func (m *Manager) Waiting() []string {
 	if m.store.IsSynchronized() {
 		return nil
+	}
+	if m.hasExchanged.Load() {
+		return []string{ErrNotSynchronized.Error() + ", which lacks those of another submit node"}
 	}
 	return []string{ErrNotSynchronized.Error()}
 }
@@ -242,6 +245,7 @@ func (m *Manager) loadFiles() error {
 	return m.proposeChange(func(next records) {
 		next.addCertificates(certificatePrefix, certificates)
 		if items := encodeItems(certificates, blockedKeys, m.polledRevision); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
+			next.markFormerItems(m.localItems, items)
 			next.setNodeItems(m.options.Node, items)
 		}
 	})
@@ -292,7 +296,11 @@ func (m *Manager) mergeRecords(other records) {
 	defer m.mutex.Unlock()
 	next := maps.Clone(m.records)
 	next.merge(other)
-	if key := nodePrefix + string(m.options.Node); other[key] == nil && next.isRedundant(m.options.Node, m.localItems) {
+	key := nodePrefix + string(m.options.Node)
+	if own := other[key]; own != nil && bytes.HasPrefix(next[key], own[:revisionLength]) {
+		next.markFormerItems(own[revisionLength:], m.localItems) // The files may have changed between two boots.
+	}
+	if other[key] == nil && next.isRedundant(m.options.Node, m.localItems) {
 		delete(next, key)
 	} else {
 		next.setNodeItems(m.options.Node, m.localItems)
@@ -330,8 +338,14 @@ func (m *Manager) ListErrors() (descriptions []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	own, revision := splitItems(m.localItems)
-	if newest, highest := m.records.listNewestItems(); revision < highest && !slices.ContainsFunc(newest, func(items []byte) bool { return bytes.Equal(items, own) }) {
+	newest, highest := m.records.listNewestItems()
+	isOwn := func(items []byte) bool { return bytes.Equal(items, own) }
+	switch {
+	case revision >= highest:
+	case !slices.ContainsFunc(newest, isOwn):
 		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d are ignored, because another node has revision %d", stepMerge, revision, highest))
+	case slices.ContainsFunc(newest, func(items []byte) bool { return len(items) > 0 && !isOwn(items) }):
+		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d apply together with other files of revision %d, because their order is unknown", stepMerge, revision, highest))
 	}
 	return descriptions
 }

@@ -52,13 +52,11 @@ func isFormerSubmitNode(node topology.Node) bool {
 }
 
 // awaitsRecords reports whether the lock may be empty only because it has lost its data.
-// Every running node refills it within maxDeferralCount+1 polls.
+// Every running node refills it within maxDeferralCount+1 polls, but a silent one may have newer files.
 func (m *Manager) awaitsRecords() bool {
-	if time.Since(m.firstExchangeTime) > (maxDeferralCount+2)*m.options.PollInterval {
-		return false
-	}
 	current, _ := m.getRecords()
-	if m.usesCCADB() && !m.hasTriedCCADB.Load() && !current.hasPrefix(ccadbPrefix) {
+	isRefillDue := time.Since(m.firstExchangeTime) <= (maxDeferralCount+2)*m.options.PollInterval
+	if isRefillDue && m.usesCCADB() && !m.hasTriedCCADB.Load() && !current.hasPrefix(ccadbPrefix) {
 		return true
 	}
 	for node := range current.listNodeItems() {

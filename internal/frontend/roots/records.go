@@ -19,6 +19,8 @@ const (
 	ccadbPrefix = "ccadb/"
 	// certificatePrefix and a fingerprint name DER that node records refer to.
 	certificatePrefix = "certificates/"
+	// formerPrefix and the hash of a node's roots and blocked keys mark those files as replaced by later ones.
+	formerPrefix = "former/"
 	// nodePrefix and a node name the content of that node's files: a big-endian
 	// revision, then items of one kind byte and a SHA-256 hash, then an optional
 	// itemConfigurationRevision. Node records sort last, so they are published after their certificates.
@@ -107,18 +109,47 @@ func (r records) listNodeItems() iter.Seq2[topology.NodeName, []byte] {
 	}
 }
 
-// listNewestItems returns the roots and blocked keys of each node with the highest configuration revision.
+func formatFormerKey(hashItems []byte) string {
+	return fmt.Sprintf("%s%x", formerPrefix, sha256.Sum256(hashItems))
+}
+
+// listNewestItems returns the roots and blocked keys of each node with the highest configuration revision, and
+// those that no later files are known to have replaced. A lower revision alone does not show that files are
+// older: earlier releases publish none, and a restored operator directory counts on from its backup.
 func (r records) listNewestItems() (newest [][]byte, highest ConfigurationRevision) {
 	for _, items := range r.listNodeItems() {
-		hashItems, revision := splitItems(items)
-		if revision > highest {
-			newest, highest = nil, revision
-		}
-		if revision == highest {
+		_, revision := splitItems(items)
+		highest = max(highest, revision)
+	}
+	for _, items := range r.listNodeItems() {
+		if hashItems, revision := splitItems(items); revision == highest || r[formatFormerKey(hashItems)] == nil {
 			newest = append(newest, hashItems)
 		}
 	}
 	return newest, highest
+}
+
+// markFormerItems records that a node's files have changed from previous to next. A higher revision
+// also replaces the other nodes' files of lower ones, unless the node has only begun to publish its revision.
+func (r records) markFormerItems(previous, next []byte) {
+	previousItems, previousRevision := splitItems(previous)
+	nextItems, nextRevision := splitItems(next)
+	if len(previousItems) == 0 || nextRevision == 0 || nextRevision < previousRevision {
+		return
+	}
+	former := [][]byte{previousItems}
+	if nextRevision > previousRevision && (previousRevision > 0 || !bytes.Equal(previousItems, nextItems)) {
+		for _, items := range r.listNodeItems() {
+			if hashItems, revision := splitItems(items); revision < nextRevision {
+				former = append(former, hashItems)
+			}
+		}
+	}
+	for _, hashItems := range former {
+		if !bytes.Equal(hashItems, nextItems) {
+			r[formatFormerKey(hashItems)] = []byte{1}
+		}
+	}
 }
 
 // setNodeItems supersedes the node's record unless it already holds items.

@@ -1,6 +1,7 @@
 package roots
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -75,9 +76,12 @@ func TestEmptyLockDoesNotSynchronizeAnEmptyNode(t *testing.T) {
 	checkConvergence(t, []*Manager{intact, empty}, rootA, rootB)
 	require.True(t, empty.Store().IsSynchronized())
 
-	// A peer that stays down delays the start only by a bounded number of polls.
+	// Only the removal of a silent peer ends the wait.
 	empty = startEmptyNode()
 	empty.options.PollInterval = time.Nanosecond
+	empty.pollSources(t.Context())
+	require.False(t, empty.Store().IsSynchronized())
+	empty.options.ListNodes = func() []topology.Node { return nil }
 	empty.pollSources(t.Context())
 	require.True(t, empty.Store().IsSynchronized())
 }
@@ -88,12 +92,48 @@ func TestNewerFilesWithLowerRevisionApply(t *testing.T) {
 		lock := startLock(t)
 		running, stopped := newTestManager(t, lock, "running", rootA), newTestManager(t, lock, "stopped", rootA)
 		setRevision(running, revision)
-		setRevision(stopped, 3)
+		setRevision(stopped, 4)
 		checkConvergence(t, []*Manager{running, stopped}, rootA)
 		writeFile(t, running.options.Files.Roots[0], chaintest.EncodePEM(rootA, rootB))
-		for range 3 {
-			running.pollSources(t.Context())
+		checkConvergence(t, []*Manager{running}, rootA, rootB)
+		writeFile(t, running.options.Files.BlockedKeys[0], chaintest.EncodePEM(rootA))
+		checkConvergence(t, []*Manager{running}, rootB)
+		restarted := testutil.Must(NewManager(stopped.options))
+		checkConvergence(t, []*Manager{restarted, running}, rootB)
+
+		// A further revision keeps the same files in force, although it is still the lower one.
+		setRevision(running, revision+1)
+		checkConvergence(t, []*Manager{restarted, running}, rootB)
+
+		writeFile(t, restarted.options.Files.Roots[0], chaintest.EncodePEM(rootC))
+		setRevision(restarted, 5)
+		checkConvergence(t, []*Manager{restarted, running}, rootC)
+	}
+}
+
+func TestReplacedFilesDoNotApplyAgain(t *testing.T) {
+	// 0 is a node that was stopped before the upgrade from a release without revisions.
+	for _, oldRevision := range []ConfigurationRevision{0, 1} {
+		lock := startLock(t)
+		startNode := func(options Options, revision ConfigurationRevision) *Manager {
+			options.ReadRevision = func() ConfigurationRevision { return revision }
+			return testutil.Must(NewManager(options))
 		}
-		testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasExactly(running.Store().Current(), rootA, rootB)) })
+		options := newOptions(t, lock, "updated", rootA, rootB)
+		oldOptions := newOptions(t, lock, "restored", rootA, rootB)
+		oldOptions.Files.BlockedKeys = options.Files.BlockedKeys
+		checkConvergence(t, []*Manager{startNode(options, 1), startNode(oldOptions, oldRevision)}, rootA, rootB)
+
+		// The files change while the node is stopped, and its data directory is emptied.
+		writeFile(t, options.Files.Roots[0], chaintest.EncodePEM(rootA))
+		require.NoError(t, os.Remove(options.StatePath))
+		updated := startNode(options, 2)
+		checkConvergence(t, []*Manager{updated}, rootA)
+
+		// The other host is updated, and then restored with its former bundle.
+		newerOptions := oldOptions
+		newerOptions.Files = options.Files
+		checkConvergence(t, []*Manager{updated, startNode(newerOptions, 2)}, rootA)
+		checkConvergence(t, []*Manager{updated, startNode(oldOptions, oldRevision)}, rootA)
 	}
 }
