@@ -67,6 +67,7 @@ func (r *Registry) followEtcd(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go r.restoreDecisions(ctx)
 	go r.restoreRemovals(ctx)
 	return r.watchTable(ctx, seen, revision)
 }

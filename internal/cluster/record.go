@@ -49,7 +49,9 @@ type record struct {
 // mergeDecisions adds to stored the removal or drain that r has, if a restore of the lock has lost it.
 func (r record) mergeDecisions(stored record) (merged record, isChanged bool) {
 	switch {
-	case r.Removed && stored.RemovalCount < r.RemovalCount:
+	case r.Removed && stored.RemovalCount < r.RemovalCount,
+		// A node has the count of a tombstone only after it has joined again.
+		!r.Removed && stored.Removed && r.DrainCount > 0 && r.RemovalCount >= max(stored.RemovalCount, 1):
 		r.revision = stored.revision
 		return r, true
 	case !stored.Removed && cmp.Or(stored.RemovalCount-r.RemovalCount, stored.DrainCount-r.DrainCount) < 0:

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -51,15 +51,25 @@ func (r *Registry) Remove(ctx context.Context, name topology.NodeName) error {
 	})
 }
 
-// restoreDecisions rewrites the records that a restore of the lock has reverted, and reports whether there were none.
-func (r *Registry) restoreDecisions(ctx context.Context) (isComplete bool) {
-	r.mutex.Lock()
-	rows := slices.DeleteFunc(slices.Collect(maps.Values(r.table)), func(known row) bool { return !known.needsRewrite })
-	r.mutex.Unlock()
-	for _, known := range rows {
-		_, _ = r.swapRecord(ctx, known.record) // The next call repeats a failed write.
+// restoreDecisions rewrites, until ctx ends, the records whose drain or removal the lock has lost.
+func (r *Registry) restoreDecisions(ctx context.Context) {
+	for wait.SleepPeriod(ctx, r.options.DownAfter/4) {
+		var lost []record
+		now := time.Now()
+		r.mutex.Lock()
+		for _, known := range r.table {
+			if known.hasLostDrain(now) && known.Name != r.self.Name {
+				known.State = topology.StateDown
+			} else if !known.needsRewrite {
+				continue
+			}
+			lost = append(lost, known.record)
+		}
+		r.mutex.Unlock()
+		for _, next := range lost {
+			_, _ = r.swapRecord(ctx, next) // The next iteration repeats a failed write.
+		}
 	}
-	return len(rows) == 0
 }
 
 // restoreRemovals writes the tombstones that the lock has lost, so that a stale cache
@@ -67,7 +77,7 @@ func (r *Registry) restoreDecisions(ctx context.Context) (isComplete bool) {
 // of nodes that joined again are written first, which blocks a stale cache's tombstones.
 func (r *Registry) restoreRemovals(ctx context.Context) {
 	for includesTombstones := false; wait.SleepPeriod(ctx, r.options.DownAfter/4); includesTombstones = true {
-		isComplete := r.restoreDecisions(ctx)
+		isComplete := true
 		for name, state := range r.copyRemovals() {
 			known := r.getRow(name)
 			restored := record{Node: known.Node, Removed: state.isRemoved, RemovalCount: state.count, revision: known.revision}

@@ -89,19 +89,41 @@ func TestRestoreOfLockDoesNotDrainNodeThatWasAddedAgain(t *testing.T) {
 }
 
 func TestDrainOutlastsColdStartWithEmptyDisk(t *testing.T) {
+	for name, emptyIndex := range map[string]int{"drained node is empty": 3, "drained node stays stopped, and another is empty": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4)
+			require.NoError(t, c.nodes[0].SetDraining(t.Context(), "n4", true))
+			var cacheFiles []string
+			for _, node := range c.nodes[:emptyIndex] {
+				cacheFiles = append(cacheFiles, c.copyCache(node, `"drain_counts":`))
+			}
+			for _, node := range c.nodes {
+				node.stop()
+			}
+			c.wipeLock()
+			for i, cacheFile := range append(cacheFiles, "") {
+				c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
+			}
+			running := c.nodes[:emptyIndex+1]
+			c.waitForState(running, c.peers.Peers[emptyIndex].Name, topology.StateReady)
+			c.waitForNode(running, "n4", "draining", func(node topology.Node) bool { return node.Draining })
+			require.True(t, c.readRecord("n4").Draining)
+
+			require.NoError(t, c.nodes[0].SetDraining(t.Context(), "n4", false))
+			c.waitForNode(running, "n4", "in service", func(node topology.Node) bool { return node.Name == "n4" && !node.Draining })
+		})
+	}
+}
+
+func TestRestoredTombstoneKeepsLaterDrain(t *testing.T) {
 	c := startCluster(t, 4)
-	require.NoError(t, c.nodes[0].SetDraining(t.Context(), "n4", true))
-	var cacheFiles []string
-	for _, node := range c.nodes[:3] {
-		cacheFiles = append(cacheFiles, c.copyCache(node, `"drain_counts":`))
-	}
-	for _, node := range c.nodes {
-		node.stop()
-	}
-	c.wipeLock()
-	for i, cacheFile := range append(cacheFiles, "") {
-		c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
-	}
+	c.removeNode(c.nodes[3])
+	c.snapshotLock()
+	c.nodes[3] = c.startNode(c.peers.Peers[3], "")
 	c.waitForState(c.nodes, "n4", topology.StateReady)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, c.readRecord("n4").Draining) })
+	require.NoError(t, c.nodes[0].SetDraining(t.Context(), "n4", true))
+	c.waitForNode(c.nodes, "n4", "draining", func(node topology.Node) bool { return node.Draining })
+	c.wipeLock()
+	c.waitUntil("the lock has n4 again", func() bool { return !c.readRecord("n4").Removed })
+	require.True(t, c.readRecord("n4").Draining)
 }

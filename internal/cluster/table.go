@@ -45,14 +45,20 @@ func (r row) resolve(now time.Time) (topology.Node, BootID) {
 	return node, r.announced.bootID
 }
 
+// hasLostDrain reports whether the lock lacks the record of a drained node, and the node has not registered in time.
+func (r row) hasLostDrain(now time.Time) bool {
+	return r.revision == 0 && r.DrainCount > 0 && r.Draining && !r.registerBy.IsZero() && now.After(r.registerBy)
+}
+
 // table merges the sources of membership. It performs no I/O.
 type table map[topology.NodeName]row
 
-// applyRecord trusts each change of the lock. The whole table may instead come from a restored lock.
+// applyRecord trusts a change of a record that had every known decision. The whole table may instead
+// come from a restored lock, and the first record in an emptied lock from a node with a stale cache.
 func (t table) applyRecord(next record, isWholeTable bool) {
 	previous := t[next.Name]
 	updated := row{record: next}
-	if isWholeTable {
+	if isWholeTable || previous.DrainCount > 0 && (previous.revision == 0 || previous.needsRewrite) {
 		updated.record, updated.needsRewrite = previous.mergeDecisions(next)
 	}
 	if next.BootID == previous.BootID {
