@@ -54,6 +54,9 @@ func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name top
 	if err := c.setDraining(ctx, name, true); err != nil {
 		return err
 	}
+	if err := c.cancelConflictingDrain(ctx, nodes, name); err != nil {
+		return err
+	}
 	return waitUntilDone(ctx, progress, func() ([]string, error) {
 		pending, nodes := c.ListRemainingData(ctx, name), c.describeNodes(ctx)
 		// Another node may have failed, or begun to drain, since the first check.
@@ -62,6 +65,23 @@ func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name top
 		}
 		return pending, c.CheckShardsAreKnown(ctx, nodes)
 	})
+}
+
+// cancelConflictingDrain repeats the check of checked with the current draining flags, and reverts
+// the named node's if it fails. Of two simultaneous drains, at least the later one sees both flags.
+func (c *Connection) cancelConflictingDrain(ctx context.Context, checked []NodeStatus, name topology.NodeName) error {
+	if node, _ := splitNodes(checked, name); node.Draining {
+		return nil
+	}
+	nodes := slices.Clone(checked)
+	for i := range nodes {
+		row, _ := c.Table.FindNode(nodes[i].Name) // A node that was removed meanwhile was down.
+		nodes[i].Draining = nodes[i].Draining || row.Draining
+	}
+	if err := c.checkDrain(nodes, name); err != nil {
+		return errors.Join(fmt.Errorf("refusing to drain node %s beside a simultaneous drain: %w", name, err), c.setDraining(ctx, name, false))
+	}
+	return nil
 }
 
 // ListRemainingData describes the shards, segments and index partitions that a drain has yet to
@@ -100,13 +120,13 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 	if countEligibleHosts(remaining, topology.RoleSubmit) > 0 {
 		remaining = slices.DeleteFunc(remaining, func(node NodeStatus) bool { return !node.HasRole(topology.RoleSubmit) })
 	}
-	err = c.callAnyNode(ctx, remaining, func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {
-		return client.RemoveNode(ctx, &operatorpb.RemoveNodeRequest{Node: string(name)})
-	})
-	if err != nil {
+	// The tombstone is last, because the command cannot be repeated after it.
+	if err := retryCommand(ctx, progress, func(ctx context.Context) error { return c.Segments.DeleteNodeRecords(ctx, name) }); err != nil {
 		return err
 	}
-	return retryCommand(ctx, progress, func(ctx context.Context) error { return c.Segments.DeleteNodeRecords(ctx, name) })
+	return c.callAnyNode(ctx, remaining, func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {
+		return client.RemoveNode(ctx, &operatorpb.RemoveNodeRequest{Node: string(name)})
+	})
 }
 
 // listMissingCopies ignores index partitions, which are rebuilt from the segments.
