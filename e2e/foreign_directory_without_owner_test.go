@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/testkit/harness"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // Earlier releases wrote no owner.json.
@@ -33,7 +32,6 @@ func TestForeignDirectoryWithoutOwnerFileIsRefused(t *testing.T) {
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.False(t, node.Process().IsAlive(), "the node runs on another cluster's directory")
-	})
+	require.False(t, node.Process().IsAlive(), "the node runs on another cluster's directory")
+	require.NoFileExists(t, filepath.Join(node.DataDirectory, "owner.json"))
 }

@@ -11,9 +11,10 @@ configuration.
 
 **Elsewhere.** The check precedes the use of the directory's membership table, roots and lock records, and covers nodes without storage.
 
-**Cost and limits.** Directories of earlier releases have no record. A backup from before both a new CA and all current shards is refused; use an
+**Cost and limits.** A backup from before both a new CA and all current shards is refused; use an
 empty directory.
 
 **Test.** `TestDirectoryOfClusterWithOtherShardNamesIsRefused`, `TestDirectoryMustShareCAOrLogWithConfiguration`.
 
-**Open.** A directory without `owner.json` is accepted if its shard names differ. `TestForeignDirectoryWithoutOwnerFileIsRefused` is an expected failure.
+**Without a record.** A directory of an earlier release was still accepted if its shard names differed. A storage node now refuses it if it has write-ahead logs, and none has the name of a configured or retired shard.
+A node without storage cannot tell. `TestForeignDirectoryWithoutOwnerFileIsRefused` failed before.

@@ -99,6 +99,9 @@ func (n *node) run(ctx context.Context) error {
 	if err := checkDirectoryFormat(n.config.DataDirectory); err != nil {
 		return err
 	}
+	if err := n.checkShardDirectories(); err != nil {
+		return err
+	}
 	if err := checkDirectoryOwner(n.config.DataDirectory, n.getClusterIdentity()); err != nil {
 		return err
 	}

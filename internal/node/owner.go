@@ -9,6 +9,9 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // ownerFile holds the clusterIdentity of the data directory's last boot.
@@ -43,4 +46,27 @@ func checkDirectoryOwner(directory string, own clusterIdentity) error {
 		return err
 	}
 	return durable.WriteFile(path, content)
+}
+
+// checkShardDirectories covers a storage node's directory without an ownerFile, such as an earlier
+// release's: every boot has created a write-ahead log for each shard of its configuration.
+func (n *node) checkShardDirectories() error {
+	if _, err := os.Stat(n.joinDataPath(ownerFile)); err == nil || !n.config.HasRole(topology.RoleStorage) {
+		return nil
+	}
+	known := n.config.ShardNames()
+	for _, shard := range n.config.RetiredShards {
+		known = append(known, shard.Name)
+	}
+	var stored []ct.ShardName
+	entries, _ := os.ReadDir(n.joinDataPath(walDirectory)) // The replicas report an error.
+	for _, entry := range entries {
+		if name := ct.ShardName(entry.Name()); entry.IsDir() && config.IsShardName(name) {
+			stored = append(stored, name)
+		}
+	}
+	if len(stored) > 0 && !slices.ContainsFunc(stored, func(name ct.ShardName) bool { return slices.Contains(known, name) }) {
+		return fmt.Errorf("data directory %s is another cluster's: its WAL belongs to the shards %v, none of which is configured", n.config.DataDirectory, stored)
+	}
+	return nil
 }
