@@ -212,7 +212,11 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdiskslow
 
       - alert: TilelogDiskFullWithin30Days
-        expr: predict_linear(tilelog_disk_free_bytes[1d], 30 * 86400) < 0
+        # An import or a repair is no trend: it gives a node far more segments than the trees have grown by.
+        expr: |
+          predict_linear(tilelog_disk_free_bytes[1d], 30 * 86400) < 0
+            unless on (instance) max_over_time(tilelog_segments_held[1d]) - min_over_time(tilelog_segments_held[1d])
+              > 2 * scalar(sum(max by (shard) (max_over_time(tilelog_shard_tree_size[1d]) - min_over_time(tilelog_shard_tree_size[1d])) / 65536 + 1))
         for: 6h
         labels: {severity: warning}
         annotations:

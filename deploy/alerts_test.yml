@@ -222,6 +222,27 @@ tests:
       - {expr: *firing, eval_time: 5h, exp_samples: []}
       - {expr: *firing, eval_time: 8h, exp_samples: [{labels: '{alertname="TilelogDiskFullWithin30Days"}', value: 1}]}
 
+  - name: a repair or an import fills the disk, and then stops
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_disk_free_bytes{instance="n1"}', values: '2000e9-5e9x96 1515e9-1e7x100'}
+      - {series: 'tilelog_segments_held{instance="n1"}', values: '0+50x96 4850x100'}
+      - {series: 'tilelog_shard_tree_size{instance="n2",shard="a"}', values: '5e8+6500x197'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8h, exp_samples: []}
+      - {expr: *firing, eval_time: 14h, exp_samples: []}
+
+  - name: submissions fill the disk with segments
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_disk_free_bytes{instance="n1"}', values: '2000e9-5e9x100'}
+      - {series: 'tilelog_segments_held{instance="n1"}', values: '0+50x100'}
+      - {series: 'tilelog_shard_tree_size{instance="n2",shard="a"}', values: '5e8+3276700x100'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 8h, exp_samples: [{labels: '{alertname="TilelogDiskFullWithin30Days"}', value: 1}]}
+
   - name: a nearly full disk
     interval: 1m
     input_series:
