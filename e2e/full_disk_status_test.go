@@ -9,17 +9,21 @@ import (
 
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/inject"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// A node with a full disk closes its peer port, so only its own status page and its log give the cause.
+// A node with a full disk closes its peer port, so the cause reaches the others through the lock.
 func TestStatusNamesFullDiskOfAnotherNode(t *testing.T) {
 	cluster := startIdleCluster(t, harness.Options{NodeProgram: harness.FaultNode})
 	full := cluster.Nodes[0]
 	require.NoError(t, full.SetFaults(inject.Faults{Disk: inject.NoSpace}))
 	cluster.waitForStatus([]*harness.Node{full}, "a wait for the disk", func(status harness.Status) bool { return strings.Contains(status.Text, "a working disk") })
+	cluster.waitForAdminText("/overview.json", "last reported that it waits for a working disk", cluster.Exclude(full)...)
 	output, err := cluster.runOperator(time.Minute, "status")
 	require.Error(t, err)
-	require.Contains(t, output, full.Name)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, "a working disk") })
+	require.Regexp(t, `node `+full.Name+` does not answer at \S+ and last reported that it waits for a working disk`, strings.Join(strings.Fields(output), " "))
+
+	require.NoError(t, full.SetFaults(inject.Faults{}))
+	output, err = cluster.runOperator(2*time.Minute, "status", "--wait", "1m", "--json")
+	require.NoError(t, err)
+	require.NotContains(t, output, "a working disk")
 }

@@ -73,6 +73,9 @@ func (r *Registry) loadKnownNodes() (known []record, _ error) {
 	}
 	for _, seed := range r.options.Seeds {
 		if !slices.ContainsFunc(cached.Seeds, func(old topology.Node) bool { return equalNodes(old, seed) }) {
+			// The file has no draining flag, and may have been edited before the drain.
+			previous, _ := topology.Find(cached.Nodes, seed.Name)
+			seed.Draining = previous.Draining
 			addNode(seed)
 		}
 	}
@@ -119,6 +122,7 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 	}
 	drainCounts := map[topology.NodeName]int{}
 	for i, node := range nodes {
+		nodes[i].Fault = "" // It would be outdated, and fail the checksum in an earlier release.
 		// The published table may be older, and a flag must have its own count.
 		if known := r.getRow(node.Name); known.DrainCount > 0 {
 			nodes[i].Draining, drainCounts[node.Name] = known.Draining, known.DrainCount

@@ -133,7 +133,9 @@ func (r *Registry) Run(ctx context.Context) error {
 }
 
 // FollowTable replaces Run on a node that must receive no work: it keeps the table current, but does not register.
-func (r *Registry) FollowTable(ctx context.Context) {
+// It publishes fault as the reason.
+func (r *Registry) FollowTable(ctx context.Context, fault string) {
+	go r.reportFault(ctx, fault)
 	if err := r.followTable(ctx); err != nil {
 		r.options.Logger.Error("cannot read the membership table", "error", err)
 	}

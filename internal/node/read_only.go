@@ -61,7 +61,7 @@ func (n *node) leaveCluster(ctx context.Context) {
 		c.publicServer.RefuseSubmissions(errReadOnly)
 	}
 	n.stopTasks()
-	go c.registry.FollowTable(ctx)
+	go c.registry.FollowTable(ctx, *n.startupStep.Load())
 	go c.peerServer.Stop() // A handler that reported the fault never returns.
 }
 
@@ -78,7 +78,7 @@ func (n *node) serveFromPeers(ctx context.Context) error {
 		return err
 	}
 	c.publicServer.RefuseSubmissions(errReadOnly)
-	go c.registry.FollowTable(ctx)
+	go c.registry.FollowTable(ctx, *n.startupStep.Load())
 	c.publicServer.SetHandlers(c.publicHandlers)
 	c.publicServer.EndStartup()
 	return nil

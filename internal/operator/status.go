@@ -100,6 +100,9 @@ func (c *Connection) describeNode(ctx context.Context, node topology.Node) NodeS
 	default:
 		status.State = topology.StateReady
 	}
+	if err == nil {
+		status.Fault = "" // The row may describe the previous boot.
+	}
 	return status
 }
 

@@ -49,6 +49,8 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 	// FreeBytes is the approximate free space of the data directory.
 	FreeBytes uint64 `json:"free_bytes,omitempty"`
+	// Fault is what a down node, whose process kept running, has reported that it waits for.
+	Fault string `json:"fault,omitempty"`
 }
 
 // HasRole reports whether the node runs role.

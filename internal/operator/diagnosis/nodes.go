@@ -65,7 +65,9 @@ func (c Cluster) describeDownNodes(consequence string) Finding {
 	for _, name := range names {
 		node := c.findNode(name)
 		detail := fmt.Sprintf("node %s does not answer at %s", name, node.Address)
-		if node.FreeBytes > 0 && node.FreeBytes < minFreeBytes {
+		if node.Fault != "" {
+			detail += ", and last reported that it waits for " + node.Fault
+		} else if node.FreeBytes > 0 && node.FreeBytes < minFreeBytes {
 			detail += fmt.Sprintf(", and last reported only %s of free disk space", humanize.Bytes(node.FreeBytes))
 		}
 		finding.Details = append(finding.Details, detail)
