@@ -18,4 +18,4 @@ is a hard-link copy whose original last ran the previous release.
 
 **Test.** `TestRestoreBeforeRestartHalts`, `TestRefreshKeepsEvidenceOfRestore`, `TestHardLinkCopyIsDetected`.
 
-**Open.** The marker is outside `wal/`, so a restore of that directory alone leaves it valid. `TestRestoreOfOnlyTheWALIsDetected` is an expected failure.
+A restore of only `wal/` needed [another fix](bug-restore-of-only-the-wal.md).

@@ -35,7 +35,8 @@ var errDiskFault = errors.New("disk fault")
 
 // isDiskFault reports whether err calls for a restart, not for an exit.
 func isDiskFault(err error) bool {
-	return slices.ContainsFunc([]error{errDiskFault, syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS}, func(fault error) bool {
+	// ext4 and XFS report a wrong checksum of their metadata as EBADMSG, and other corruption as EUCLEAN.
+	return slices.ContainsFunc([]error{errDiskFault, syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS}, func(fault error) bool {
 		return errors.Is(err, fault)
 	})
 }

@@ -2,7 +2,8 @@
 //
 // The marker is a file that records its own inode number and birth time, which no
 // copy preserves. It is replaced by a new file every second and at shutdown, so
-// that old content written over the current file in place is detected too.
+// that old content written over the current file in place is detected too. A pair of counters
+// detects a restore of only the subdirectory with the content.
 package marker
 
 import (
@@ -51,6 +52,7 @@ type Marker struct {
 	mutex sync.Mutex
 	// expected is what Open has read or Refresh has written.
 	expected fileState
+	counters counterPair
 }
 
 // fileState is zero for a missing marker.
@@ -62,7 +64,7 @@ func (s fileState) isOriginal() bool {
 	return s.identity != "" && (s.content == s.identity || s.content == withoutHandle)
 }
 
-// Open reads the marker of directory. contentName is an entry that the caller creates
+// Open reads the marker of directory. contentName is a subdirectory that the caller creates
 // only after the first Refresh: if it exists without a marker, the copy missed the marker.
 // The caller must store a true WasCopied durably before it calls Refresh or Run.
 func Open(directory, contentName string) (*Marker, error) {
@@ -70,7 +72,11 @@ func Open(directory, contentName string) (*Marker, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Marker{WasCopied: !state.isOriginal(), directory: directory, expected: state}
+	counters, isContentBehind, err := openCounterPair(directory, contentName)
+	if err != nil {
+		return nil, err
+	}
+	m := &Marker{WasCopied: !state.isOriginal() || isContentBehind, directory: directory, expected: state, counters: counters}
 	if state == (fileState{}) {
 		if _, err = os.Stat(filepath.Join(directory, contentName)); errors.Is(err, fs.ErrNotExist) {
 			m.WasCopied, err = false, nil
@@ -79,20 +85,20 @@ func Open(directory, contentName string) (*Marker, error) {
 	return m, err
 }
 
-// Refresh marks directory as an original, whatever its marker says.
+// Refresh marks directory as an original, whatever its marker says. It leaves the counters unchanged.
 func Refresh(directory string) error {
-	m, err := Open(directory, FileName)
+	state, err := readState(directory)
 	if err != nil {
 		return err
 	}
-	return m.Refresh()
+	return (&Marker{directory: directory, expected: state}).replaceFile()
 }
 
 // Verify returns ErrReplaced unless the marker is the one that m has last read or written, or is only damaged.
 func (m *Marker) Verify() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.compareState(readState(m.directory))
+	return errors.Join(m.compareState(readState(m.directory)), m.counters.verify())
 }
 
 func (m *Marker) compareState(actual fileState, readErr error) error {
@@ -110,6 +116,13 @@ func (m *Marker) compareState(actual fileState, readErr error) error {
 func (m *Marker) Refresh() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err := m.replaceFile(); err != nil {
+		return err
+	}
+	return m.counters.increment()
+}
+
+func (m *Marker) replaceFile() error {
 	// The descriptor keeps the new marker out of a directory that is moved or mounted here meanwhile.
 	root, err := os.OpenRoot(m.directory)
 	if err != nil {
