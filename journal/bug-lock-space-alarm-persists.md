@@ -1,10 +1,13 @@
-# Open: the embedded lock never clears a NOSPACE alarm
+# The embedded lock never cleared a NOSPACE alarm
 
 **Found by** [a review of assumptions](assumptions-review.md).
 
-**Cause.** Once its database exceeds the quota, etcd refuses every write until the alarm is deactivated. No code or command does that, so no shard commits, even after the database has shrunk.
-By that review, stopping all lock nodes and starting them again founds a lock without the alarm.
+**Cause.** Once its database exceeds the quota, etcd refuses every write until the alarm is deactivated. No code or command did that, so no shard committed, even after the database had shrunk.
 
-**A fix needs** the leader to compact and defragment, and then to deactivate the alarm. That was not tried.
+**Fix.** Once the periodic compaction has left less than half of the quota in use, each member defragments a file of over three quarters of it, and the leader deactivates the alarms.
+A member whose file is still too large raises its alarm again. An external etcd's alarms remain its operator's.
 
-**Test.** `TestSpaceAlarmEndsOnceTheDatabaseIsSmall` is an expected failure. It raises the alarm through etcd's API instead of filling the database, and waits 5 s for a write.
+**Cost.** A member does not answer while it copies the data that is in use. That happens only with a file of over 1.5 GiB.
+
+**Tests.** `TestSpaceAlarmEndsOnceTheDatabaseIsSmall` was an expected failure. It raises the alarm through etcd's API. `TestCompactedDatabaseIsDefragmented` passes a quota
+of 4 MiB. No test fills 2 GiB or has several members.

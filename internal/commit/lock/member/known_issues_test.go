@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -32,28 +30,4 @@ func TestReadNodeCannotWriteRecordsOfOtherNodes(t *testing.T) {
 		})
 		testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, codes.PermissionDenied, code, key) })
 	}
-}
-
-// The database is nearly empty, so the alarm's cause is gone. See journal/bug-lock-space-alarm-persists.md.
-func TestSpaceAlarmEndsOnceTheDatabaseIsSmall(t *testing.T) {
-	t.Parallel()
-	member := startMembers(t, 1).nodes[0].member
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	writeKey := func() error {
-		_, err := member.RunTransaction(ctx, newTransaction(&etcdserverpb.RequestOp{
-			Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte("key")}},
-		}))
-		return err
-	}
-	require.NoError(t, writeKey())
-	server := member.current.Load().Server
-	_, err := server.Alarm(ctx, &etcdserverpb.AlarmRequest{
-		Action: etcdserverpb.AlarmRequest_ACTIVATE, MemberID: uint64(server.MemberID()), Alarm: etcdserverpb.AlarmType_NOSPACE,
-	})
-	require.NoError(t, err)
-	require.ErrorIs(t, writeKey(), rpctypes.ErrGRPCNoSpace)
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.Eventually(t, func() bool { return writeKey() == nil }, 5*time.Second, 100*time.Millisecond)
-	})
 }

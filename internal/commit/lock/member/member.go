@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -162,6 +163,9 @@ func (m *Member) runStep(ctx context.Context) error {
 		return fmt.Errorf("admitting members until %d vote", majority)
 	case current.isLeader():
 		m.maintainCluster(ctx, views, majority)
+	}
+	if err := current.reclaimSpace(ctx, storage.DefaultQuotaBytes); err != nil {
+		m.options.Logger.Warn("cannot reclaim the lock's space", "error", err)
 	}
 	m.attractLeadership(ctx, current)
 	m.yieldCount.Store(0)
