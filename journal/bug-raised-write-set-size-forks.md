@@ -13,7 +13,11 @@ storage node, or for `recover`.
 **Alternatives and other code.** The fix is partial. If the files are restored too and no newer member answers, the former set sees an ordinary power
 cut, after which it must resume. Only outside evidence prevents that fork.
 
-**Cost.** A cold start waits about 1 s for a storage node that neither answers nor refuses, and is not yet marked as down.
+**Second fix.** That argument did not cover a third member whose file has the new size: one newer file is a reason to look further. Such a cold start now waits for every
+known storage node. It does not require further hosts, because that file may be wrong. If all three hosts have their old files and disks, they are exactly as after
+a power cut before the change. Waiting then would make every cold start depend on every storage node.
+
+**Cost.** While one member's file has a larger size, a cold start with a silent storage node needs `recover`. Any cold start waits about 1 s for a storage node that neither answers nor refuses, and is not yet marked as down.
 
 **Tests.** `TestFormerSmallerWriteSetWaitsForOtherStorageNodes` and `TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor`.
-`TestFormerSmallerWriteSetWithRestoredFilesStartsAlone` is the expected failure.
+`TestOneNewerFileKeepsFormerSmallerWriteSetWaiting` forked before the second fix. `TestFormerSmallerWriteSetWithRestoredFilesStartsAlone` is the expected failure.

@@ -13,6 +13,9 @@ accepts that time.
 forbids. The fix is partial: a slow clock beside a correct one resembles a correct one beside a fast one, and a fast majority resembles a long power
 cut.
 
-**Cost.** If all of the f+1 clocks that answer are fast, timestamps now move ahead even if those clocks disagree.
+**Second fix.** That argument did not cover a clock that is over 10 s behind the last head, such as one that the power cut has reset. Such a clock is provably wrong, so up to f of
+them are skipped, and the others still include a correct one. A clock that is slow by less than the outage remains undetectable.
 
-**Tests.** `TestColdStartOfPairWithOneFastClockHasCurrentTimestamps`. `TestColdStartWithUndetectableClockErrors` is the expected failure.
+**Cost.** If one clock of two is that slow and the other is fast, timestamps move ahead. If all of the f+1 clocks that answer are fast, timestamps now move ahead even if those clocks disagree.
+
+**Tests.** `TestColdStartOfPairWithOneFastClockHasCurrentTimestamps`, and `TestColdStartOfPairIgnoresClockBehindTheLog`, which was 60 s off before. `TestColdStartWithUndetectableClockErrors` is the expected failure.

@@ -40,9 +40,18 @@ func TestColdStartOfPairWithOneFastClockHasCurrentTimestamps(t *testing.T) {
 	}
 }
 
-// A slow clock resembles a correct one beside a fast one, and a fast majority resembles a longer outage.
+// The slow clock is behind the last head, which proves it wrong.
+func TestColdStartOfPairIgnoresClockBehindTheLog(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{-time.Hour, 0}, {0, -time.Hour}} {
+		w, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
+		require.Less(t, timestampError, 2*time.Second)
+		require.True(t, w.findSequencer().getStatus().LacksClockAgreement)
+	}
+}
+
+// A clock that is slow by less than the outage resembles a correct one beside a fast one, and a fast majority resembles a longer outage.
 func TestColdStartWithUndetectableClockErrors(t *testing.T) {
-	for _, offsets := range [][2]time.Duration{{-time.Hour, 0}, {time.Hour, time.Hour}} {
+	for _, offsets := range [][2]time.Duration{{-30 * time.Second, 0}, {time.Hour, time.Hour}} {
 		_, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
 		testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, timestampError, 2*time.Second) })
 	}

@@ -48,10 +48,30 @@ func TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor(t *testing.T) {
 	w.expectRecovery()
 }
 
-// The three members cannot distinguish this from a power cut during the rollout of the new size.
-func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
+func TestOneNewerFileKeepsFormerSmallerWriteSetWaiting(t *testing.T) {
 	w := restoreFormerSmallerWriteSet(t)
 	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:2]...)
+	for _, h := range w.hosts[:3] {
+		h.start()
+	}
+	w.runFor(15 * time.Second)
+	w.expectNoSignature()
+	w.expect(strings.Contains(w.hosts[0].getStatus().Problem, "write_set_size"), "the reason in the status")
+	w.restartAllHosts()
+	w.expectRecovery()
+}
+
+func TestOneFileWithLargerSizeDelaysNoColdStartOfAllNodes(t *testing.T) {
+	w, a, _, _ := startSchedule(t, 3)
+	configureHosts(protocol.Settings{Revision: 2, WriteSetSize: 5}, a)
+	w.restartAllHosts()
+	w.expectReceipts(3)
+}
+
+// C has missed the rollout, so the three hosts are exactly as after a power cut before it.
+func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
+	w := restoreFormerSmallerWriteSet(t)
+	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:3]...)
 	for _, h := range w.hosts[:3] {
 		h.start()
 	}

@@ -25,7 +25,7 @@ type agreedClock struct {
 }
 
 // refreshClock returns the agreed time. Until this process has seen an agreement, it returns the slowest
-// of at least f+1 clocks, which is not ahead of a correct one, or else zero.
+// plausible one of at least f+1 clocks, which is not ahead of a correct one, or else zero.
 // Standbys call it too, so that the time outlasts the sequencer.
 func (s *shard) refreshClock(writeSet protocol.WriteSet) ct.Timestamp {
 	c, now, local := &s.clock, s.env.Now(), s.env.WallClock()
@@ -39,11 +39,16 @@ func (s *shard) refreshClock(writeSet protocol.WriteSet) ct.Timestamp {
 	switch {
 	case !c.agreedTime.IsZero():
 		return ct.NewTimestamp(c.agreedTime.Add(now.Sub(c.monotonicTime)))
-	case len(offsets) >= requiredCount && local.Add(offsets[0]).UnixMilli() > 0:
-		return ct.NewTimestamp(local.Add(offsets[0]))
-	default:
+	case len(offsets) < requiredCount:
 		return 0
 	}
+	// A clock that is far behind the log is wrong. Unless more than f are, the others include a correct one.
+	minOffset := s.latestHead.Timestamp.Time().Sub(local.Add(maxClockOffset))
+	index := slices.IndexFunc(offsets[:requiredCount], func(offset time.Duration) bool { return offset >= minOffset })
+	if slowest := local.Add(offsets[max(0, index)]); slowest.UnixMilli() > 0 {
+		return ct.NewTimestamp(slowest)
+	}
+	return 0
 }
 
 // findAgreedOffset returns the highest of the sorted offsets that count agreeing ones have reached.

@@ -20,14 +20,16 @@ func (t *term) searchForSuccessor() error {
 		return nil
 	}
 	storageNodes := topology.SelectByRole(t.env.Nodes(), topology.RoleStorage)
-	if t.getRaisedWriteSetSize() == 0 {
+	if size, _ := t.getRaisedWriteSetSize(); size == 0 {
 		sample := storageNodes[:min(len(storageNodes), successorSampleSize)]
 		t.probePeers(topology.ListNames(sample), func() bool { return !slices.ContainsFunc(sample, t.isReportPending) })
 	} else {
 		silent := t.probeStorageNodes()
-		if size := t.getRaisedWriteSetSize(); size > 0 && (len(silent) > 0 || topology.CountHosts(storageNodes) < size) {
-			return fmt.Errorf("the files have write_set_size %d, but the disks only %d, so the disks may have been restored; waiting for every storage node, "+
-				"on at least %[1]d hosts (silent: %[3]v); if no disk was restored, run `tilelog recover`", size, t.latestHead.Settings.WriteSetSize, topology.ListNames(silent))
+		// One file may be wrong, so it alone does not prove that further hosts exist.
+		if size, hasMajority := t.getRaisedWriteSetSize(); size > 0 && (len(silent) > 0 || hasMajority && topology.CountHosts(storageNodes) < size) {
+			return fmt.Errorf("a member's file has write_set_size %d, but the disks only %d, so the disks may have been restored; waiting for every storage node "+
+				"(silent: %v; known hosts: %d); if no disk was restored, run `tilelog recover`",
+				size, t.latestHead.Settings.WriteSetSize, topology.ListNames(silent), topology.CountHosts(storageNodes))
 		}
 	}
 	return t.learnBootIDs()
@@ -39,16 +41,25 @@ func (t *term) isReportPending(node topology.Node) bool {
 	return !isKnown && !isFailing && node.State != topology.StateDown
 }
 
-// getRaisedWriteSetSize returns the size that a majority of the members proposes, or 0 unless it exceeds that of latestHead.
-func (t *term) getRaisedWriteSetSize() int {
+// getRaisedWriteSetSize returns the size that a majority of the members proposes, or else one member with a later
+// revision. It is 0 unless it exceeds that of latestHead.
+func (t *term) getRaisedWriteSetSize() (size int, hasMajority bool) {
 	head := t.latestHead
 	var reports protocol.Reports
 	for _, member := range head.Membership.Current {
 		report, _ := t.getReport(member)
 		reports = append(reports, report)
 	}
-	if size := protocol.SelectSettings(head.Settings, head.Membership.Current, reports).WriteSetSize; head.Settings.Exists() && size > head.Settings.WriteSetSize {
-		return size
+	if !head.Settings.Exists() {
+		return 0, false
 	}
-	return 0
+	if size := protocol.SelectSettings(head.Settings, head.Membership.Current, reports).WriteSetSize; size > head.Settings.WriteSetSize {
+		return size, true
+	}
+	for _, report := range reports {
+		if proposed := report.ProposedSettings; proposed.Revision > head.Settings.Revision && proposed.WriteSetSize > head.Settings.WriteSetSize {
+			return proposed.WriteSetSize, false
+		}
+	}
+	return 0, false
 }
