@@ -1,4 +1,4 @@
-# Open: a slow witness leaves gaps in `checkpoint.witnessed`
+# A slow witness left gaps in `checkpoint.witnessed`
 
 **Found by** an independent tester of outside evidence.
 
@@ -8,6 +8,8 @@ None did with a latency of 0.5 s, or with f1036ee.
 **Cause.** Two fixes combine. A busy witness next gets [the common checkpoint](bug-slow-witnesses-never-merge.md), which is already up to 3 s old.
 Its successor is cosigned 9.5 s later, but the collector now discards a checkpoint at an age of 10 s.
 
-**Fix.** None was attempted. The publisher could skip the common checkpoint if it would expire before its successor is cosigned.
+**Fix.** The publisher skips the common checkpoint if it would expire before its successor is cosigned, judging by the last attempt's duration.
 
-**Test.** `TestSlowWitnessAlwaysHasARecentCheckpoint` is an expected failure. In virtual time, 16 of 160 reads find no checkpoint.
+**Cost.** Witnesses that each take over 3 s may again cosign different checkpoints.
+
+**Test.** `TestSlowWitnessAlwaysHasARecentCheckpoint` was an expected failure: in virtual time, 16 of 160 reads found no checkpoint.

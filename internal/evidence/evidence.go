@@ -40,8 +40,12 @@ type mirrorShard interface {
 	ProbeService(context.Context)
 	CheckWrites(context.Context) error
 	ReadEvidence(context.Context) (machine.MirrorEvidence, error)
+	ReadGenerationRecord(context.Context) (machine.MirrorEvidence, error)
 	ClaimGeneration(context.Context, protocol.Generation) error
 	RepairIssuers(ctx context.Context, certificates [][]byte) error
+	ForgetCheckedIssuers()
+	RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, firstTile ct.Tile) (missingCount int, _ error)
+	TakeRegression() bool
 }
 
 // The mirror has two publishers, so that a long upload does not delay its generation record.
@@ -84,7 +88,7 @@ type shard struct {
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
 	takeovers  chan struct{}
-	// lastUpload is the mirror's newest complete publication, until repairIssuers takes it.
+	// lastUpload is the mirror's newest complete publication, until waitForUpload takes it.
 	lastUpload atomic.Pointer[publication]
 
 	mutex sync.Mutex
@@ -207,7 +211,7 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 
 // FetchMirrorEvidence implements machine.Environment.FetchMirrorEvidence.
 func (s *Service) FetchMirrorEvidence(ctx context.Context, name ct.ShardName) (machine.MirrorEvidence, error) {
-	return s.shards[name].mirror.ReadEvidence(ctx)
+	return s.shards[name].mirror.ReadGenerationRecord(ctx)
 }
 
 // ClaimGeneration implements machine.Environment.ClaimGeneration.

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -22,14 +21,15 @@ type issuerScan struct {
 }
 
 // repairIssuers uploads the issuers that the mirror lacks although it has their tiles. It
-// runs once per process, at one chunk per publishInterval, and only after successful uploads.
+// makes one pass, at one chunk per publishInterval, and only after successful uploads.
 func (s *Service) repairIssuers(ctx context.Context, state *shard) {
 	var scan *issuerScan
 	warnings := rate.Sometimes{Interval: warningInterval}
-	for (scan == nil || scan.start < scan.end) && wait.Sleep(ctx, publishInterval) {
-		uploaded := state.lastUpload.Swap(nil)
+	state.mirror.ForgetCheckedIssuers()
+	for scan == nil || scan.start < scan.end {
+		uploaded := state.waitForUpload(ctx)
 		if uploaded == nil {
-			continue
+			return
 		}
 		if scan == nil {
 			scan = &issuerScan{end: uploaded.checkpoint.Size}

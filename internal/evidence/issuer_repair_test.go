@@ -22,6 +22,12 @@ type issuerRecorder struct {
 }
 
 func (issuerRecorder) ProbeService(context.Context) {}
+func (issuerRecorder) ForgetCheckedIssuers()        {}
+func (issuerRecorder) TakeRegression() bool         { return false }
+
+func (issuerRecorder) RepairTiles(context.Context, ct.Checkpoint, ct.Tile) (int, error) {
+	return 0, nil
+}
 
 func (r issuerRecorder) RepairIssuers(_ context.Context, certificates [][]byte) error {
 	for _, der := range certificates {

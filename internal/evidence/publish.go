@@ -16,6 +16,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/evidence/witness"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -59,7 +60,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for name, state := range s.shards {
 		if state.mirror != nil {
 			shards.Go(func() { state.mirror.ProbeService(ctx) })
-			shards.Go(func() { s.repairIssuers(ctx, state) })
+			shards.Go(func() { s.scrubMirror(ctx, state) })
 		}
 		shards.Go(func() {
 			for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
@@ -124,8 +125,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 				p.commonOffer = latest
 			}
 			if p.beginAttempt(err) {
-				next := cmp.Or(p.commonOffer, latest)
-				p.commonOffer = nil
+				next := p.takeOffer(latest)
 				attempts.Go(func() { p.runAttempt(ctx, next.publication, next.readTime) })
 			}
 		}
@@ -179,9 +179,23 @@ type publisher struct {
 	// The source holds every entry whose receipt preceded readTime.
 	readTime time.Time
 	// peakLag is the lag just before this interval's success, if there was one.
-	peakLag   time.Duration
-	lastError error
-	warnings  rate.Sometimes
+	peakLag time.Duration
+	// lastDuration is that of the last attempt.
+	lastDuration time.Duration
+	lastError    error
+	warnings     rate.Sometimes
+}
+
+// takeOffer returns commonOffer, unless there is none, or it would expire before the witness has cosigned its successor.
+func (p *publisher) takeOffer(latest *offer) *offer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	common := p.commonOffer
+	p.commonOffer = nil
+	if common == nil || time.Since(common.readTime)+2*p.lastDuration+publishInterval > witness.MaxCheckpointAge {
+		return latest
+	}
+	return common
 }
 
 // beginAttempt reports the lag, and whether the caller must call runAttempt.
@@ -206,10 +220,11 @@ func (p *publisher) beginAttempt(readError error) bool {
 func (p *publisher) runAttempt(ctx context.Context, offered publication, readTime time.Time) {
 	attemptContext, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
+	startTime := time.Now()
 	err := p.publish(attemptContext, offered)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isBusy, p.lastError = false, err
+	p.isBusy, p.lastError, p.lastDuration = false, err, time.Since(startTime)
 	if err == nil {
 		p.peakLag, p.readTime = time.Since(p.readTime), readTime
 	} else if ctx.Err() == nil {

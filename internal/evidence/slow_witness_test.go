@@ -13,7 +13,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // countFailedCosignedReads reads the cosigned checkpoint of a growing tree for 40 s of virtual time.
@@ -49,7 +48,7 @@ func countFailedCosignedReads(t *testing.T, latency time.Duration) (failureCount
 }
 
 func TestSlowWitnessAlwaysHasARecentCheckpoint(t *testing.T) {
-	require.Zero(t, countFailedCosignedReads(t, 500*time.Millisecond))
-	failureCount := countFailedCosignedReads(t, 4500*time.Millisecond)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, failureCount) })
+	for _, latency := range []time.Duration{500 * time.Millisecond, 3500 * time.Millisecond, 4500 * time.Millisecond} {
+		require.Zero(t, countFailedCosignedReads(t, latency), "latency %v", latency)
+	}
 }

@@ -74,6 +74,8 @@ func (f *fixture) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	}
 	isConflict := expected != "" && expected != matchedTag || exists && request.Header.Get("If-None-Match") == "*"
 	switch {
+	case request.URL.Query().Has("list-type"):
+		f.writeListing(response, request.URL.Query().Get("prefix"))
 	case isConflict && !f.ignoresConditions:
 		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
 	case request.Method == http.MethodPut:

@@ -1,14 +1,16 @@
 package mirror
 
 import (
+	"fmt"
+	"io"
 	"maps"
+	"path"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func (f *fixture) deleteObjects(paths ...string) {
@@ -37,17 +39,48 @@ func TestGraduallyEmptiedBucketIsRefilled(t *testing.T) {
 	f.deleteObjects(paths[:firstTileIndex]...)
 	uploader.stepSize = ct.TileWidth
 	require.NoError(t, uploader.Upload(t.Context(), checkpoint))
+	require.True(t, uploader.TakeRegression())
 	f.deleteObjects(paths[firstTileIndex:]...)
 
 	uploader, checkpoint = f.newUploader(), f.growLog(900)
 	require.NoError(t, uploader.Upload(t.Context(), checkpoint))
 	require.Equal(t, string(checkpoint.Note), string(f.getObject(ct.CheckpointPath)))
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, f.getObject("tile/data/000")) })
-
-	// The remedy of docs/outside-evidence.md. The first upload finds that the checkpoint is missing.
-	f.deleteObjects(progressPath, ct.CheckpointPath)
-	checkpoint = f.growLog(910)
-	require.Error(t, uploader.Upload(t.Context(), checkpoint))
-	require.NoError(t, uploader.Upload(t.Context(), checkpoint))
+	require.Equal(t, 4, f.repairAllTiles(uploader, checkpoint))
 	f.requireComplete(checkpoint)
+
+	f.takeWriteCount()
+	require.Zero(t, f.repairAllTiles(uploader, checkpoint))
+	require.Zero(t, f.takeWriteCount())
+
+	f.deleteObjects("tile/1/000.p/3", "tile/data/003.p/132")
+	require.Equal(t, 2, f.repairAllTiles(uploader, checkpoint))
+	f.requireComplete(checkpoint)
+}
+
+func (f *fixture) repairAllTiles(uploader *Shard, checkpoint ct.Checkpoint) (missingCount int) {
+	for _, firstTile := range ListTileGroups(checkpoint.Size) {
+		count, err := uploader.RepairTiles(f.t.Context(), checkpoint, firstTile)
+		require.NoError(f.t, err)
+		missingCount += count
+	}
+	return missingCount
+}
+
+// writeListing answers ListObjectsV2 with the delimiter "/". The caller holds f.mutex.
+func (f *fixture) writeListing(response io.Writer, prefix string) {
+	fmt.Fprint(response, "<ListBucketResult>")
+	for objectPath := range f.objects {
+		if key := "logs/2027h1/" + objectPath; path.Dir(key)+"/" == prefix {
+			fmt.Fprintf(response, "<Contents><Key>%s</Key></Contents>", key)
+		}
+	}
+	fmt.Fprint(response, "</ListBucketResult>")
+}
+
+func TestTileGroupsBeginEachDirectory(t *testing.T) {
+	var paths []string
+	for _, tile := range ListTileGroups(directoryTileCount*ct.TileWidth + 1) {
+		paths = append(paths, tile.Path())
+	}
+	require.Equal(t, []string{"tile/0/000", "tile/data/000", "tile/0/x001/000", "tile/data/x001/000", "tile/1/000", "tile/2/000"}, paths)
 }

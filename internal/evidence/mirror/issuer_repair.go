@@ -10,6 +10,9 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
+// ForgetCheckedIssuers makes RepairIssuers read each issuer from the bucket once more.
+func (s *Shard) ForgetCheckedIssuers() { s.checkedIssuers.Purge() }
+
 // RepairIssuers uploads each of certificates that the bucket lacks. It may overlap with Upload.
 func (s *Shard) RepairIssuers(ctx context.Context, certificates [][]byte) error {
 	return parallel.Visit(ctx, workerCount, certificates, func(ctx context.Context, der []byte) error {

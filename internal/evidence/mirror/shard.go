@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,6 +50,10 @@ type Shard struct {
 	// stepSize entries are uploaded between two progress records.
 	stepSize ct.TreeSize
 
+	// uploadedTimestamp is that of the bucket's checkpoint after the last successful Upload.
+	uploadedTimestamp ct.Timestamp
+	hasRegressed      atomic.Bool
+
 	// checkedIssuers belongs to RepairIssuers.
 	checkedIssuers *lru.Cache[ct.Fingerprint, struct{}]
 }
@@ -88,19 +93,26 @@ func (s *Shard) formatKey(objectPath string) string {
 var ErrGenerationUnreadable = errors.New("cannot read the generation record")
 
 // ReadEvidence returns zero values for the objects that the bucket lacks.
-func (s *Shard) ReadEvidence(ctx context.Context) (evidence machine.MirrorEvidence, _ error) {
+func (s *Shard) ReadEvidence(ctx context.Context) (machine.MirrorEvidence, error) {
+	var complete ct.TreeHead
 	var checkpointRead errgroup.Group
 	checkpointRead.Go(func() (err error) {
-		evidence.Complete, _, err = s.readCheckpoint(ctx)
+		complete, _, err = s.readCheckpoint(ctx)
 		return err
 	})
-	record, recordErr := s.readRecord(ctx)
-	if recordErr != nil {
-		recordErr = fmt.Errorf("%w: %w", ErrGenerationUnreadable, recordErr)
-	}
+	evidence, recordErr := s.ReadGenerationRecord(ctx)
 	err := cmp.Or(checkpointRead.Wait(), recordErr)
-	evidence.Generation, evidence.Signed = record.Generation, record.head
+	evidence.Complete = complete
 	return evidence, err
+}
+
+// ReadGenerationRecord is ReadEvidence without the field Complete, which the record covers.
+func (s *Shard) ReadGenerationRecord(ctx context.Context) (machine.MirrorEvidence, error) {
+	record, err := s.readRecord(ctx)
+	if err != nil {
+		return machine.MirrorEvidence{}, fmt.Errorf("%w: %w", ErrGenerationUnreadable, err)
+	}
+	return machine.MirrorEvidence{Generation: record.Generation, Signed: record.head}, nil
 }
 
 // CheckWrites tests that the bucket accepts writes now, and honors their conditions. It changes only the probe object.
@@ -164,6 +176,9 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 			return err
 		}
 	}
+	if current.head.Timestamp < s.uploadedTimestamp {
+		s.hasRegressed.Store(true)
+	}
 	if checkpoint.Timestamp > current.head.Timestamp {
 		if err := s.uploadInSteps(ctx, hashes, current, checkpoint.Size); err != nil {
 			return err
@@ -174,7 +189,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 		}
 		current.head, current.tag, current.uploadedSize = checkpoint.TreeHead, tag, checkpoint.Size
 	}
-	s.state = current
+	s.state, s.uploadedTimestamp = current, current.head.Timestamp
 	s.deletePartialTiles(ctx, current.head)
 	return nil
 }

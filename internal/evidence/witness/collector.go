@@ -5,13 +5,16 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// maxAge, in milliseconds, is how long a checkpoint is preferred to newer ones that
+// MaxCheckpointAge is how long a checkpoint is served, and preferred to newer ones that
 // have fewer cosignatures.
-const maxAge ct.Timestamp = 10_000
+const MaxCheckpointAge = 10 * time.Second
+
+const maxAge = ct.Timestamp(MaxCheckpointAge / time.Millisecond)
 
 // Collector merges the cosignatures of one shard. The zero value is usable, and
 // safe for concurrent use.
