@@ -16,6 +16,12 @@ Letting the highest revision decide would trust one file. A replicated setting w
 only by commits. Creation and the dry run of an import had the same mistake, and use the same check. A node without the mirror can still take over
 from a running majority, and the mirror then lags.
 
+**Two later findings.** With two sequencer nodes and one down, the other's file still decided alone. It now needs the second file or `recover` if it has no mirror
+although the head shows that the shard has had one. Nothing in the head shows a witness, and always requiring both nodes would stop every such cold start, so
+`TestOneOfTwoFilesDoesNotDeclineAWitness` is an expected failure. Two files with different endpoints for one bucket also blocked each other. The endpoints are now
+compared only if the node's own mirror is not [current](bug-cold-start-ahead-of-mirror-forks.md). Ignoring them always would let one file create a shard against another service.
+The tests are `TestOneOfTwoFilesDoesNotDeclineTheMirror` and `TestCurrentMirrorMayHaveSeveralEndpoints`.
+
 **Cost.** One round trip between nodes per cold start. Nodes of the previous release report no sources, so the check protects only upgraded clusters.
 
 **Tests.** `TestOneFileWithoutMirrorSignsNothingAfterRollback`, `TestOneFileWithoutMirrorCreatesNoShard`, `TestMajorityOfFilesDeclinesSilentMirror`,

@@ -9,12 +9,19 @@ does so if the adopted head is that old. On a conflict it fences again, because 
 trusted majority still follows its epoch, the shard halts permanently.
 
 **Alternatives.** Withholding only the commit would leave a head with a current timestamp on the members, and the next takeover would see no gap.
-Waiting until the mirror answers would turn its outage into one of a running log.
+Waiting for the mirror after every gap would stop a log that has only lost its lock for a while.
 
-**Remaining cases.** The fix is partial. If no clock advances before the next batch, the restored processes are identical to the originals. If the mirror does not answer
-within 2 s, the shard signs. No real hypervisor was tested.
+**Second fix.** The first one signed if the mirror was silent or behind. A gap between two of the node's own ticks distinguishes a suspension from other outages.
+A node that has seen one since the shard last advanced now signs only with an answer from a [current](bug-cold-start-ahead-of-mirror-forks.md) mirror, or for `tilelog recover`.
+It ends its term, so that a node that kept running can take over. The check also ignored a conflicting generation record if the read of the mirror's
+`checkpoint` failed. It now reads only the record.
 
-**Cost.** An interruption of over 4 s lasts one request to the mirror longer, and 2 s longer if the mirror is silent.
+**Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore
+has seen no suspension, and signs if the mirror is silent; the members would have to report theirs, which was not built. No real hypervisor was tested.
 
-**Tests.** `TestRestoreWithMemorySignsNothingIfAClockAdvances`, `TestPausedClusterResumesWithOrWithoutMirror` and `TestPausedSequencerHaltsNothingBehindItsSuccessor`.
+**Cost.** An interruption of over 4 s lasts one request to the mirror longer, and 2 s longer if the mirror is silent. If the sequencer nodes are suspended for over 4 s during
+an outage of the mirror, writes stop until an operator acts, or until the mirror returns if it was current.
+
+**Tests.** `TestRestoreWithMemorySignsNothingIfAClockAdvances`, `TestPausedClusterResumesWithCurrentMirror` and `TestPausedSequencerHaltsNothingBehindItsSuccessor`.
+For the second fix: `TestSuspendedClusterWaitsForMirrorOrRecover`, `TestSuspendedClusterAheadOfTheMirrorWaitsForRecover`, `TestSilentMirrorStopsNoNodeThatKeptRunning` and `TestDamagedCheckpointHidesNoGenerationRecord`.
 `TestRestoreOfAllMachinesWithMemory` counted 0 receipts in four runs on real processes. `TestUndetectedRestoreWithMemory` is the expected failure.

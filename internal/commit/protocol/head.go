@@ -38,11 +38,14 @@ type Head struct {
 	CommittedSize ct.TreeSize
 	Membership    Membership
 	Lifecycle     Lifecycle
-	Settings      Settings
-	Generation    Generation
+	// CommittedLifecycle was already committed when the head was written.
+	CommittedLifecycle Lifecycle
+	Settings           Settings
+	Generation         Generation
 	// IsGenerationInterrupted means that a cold start wrote the head to complete an earlier claim of
 	// Generation. The head is never committed, and a takeover that adopts it must claim a new generation.
 	IsGenerationInterrupted bool
+	MirrorRequirement       MirrorRequirement
 	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
 	// it signs none. The tree was imported without proof that the log had ended there.
 	PinnedCheckpoint ct.Checkpoint
@@ -78,6 +81,7 @@ func ParseHead(encoded []byte) (Head, error) {
 			Next:    convertStrings[topology.NodeName](message.NextWriteSet),
 		},
 		Lifecycle:          Lifecycle(message.Lifecycle),
+		CommittedLifecycle: Lifecycle(message.CommittedLifecycle),
 		Generation:         parseGeneration(message.Generation),
 		PinnedCheckpoint:   ParseCheckpoint(message.PinnedCheckpoint),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
@@ -86,6 +90,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		Encoded:            encoded,
 
 		IsGenerationInterrupted: message.IsGenerationInterrupted,
+		MirrorRequirement:       MirrorRequirement{MinTimestamp: ct.Timestamp(message.MirrorMinTimestamp), StartTimestamp: ct.Timestamp(message.MirrorStartTimestamp)},
 	}, nil
 }
 
@@ -99,9 +104,10 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
-		JoiningMembers:     convertStrings[string](h.JoiningMembers),
+		JoiningMembers: convertStrings[string](h.JoiningMembers), CommittedLifecycle: uint32(h.CommittedLifecycle),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
+		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp),
 	})
 	return h
 }

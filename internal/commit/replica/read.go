@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,12 +180,29 @@ func (r *Replica) readUpperTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	return t.encodeUpperTile(tile), nil
+}
+
+// readSealed answers protocolpb.ReadSealed.
+func (r *Replica) readSealed(tilePath string) (content []byte, sealedSize uint64, _ error) {
+	t := r.getState().tail
+	if tilePath != "" {
+		tile, err := ct.ParseTilePath(tilePath)
+		if err != nil || tile.Kind != ct.HashTile || tile.Level < ct.SegmentLevel || tile.End() > t.base.Size() {
+			return nil, 0, cmp.Or(err, ErrUnpublished)
+		}
+		content = t.encodeUpperTile(tile)
+	}
+	return content, uint64(t.base.Size()), nil
+}
+
+func (t *tail) encodeUpperTile(tile ct.Tile) []byte {
 	var hashes []ct.Hash
 	roots := t.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
 	for group := range slices.Chunk(roots, 1<<(ct.TileHeight*(tile.Level-ct.SegmentLevel))) {
 		hashes = append(hashes, tree.ComputeRoot(group))
 	}
-	return ct.EncodeHashes(hashes), nil
+	return ct.EncodeHashes(hashes)
 }
 
 // ReadKeys returns the keys of at most limit published entries from start.

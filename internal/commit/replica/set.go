@@ -122,6 +122,8 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		var fingerprint ct.Fingerprint
 		copy(fingerprint[:], operation.ReadIssuerFingerprint)
 		response.Content, err = replica.readIssuer(fingerprint)
+	case *protocolpb.Request_ReadSealed:
+		response.Content, response.Start, err = replica.readSealed(operation.ReadSealed.TilePath)
 	case *protocolpb.Request_ReadKeys:
 		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit), operation.ReadKeys.IncludesUnpublished)
 		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))

@@ -30,10 +30,7 @@ func startMirroredSchedule(t *testing.T) *world {
 }
 
 func (w *world) pauseAllHosts() {
-	for _, h := range w.hosts {
-		h.pausedUntil = w.elapsed + time.Minute
-	}
-	w.runFor(time.Minute - time.Millisecond)
+	w.suspendHosts(time.Minute, w.hosts...)
 }
 
 // The mirror stands for the history that followed a snapshot of every host's memory.
@@ -64,10 +61,10 @@ func TestRestoreWithMemorySignsNothingIfAClockAdvances(t *testing.T) {
 	}
 }
 
-func TestPausedClusterResumesWithOrWithoutMirror(t *testing.T) {
-	for _, isDown := range []bool{false, true} {
-		w := startMirroredSchedule(t)
-		w.mirror.isDown = isDown
+func TestPausedClusterResumesWithCurrentMirror(t *testing.T) {
+	w := startMirroredSchedule(t)
+	w.runFor(30 * time.Second)
+	for range 2 {
 		w.pauseAllHosts()
 		w.expect(w.obtainReceipts(1, 4*time.Second), "a receipt after the pause")
 	}

@@ -20,7 +20,9 @@ type mirror struct {
 	// sourceHeads answers FetchEvidence.
 	sourceHeads []ct.TreeHead
 	isDown      bool
-	readCount   int
+	// isRecordBlocked keeps this cluster from recording checkpoints, but not from reads and claims.
+	isRecordBlocked bool
+	readCount       int
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
 }

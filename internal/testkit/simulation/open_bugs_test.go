@@ -36,20 +36,27 @@ func TestRecoverWithAbsentAndRolledBackMembers(t *testing.T) {
 	w.expectKnownFork(t, func() { startRecovery(b, func(error) {}) })
 }
 
+// prepareUnrecordedRollback takes a backup unrecordedDuration after the mirror's last record, and obtains further receipts.
+func prepareUnrecordedRollback(t *testing.T, unrecordedDuration time.Duration) (_ *world, restoreBackup func()) {
+	o := &operator{world: startMirroredSchedule(t)}
+	o.runFor(30 * time.Second)
+	o.evidence, o.mirror.isRecordBlocked = o.mirror.Signed, true
+	o.runFor(unrecordedDuration)
+	o.takeBackup()
+	o.expectReceipts(3)
+	return o.world, func() {
+		o.restoreLock(o.backups[0])
+		for _, h := range o.hosts {
+			h.rollBack(o.backups[0].disks[h])
+		}
+	}
+}
+
 func TestRollbackOfAllDisksIntoUnrecordedTime(t *testing.T) {
-	for name, unrecordedDuration := range map[string]time.Duration{"last second": 0, "mirror outage": time.Minute} {
+	for name, unrecordedDuration := range map[string]time.Duration{"last second": 0, "start of a mirror outage": 8 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			o := &operator{world: startMirroredSchedule(t)}
-			o.evidence = o.mirror.Signed
-			o.runFor(unrecordedDuration)
-			o.takeBackup()
-			o.expectReceipts(3)
-			o.expectKnownFork(t, func() {
-				o.restoreLock(o.backups[0])
-				for _, h := range o.hosts {
-					h.rollBack(o.backups[0].disks[h])
-				}
-			})
+			w, restoreBackup := prepareUnrecordedRollback(t, unrecordedDuration)
+			w.expectKnownFork(t, restoreBackup)
 		})
 	}
 }
@@ -69,13 +76,13 @@ func (w *world) startBlockLevelCopy(t *testing.T) *world {
 
 func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
 	for name, startOriginal := range map[string]func(*testing.T) *world{
-		"unreachable mirror": startMirroredSchedule,
-		"only witnesses":     func(t *testing.T) *world { return startWorld(t, 3, 3) },
+		"start of a mirror outage": startScheduleWithoutRecords,
+		"only witnesses":           func(t *testing.T) *world { return startWorld(t, 3, 3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			original := startOriginal(t)
 			original.evidence = original.checker.lastSigned
-			original.runFor(time.Minute)
+			original.runFor(5 * time.Second)
 			copied := original.startBlockLevelCopy(t)
 			hasCopySigned := copied.obtainReceipts(1, 20*time.Second)
 			require.NoError(t, copied.violation)
@@ -88,16 +95,18 @@ func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
 func TestUndetectedRestoreWithMemory(t *testing.T) {
 	for name, restoreHosts := range map[string]func(*world){
 		"no clock advances": func(*world) {},
-		"silent mirror": func(w *world) {
+		"silent mirror and restarted sequencer nodes": func(w *world) {
 			w.mirror.isDown = true
 			w.pauseAllHosts()
+			w.hosts[0].restart()
+			w.hosts[1].restart()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := startMirroredSchedule(t)
+			w := startSequencerPair(t)
 			w.mirror.Signed.Size, w.mirror.Signed.Timestamp = w.mirror.Signed.Size+1, w.mirror.Signed.Timestamp+30_000
 			restoreHosts(w)
-			hasSigned := w.obtainReceipts(1, 5*time.Second)
+			hasSigned := w.obtainReceipts(1, 20*time.Second)
 			testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
 		})
 	}
@@ -111,6 +120,12 @@ func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
 		},
 		"silent mirror": func(w *world) {
 			w.mirror = &mirror{isDown: true}
+			w.restartAllHosts()
+		},
+		"lagging mirror": func(w *world) {
+			w.mirror = &mirror{isRecordBlocked: true}
+			w.restartAllHosts()
+			w.runFor(time.Minute)
 			w.restartAllHosts()
 		},
 		"witness with a false size": func(w *world) {
@@ -132,4 +147,14 @@ func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
 			testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasResumed) })
 		})
 	}
+}
+
+// See journal/bug-one-node-without-mirror-forks.md.
+func TestOneOfTwoFilesDoesNotDeclineAWitness(t *testing.T) {
+	w := startWorldWithRoles(t, 5, "AB", "CDE")
+	w.hosts[1].evidenceSources.Names = []string{"witness"}
+	w.restartAllHosts()
+	w.hosts[1].crash()
+	hasSigned := w.obtainReceipts(1, 5*time.Second)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
 }

@@ -267,6 +267,11 @@ func (o *operator) finishOperations() {
 			}
 		}
 	}
+	for attempt := 0; attempt < 5 && o.mirror != nil && !o.obtainReceipts(1, 5*time.Second); attempt++ {
+		if o.isHistoryUnverified() {
+			o.runWithinFaultModel(drawElement(o.world, o.hosts), startRecovery)
+		}
+	}
 	o.checker.checkProgress()
 	o.expect(o.getLockRecord().Head.Settings == protocol.Settings{WriteSetSize: o.writeSetSize}, "the settings of the majority")
 	o.expect(o.runUntil(10*time.Second, func() bool {

@@ -89,6 +89,7 @@ func newWorld(seed uint64, nodeCount, writeSetSize int, otherSigners ...*ct.Sign
 		w.hosts = append(w.hosts, &host{world: w, name: topology.NodeName(name), disk: vfs.NewCrashableMem()})
 		w.hosts[i].start()
 	}
+	w.recordCheckpoints()
 	return w
 }
 

@@ -216,9 +216,13 @@ type Head struct {
 	WriteSet                []string               `protobuf:"bytes,7,rep,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	NextWriteSet            []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
 	Lifecycle               uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	CommittedLifecycle      uint32                 `protobuf:"varint,25,opt,name=committed_lifecycle,json=committedLifecycle,proto3" json:"committed_lifecycle,omitempty"`
 	Generation              *Generation            `protobuf:"bytes,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	PinnedCheckpoint        *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
 	IsGenerationInterrupted bool                   `protobuf:"varint,22,opt,name=is_generation_interrupted,json=isGenerationInterrupted,proto3" json:"is_generation_interrupted,omitempty"`
+	// The fields of a protocol.MirrorRequirement.
+	MirrorMinTimestamp   uint64 `protobuf:"varint,23,opt,name=mirror_min_timestamp,json=mirrorMinTimestamp,proto3" json:"mirror_min_timestamp,omitempty"`
+	MirrorStartTimestamp uint64 `protobuf:"varint,24,opt,name=mirror_start_timestamp,json=mirrorStartTimestamp,proto3" json:"mirror_start_timestamp,omitempty"`
 	// One for each element of write_set, or none.
 	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
 	JoiningMembers     []string  `protobuf:"bytes,12,rep,name=joining_members,json=joiningMembers,proto3" json:"joining_members,omitempty"`
@@ -320,6 +324,13 @@ func (x *Head) GetLifecycle() uint32 {
 	return 0
 }
 
+func (x *Head) GetCommittedLifecycle() uint32 {
+	if x != nil {
+		return x.CommittedLifecycle
+	}
+	return 0
+}
+
 func (x *Head) GetGeneration() *Generation {
 	if x != nil {
 		return x.Generation
@@ -339,6 +350,20 @@ func (x *Head) GetIsGenerationInterrupted() bool {
 		return x.IsGenerationInterrupted
 	}
 	return false
+}
+
+func (x *Head) GetMirrorMinTimestamp() uint64 {
+	if x != nil {
+		return x.MirrorMinTimestamp
+	}
+	return 0
+}
+
+func (x *Head) GetMirrorStartTimestamp() uint64 {
+	if x != nil {
+		return x.MirrorStartTimestamp
+	}
+	return 0
 }
 
 func (x *Head) GetAcceptedTimestamps() []uint64 {
@@ -973,6 +998,7 @@ type Request struct {
 	//	*Request_WriteBackNote
 	//	*Request_ReadIssuerFingerprint
 	//	*Request_ReadKeys
+	//	*Request_ReadSealed
 	//	*Request_WatchPromises
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -1120,6 +1146,15 @@ func (x *Request) GetReadKeys() *ReadKeys {
 	return nil
 }
 
+func (x *Request) GetReadSealed() *ReadSealed {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadSealed); ok {
+			return x.ReadSealed
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWatchPromises() *Promises {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_WatchPromises); ok {
@@ -1175,6 +1210,10 @@ type Request_ReadKeys struct {
 	ReadKeys *ReadKeys `protobuf:"bytes,12,opt,name=read_keys,json=readKeys,proto3,oneof"`
 }
 
+type Request_ReadSealed struct {
+	ReadSealed *ReadSealed `protobuf:"bytes,22,opt,name=read_sealed,json=readSealed,proto3,oneof"`
+}
+
 type Request_WatchPromises struct {
 	// The member answers once its promises differ from these, or after a timeout.
 	WatchPromises *Promises `protobuf:"bytes,20,opt,name=watch_promises,json=watchPromises,proto3,oneof"`
@@ -1199,6 +1238,8 @@ func (*Request_WriteBackNote) isRequest_Operation() {}
 func (*Request_ReadIssuerFingerprint) isRequest_Operation() {}
 
 func (*Request_ReadKeys) isRequest_Operation() {}
+
+func (*Request_ReadSealed) isRequest_Operation() {}
 
 func (*Request_WatchPromises) isRequest_Operation() {}
 
@@ -1520,6 +1561,52 @@ func (*Query) Descriptor() ([]byte, []int) {
 	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
+// ReadSealed asks for the size below which the member has trimmed its entries, as Response.start.
+type ReadSealed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, also for this hash tile, which must consist of the roots of those segments or of their parents.
+	TilePath      string `protobuf:"bytes,1,opt,name=tile_path,json=tilePath,proto3" json:"tile_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSealed) Reset() {
+	*x = ReadSealed{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSealed) ProtoMessage() {}
+
+func (x *ReadSealed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSealed.ProtoReflect.Descriptor instead.
+func (*ReadSealed) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReadSealed) GetTilePath() string {
+	if x != nil {
+		return x.TilePath
+	}
+	return ""
+}
+
 type ReadKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1536,7 +1623,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1635,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1648,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1624,7 +1711,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1723,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1736,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1745,7 +1832,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1844,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1857,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -1877,7 +1964,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1976,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2026,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x82\x05\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x9b\x06\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -1949,12 +2036,15 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0ecommitted_size\x18\x06 \x01(\x04R\rcommittedSize\x12\x1b\n" +
 	"\twrite_set\x18\a \x03(\tR\bwriteSet\x12$\n" +
 	"\x0enext_write_set\x18\b \x03(\tR\fnextWriteSet\x12\x1c\n" +
-	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12?\n" +
+	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12/\n" +
+	"\x13committed_lifecycle\x18\x19 \x01(\rR\x12committedLifecycle\x12?\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\v2\x1f.tilelog.protocol.v1.GenerationR\n" +
 	"generation\x12L\n" +
 	"\x11pinned_checkpoint\x18\x15 \x01(\v2\x1f.tilelog.protocol.v1.CheckpointR\x10pinnedCheckpoint\x12:\n" +
-	"\x19is_generation_interrupted\x18\x16 \x01(\bR\x17isGenerationInterrupted\x12/\n" +
+	"\x19is_generation_interrupted\x18\x16 \x01(\bR\x17isGenerationInterrupted\x120\n" +
+	"\x14mirror_min_timestamp\x18\x17 \x01(\x04R\x12mirrorMinTimestamp\x124\n" +
+	"\x16mirror_start_timestamp\x18\x18 \x01(\x04R\x14mirrorStartTimestamp\x12/\n" +
 	"\x13accepted_timestamps\x18\n" +
 	" \x03(\x04R\x12acceptedTimestamps\x12'\n" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
@@ -2005,7 +2095,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\fCopyProgress\x12\x1f\n" +
 	"\vstaged_size\x18\x01 \x01(\x04R\n" +
 	"stagedSize\x12F\n" +
-	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xa9\x05\n" +
+	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xed\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
@@ -2018,7 +2108,9 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05query\x18\b \x01(\v2\x1a.tilelog.protocol.v1.QueryH\x00R\x05query\x12(\n" +
 	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
-	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeys\x12F\n" +
+	"\tread_keys\x18\f \x01(\v2\x1d.tilelog.protocol.v1.ReadKeysH\x00R\breadKeys\x12B\n" +
+	"\vread_sealed\x18\x16 \x01(\v2\x1f.tilelog.protocol.v1.ReadSealedH\x00R\n" +
+	"readSealed\x12F\n" +
 	"\x0ewatch_promises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesH\x00R\rwatchPromisesB\v\n" +
 	"\toperation\"\xa4\x01\n" +
 	"\bPromises\x12A\n" +
@@ -2045,7 +2137,10 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12F\n" +
 	"\rissuer_cursor\x18\x04 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\a\n" +
-	"\x05Query\"\xa8\x01\n" +
+	"\x05Query\")\n" +
+	"\n" +
+	"ReadSealed\x12\x1b\n" +
+	"\ttile_path\x18\x01 \x01(\tR\btilePath\"\xa8\x01\n" +
 	"\bReadKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
@@ -2103,7 +2198,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
@@ -2125,11 +2220,12 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(*Append)(nil),       // 17: tilelog.protocol.v1.Append
 	(*ReadTail)(nil),     // 18: tilelog.protocol.v1.ReadTail
 	(*Query)(nil),        // 19: tilelog.protocol.v1.Query
-	(*ReadKeys)(nil),     // 20: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 21: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 22: tilelog.protocol.v1.Report
-	nil,                  // 23: tilelog.protocol.v1.Promises.EpochsEntry
-	(*Poll_Shard)(nil),   // 24: tilelog.protocol.v1.Poll.Shard
+	(*ReadSealed)(nil),   // 20: tilelog.protocol.v1.ReadSealed
+	(*ReadKeys)(nil),     // 21: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 22: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 23: tilelog.protocol.v1.Report
+	nil,                  // 24: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 25: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
@@ -2148,34 +2244,35 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	18, // 13: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
 	8,  // 14: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
 	19, // 15: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	20, // 16: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	14, // 17: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
-	23, // 18: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
-	24, // 19: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 20: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 21: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 22: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	10, // 23: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	11, // 24: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 25: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	22, // 26: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	10, // 27: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	12, // 28: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	14, // 29: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
-	1,  // 30: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 31: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	8,  // 32: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 33: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 34: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 35: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 36: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	13, // 37: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	21, // 38: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 16: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	20, // 17: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
+	14, // 18: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
+	24, // 19: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	25, // 20: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 21: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 22: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 23: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	10, // 24: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	11, // 25: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 26: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	23, // 27: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	10, // 28: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	12, // 29: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	14, // 30: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 31: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 32: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	8,  // 33: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 34: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 35: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 36: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 37: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	13, // 38: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	22, // 39: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	39, // [39:40] is the sub-list for method output_type
+	38, // [38:39] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2194,6 +2291,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_WriteBackNote)(nil),
 		(*Request_ReadIssuerFingerprint)(nil),
 		(*Request_ReadKeys)(nil),
+		(*Request_ReadSealed)(nil),
 		(*Request_WatchPromises)(nil),
 	}
 	type x struct{}
@@ -2202,7 +2300,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

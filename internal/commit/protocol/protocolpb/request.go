@@ -5,7 +5,7 @@ package protocolpb
 // progress. The write-back of a signed checkpoint is part of such a read.
 func (x *Request) IsPublishedRead() bool {
 	switch x.GetOperation().(type) {
-	case *Request_Query, *Request_WriteBackNote, *Request_ReadIssuerFingerprint:
+	case *Request_Query, *Request_WriteBackNote, *Request_ReadIssuerFingerprint, *Request_ReadSealed:
 		return true
 	case *Request_ReadKeys:
 		return !x.GetReadKeys().GetIncludesUnpublished()

@@ -71,7 +71,10 @@ func (t *term) cutBatch() {
 		}
 		r.submissions, r.issuers = nil, nil
 	}
-	membership := t.selectMembership()
+	membership, committedLifecycle := t.selectMembership(), t.head.CommittedLifecycle
+	if t.record.Head.IsCreated() {
+		committedLifecycle = max(committedLifecycle, t.record.Head.Lifecycle)
+	}
 	t.head = protocol.Head{
 		TreeHead:      ct.TreeHead{Size: t.frontier.Size(), Root: t.frontier.Root(), Timestamp: timestamp},
 		Epoch:         t.epoch,
@@ -82,11 +85,13 @@ func (t *term) cutBatch() {
 		Settings:      t.head.Settings,
 
 		Generation:         cmp.Or(t.claim.current, t.head.Generation),
+		CommittedLifecycle: committedLifecycle,
 		PinnedCheckpoint:   t.head.PinnedCheckpoint,
 		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
 		JoiningMembers:     t.listJoiningMembers(membership),
 
 		IsGenerationInterrupted: t.claim.current != t.claim.proposed,
+		MirrorRequirement:       t.head.MirrorRequirement.Advance(timestamp, t.record.Head.Timestamp, t.machine.HasMirror),
 	}.Authenticate(t.signer)
 	if membership.Next != nil {
 		t.lastJointTimestamp = timestamp

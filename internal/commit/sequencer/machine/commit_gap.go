@@ -3,33 +3,28 @@ package machine
 import (
 	"cmp"
 	"fmt"
-	"time"
-
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 )
 
-// maxCommitGap exceeds the time without a batch in a healthy cluster or an ordinary failover.
-const maxCommitGap = 4 * time.Second
-
-// gapCheck asks the mirror before the first batch after maxCommitGap. The running majority may have
+// gapCheck asks the mirror before the first batch after protocol.MaxCommitGap. The running majority may have
 // been restored with its memory meanwhile, and would then sign without a cold start.
 type gapCheck struct {
-	// monotonicTime and wallTime are those of the last batch or check. A restore may advance only one of the clocks.
-	monotonicTime, wallTime time.Time
-	isPending               bool
+	// clockReading is that of the last batch or check.
+	clockReading
+	isPending bool
 	// conflict is the mirror's answer. It proves a fork once fences shows that no later epoch of this cluster exists.
 	conflict error
 	fences   *fenceRound
 }
 
 func (t *term) resetCommitGap() {
-	t.gap.monotonicTime, t.gap.wallTime = t.env.Now(), t.env.WallClock().Round(0)
+	t.gap.clockReading = t.machine.readClocks()
 }
 
-// advanceGapCheck reports whether a batch may follow head. A silent mirror does not prevent that,
-// because an outage of the mirror must not stop a running cluster.
+// advanceGapCheck reports whether a batch may follow head. A silent or lagging mirror prevents
+// that only after a suspension, because an outage of the mirror must not stop a running cluster.
 func (t *term) advanceGapCheck(head protocol.Head) bool {
 	switch gap := &t.gap; {
 	case !t.machine.HasMirror || head.IsPinned():
@@ -44,7 +39,7 @@ func (t *term) advanceGapCheck(head protocol.Head) bool {
 		if gap.fences.pendingCount == 0 {
 			t.fail(fmt.Errorf("%w: %w", errSuperseded, gap.conflict))
 		}
-	case max(t.env.Now().Sub(gap.monotonicTime), t.env.WallClock().Sub(gap.wallTime)) <= maxCommitGap:
+	case !t.machine.readClocks().hasGapAfter(gap.clockReading):
 		t.resetCommitGap()
 		return true
 	default:
@@ -58,8 +53,15 @@ func (t *term) advanceGapCheck(head protocol.Head) bool {
 func (t *term) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err error) {
 	t.gap.isPending = false
 	evidence := Evidence{Head: mirror.Signed, Mirror: &mirror}
-	if conflict := cmp.Or(evidence.checkGeneration(head), evidence.checkCoveredBy(head)); conflict != nil && err == nil && t.err == nil {
+	switch conflict := cmp.Or(evidence.checkGeneration(head), evidence.checkCoveredBy(head)); {
+	case t.err != nil:
+	case conflict != nil && err == nil:
 		t.gap.conflict, t.gap.fences = conflict, t.startFenceRound(t.followers)
+	case !t.wasSuspendedAt(head) || t.isRecoveringByOperator():
+	case err != nil:
+		t.fail(newUnverifiedHistoryError(fmt.Errorf("node %s was suspended, and gets no answer: %w", t.machine.Name, err)))
+	default:
+		t.fail(mirror.checkCurrent(head))
 	}
 	t.shard.advance()
 }
@@ -69,7 +71,7 @@ func (t *term) awaitGapCheck(adopted protocol.Head) error {
 	if !t.machine.HasMirror {
 		return nil
 	}
-	if now := cmp.Or(t.refreshClock(adopted.Membership.Current), ct.NewTimestamp(t.env.WallClock())); now.Time().Sub(adopted.Timestamp.Time()) <= maxCommitGap {
+	if now := cmp.Or(t.refreshClock(adopted.Membership.Current), ct.NewTimestamp(t.env.WallClock())); now.Time().Sub(adopted.Timestamp.Time()) <= protocol.MaxCommitGap {
 		return nil
 	}
 	if !t.waitUntil(3*callTimeout, func() bool { return t.advanceGapCheck(adopted) }) {

@@ -35,7 +35,7 @@ type Environment interface {
 	// FetchEvidence yields what the witnesses and the mirror know. If a source does not
 	// answer, an error accompanies it: ErrPartialEvidence if another one does.
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(Evidence, error))
-	// FetchMirrorEvidence asks only the mirror. It requires Options.HasMirror.
+	// FetchMirrorEvidence reads only the mirror's generation record. It requires Options.HasMirror.
 	FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(MirrorEvidence, error))
 	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,
 	// and atomic with Generation.CheckSucceeds, whose error it yields.

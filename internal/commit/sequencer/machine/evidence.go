@@ -34,6 +34,30 @@ type MirrorEvidence struct {
 	Signed, Complete ct.TreeHead
 }
 
+// isCurrent reports whether the mirror was following the shard when head was written.
+func (m MirrorEvidence) isCurrent(head protocol.Head) bool {
+	return max(m.Signed.Timestamp, m.Complete.Timestamp) >= head.MirrorRequirement.MinTimestamp
+}
+
+// checkCurrent refuses a head from an outage of the mirror, which would not know of a later history either.
+func (m MirrorEvidence) checkCurrent(head protocol.Head) error {
+	if m.isCurrent(head) {
+		return nil
+	}
+	recordedTimestamp := max(m.Signed.Timestamp, m.Complete.Timestamp)
+	if recordedTimestamp == 0 {
+		return newUnverifiedHistoryError(errors.New("it has no checkpoint of the shard"))
+	}
+	return newUnverifiedHistoryError(fmt.Errorf("its newest checkpoint is %v older than the write set's state",
+		head.Timestamp.Time().Sub(recordedTimestamp.Time()).Round(time.Second)))
+}
+
+// newUnverifiedHistoryError begins with the text by which package diagnosis recognizes it.
+func newUnverifiedHistoryError(cause error) error {
+	return fmt.Errorf("the mirror cannot rule out a restore or a copy of the cluster: %w; "+
+		"if no host was restored from a snapshot and no copy of the hosts exists, run `tilelog recover`", cause)
+}
+
 // maxContactInterval bounds the time in which a serving sequencer updates a mirror that
 // answers, also if its previous request timed out.
 const maxContactInterval = 4 * time.Second
@@ -43,7 +67,7 @@ const claimTimeout = 2 * callTimeout
 
 // A source that was healthy when the tail was written is within these limits of it.
 const (
-	maxEvidenceLagMilliseconds = 10_000
+	maxEvidenceLagMilliseconds = protocol.MaxEvidenceLagMilliseconds
 	maxEvidenceLagEntries      = 8192
 )
 
@@ -66,10 +90,10 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if adopted.IsPinned() {
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
-	if err := t.checkOwnEvidenceSources(adopted.Membership.Current); err != nil {
+	evidence, err := t.fetchEvidence()
+	if err := t.checkOwnEvidenceSources(adopted, evidence.Mirror); err != nil {
 		return err
 	}
-	evidence, err := t.fetchEvidence()
 	if conflict := evidence.checkCoveredBy(adopted); conflict != nil {
 		signed := evidence.Head
 		if signed.Root == (ct.Hash{}) {
@@ -90,7 +114,15 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if evidence.Mirror == nil {
 		return nil
 	}
+	hasRunningMember := adopted.Membership.IntersectsEveryMajority(reports.IsTrusted) && !t.wasSuspendedAt(adopted)
+	if err := evidence.Mirror.checkCurrent(adopted); err != nil && !hasRunningMember && !t.isRecoveringByOperator() {
+		return err
+	}
 	return t.proposeGeneration(*evidence.Mirror, adopted)
+}
+
+func (t *term) isRecoveringByOperator() bool {
+	return t.cause == CauseOperatorRecovery && !t.head.Exists()
 }
 
 // proposeGeneration sets t.claim.

@@ -78,6 +78,8 @@ type Machine struct {
 	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
 	isResigning bool
+	// lastClockReading belongs to detectSuspension.
+	lastClockReading clockReading
 }
 
 // New starts a machine as a standby for every shard.
@@ -107,6 +109,7 @@ func (m *Machine) tick() {
 		period = m.AlignPeriod(period)
 	}
 	m.Environment.After(period, m.tick)
+	m.detectSuspension()
 	for _, p := range m.peers {
 		if p.isPolling {
 			p.pendingDuration += pollInterval
@@ -165,6 +168,8 @@ type ShardStatus struct {
 	Head  protocol.Head
 	// Problem says why the shard has no sequencer, if this node has tried.
 	Problem string
+	// HasForked means that the shard never signs again.
+	HasForked bool
 	// LacksClockAgreement means that this node serves the shard although fewer than f+1 members' clocks agree.
 	LacksClockAgreement bool
 	// Takeovers lists this node's recent takeovers, oldest first.
@@ -187,7 +192,7 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Problem: s.problem, Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
+			Problem: s.problem, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
 		})
 	}
 	return statuses

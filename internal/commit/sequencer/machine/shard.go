@@ -41,6 +41,8 @@ type shard struct {
 	queuedIssuerBytes int
 
 	clock agreedClock
+	// suspensionTimestamp is that of latestHead when this process was last suspended, or zero.
+	suspensionTimestamp ct.Timestamp
 
 	plan plan
 	// stalls outlive a term, because the replacement of a member starts a new one.

@@ -1,0 +1,38 @@
+package protocol
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	// MaxCommitGap exceeds the time without a commit in a healthy cluster or an ordinary failover.
+	MaxCommitGap = 4 * time.Second
+	// MaxEvidenceLagMilliseconds bounds how far a healthy source is behind a shard that commits without gaps.
+	MaxEvidenceLagMilliseconds = 10_000
+)
+
+// MirrorRequirement says what a healthy mirror had recorded when a head was written. The head's own timestamp
+// cannot: it advances without commits, and the first commit after an outage precedes its record.
+type MirrorRequirement struct {
+	// MinTimestamp is a lower bound for the mirror's newest checkpoint. It is zero until the shard
+	// has committed with a mirror for MaxEvidenceLagMilliseconds.
+	MinTimestamp ct.Timestamp
+	// StartTimestamp is since when sequencers with a mirror have committed without a gap, or zero.
+	StartTimestamp ct.Timestamp
+}
+
+// Advance returns the requirement of the next head, which has timestamp. committedTimestamp
+// is that of the last committed head, and hasMirror describes the sequencer's file.
+func (r MirrorRequirement) Advance(timestamp, committedTimestamp ct.Timestamp, hasMirror bool) MirrorRequirement {
+	switch {
+	case !hasMirror:
+		r.StartTimestamp = 0
+	case r.StartTimestamp == 0 || timestamp.Time().Sub(committedTimestamp.Time()) > MaxCommitGap:
+		r.StartTimestamp = timestamp
+	case committedTimestamp >= r.StartTimestamp+MaxEvidenceLagMilliseconds:
+		r.MinTimestamp = committedTimestamp - MaxEvidenceLagMilliseconds
+	}
+	return r
+}
