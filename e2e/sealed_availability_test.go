@@ -55,10 +55,10 @@ func TestNodeIsReadyBesideAPermanentlyHaltedShard(t *testing.T) {
 	cluster.killNodes(cluster.Nodes...)
 	cluster.startNodes(cluster.Nodes...)
 	cluster.requireNoSignatures("the log has forked")
-	cluster.expectPersistentFailure(func(ctx context.Context) error { return harness.WaitUntilReady(ctx, cluster.Nodes[0]) })
+	cluster.waitUntilReady(cluster.Nodes...)
 }
 
-// The lock's tree is ahead of every tail, so no member can prove a segment's root.
+// The lock's tree is ahead of every tail, so no member has a checkpoint that covers the segment.
 func TestSegmentOfAHaltedShardIsRepaired(t *testing.T) {
 	cluster := newImportFixture(t, harness.Options{SkipCreation: true, ExternalEtcd: true})
 	paths := cluster.importSegment()
@@ -66,11 +66,11 @@ func TestSegmentOfAHaltedShardIsRepaired(t *testing.T) {
 	require.NoError(t, os.Remove(paths[0]))
 	cluster.startNodes(cluster.Nodes...)
 	cluster.requireNoSignatures("shard is halted")
-	cluster.expectPersistentFailure(func(context.Context) error {
+	cluster.waitUntil(func() error {
 		_, err := os.Stat(paths[0])
 		return err
 	})
-	cluster.expectUnreadablePath(cluster.Nodes[1], "tile/2/000.p/1")
+	cluster.readPath(cluster.Nodes[1], "tile/2/000.p/1")
 }
 
 func TestUnsealedTileIsServedByOneNodeAfterAPowerCut(t *testing.T) {

@@ -15,4 +15,6 @@ head, and asks the lock while it sees only an accepted one.
 
 **Test.** `TestShardIsFrozenOnlyOnceFrozenHeadIsCommitted`.
 
-**Open.** `TestFrozenShardIsReportedWithoutTheLock` shows that limit as an expected failure.
+**Second fix.** Each head now states the lifecycle that was committed when it was written, as it does the size. The limit remains only for batches that were cut before the
+freeze's own commit, and for sequencers of earlier releases. `TestFrozenShardIsReportedWithoutTheLock` was an expected failure, and its head has the new field.
+`TestHeadsReportAFreezeOnlyAfterItsCommit` covers the sequencer.

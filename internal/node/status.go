@@ -127,6 +127,13 @@ func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) adm
 	if err != nil {
 		status.Error, description.Checkpoint = err.Error(), c.writeSets.LatestCheckpoint(name)
 	}
+	if c.sequencer != nil {
+		for _, own := range c.sequencer.Status() {
+			if own.Name == name {
+				status.TakeoverError = own.Problem
+			}
+		}
+	}
 	status.TreeSize, status.Timestamp = description.Checkpoint.Size, description.GetCommitTimestamp()
 	return status
 }

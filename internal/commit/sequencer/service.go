@@ -149,10 +149,10 @@ func (s *Service) Status() []machine.ShardStatus {
 	return statuses
 }
 
-// Waiting lists the shards whose takeover by this node is failing.
+// Waiting lists the shards whose takeover by this node is failing, except those that will never have one.
 func (s *Service) Waiting() (reasons []string) {
 	for _, status := range s.Status() {
-		if status.Problem != "" {
+		if status.Problem != "" && !status.HasForked {
 			reasons = append(reasons, fmt.Sprintf("shard %s: %s", status.Name, status.Problem))
 		}
 	}

@@ -71,6 +71,8 @@ type shard struct {
 	dataTileDelay hedge.DelayEstimator
 	// wasProvenAbsent is set by ProveAbsence.
 	wasProvenAbsent atomic.Bool
+	// hasForked is set once the lock's record has a ForkReason.
+	hasForked atomic.Bool
 	// issuerVerification limits the scans that requests for issuers can cause.
 	issuerVerification rate.Sometimes
 

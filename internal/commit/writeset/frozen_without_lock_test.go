@@ -23,7 +23,9 @@ func (failingLock) Get(context.Context, ct.LogID) ([]byte, error) {
 // The freeze is committed and published, and the next empty batch is in flight.
 func TestFrozenShardIsReportedWithoutTheLock(t *testing.T) {
 	members := startScriptedMembers(t)
-	members.setState(members.buildHead(10, 3, protocol.Frozen), members.buildHead(10, 2, protocol.Frozen))
+	accepted := members.buildHead(10, 3, protocol.Frozen)
+	accepted.CommittedLifecycle = protocol.Frozen
+	members.setState(accepted, members.buildHead(10, 2, protocol.Frozen))
 	client := writeset.NewClient(writeset.Options{
 		Transport: writeset.Transport{Pool: members.Peers[0].Pool}, Logs: []*ct.Log{members.signer.Log}, Lock: failingLock{}, Nodes: members.Nodes, WriteSetSize: 3,
 	})
@@ -33,5 +35,5 @@ func TestFrozenShardIsReportedWithoutTheLock(t *testing.T) {
 		isFrozen = err == nil && description.Frozen
 		return err == nil
 	})
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, isFrozen) })
+	require.True(t, isFrozen)
 }

@@ -61,7 +61,9 @@ func (s *shard) setLastResult(result queryResult) {
 		s.settingsHead = result.head
 	}
 	// A checkpoint is signed only after the commit of its head. A pinned one is served only after a commit.
-	if signed := result.checkpoint.TreeHead; result.checkpoint.Note != nil && (signed == result.head.TreeHead || signed == result.head.PinnedCheckpoint.TreeHead) {
+	signed, head := result.checkpoint.TreeHead, result.head
+	// An earlier head may have committed the lifecycle. If that is frozen, every later one has the same tree.
+	if result.checkpoint.Note != nil && (signed == head.TreeHead || signed == head.PinnedCheckpoint.TreeHead || head.CommittedLifecycle == head.Lifecycle && signed.Root == head.Root) {
 		s.observeCommit(result.head)
 	}
 }
@@ -232,6 +234,9 @@ func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error)
 	record, err := protocol.ParseLockRecord(encoded)
 	if record.Head.IsCreated() {
 		s.setLockHead(record.Head)
+	}
+	if record.ForkReason != "" {
+		s.hasForked.Store(true)
 	}
 	return record, err
 }

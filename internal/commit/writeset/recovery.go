@@ -30,6 +30,8 @@ const (
 	// confirmedNotCreated means that neither the lock nor a node that answered knows the shard.
 	// That suffices to serve, but not to be ready.
 	confirmedNotCreated
+	// confirmedForked means that the lock and the node's disk forbid every further commit.
+	confirmedForked
 )
 
 // RecoveryWatcher tells whether a storage node's disk may be stale for any shard, as after a
@@ -131,7 +133,7 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 		}
 		reasons := parallel.Map(len(logs), dueIndexes, func(_, index int) (reason string) {
 			statuses[index], reason = w.confirmMembership(ctx, w.client.shards[logs[index].Name], statuses[index], &w.proofs[index])
-			if statuses[index] == confirmedMember || statuses[index] == confirmedOutside {
+			if statuses[index] != unconfirmed && statuses[index] != confirmedNotCreated {
 				w.proofs[index].isProven.Store(true)
 			}
 			return reason
@@ -153,7 +155,7 @@ func (w *RecoveryWatcher) isStatusCurrent(name ct.ShardName, status membershipSt
 	if status == confirmedNotCreated {
 		return w.client.LatestCheckpoint(name).Note == nil
 	}
-	return status != unconfirmed && w.client.shards[name].local.IsFollowing() == (status == confirmedMember)
+	return status == confirmedForked || status != unconfirmed && w.client.shards[name].local.IsFollowing() == (status == confirmedMember)
 }
 
 func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previous membershipStatus, proof *shardProof) (_ membershipStatus, reason string) {
@@ -171,6 +173,8 @@ func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previ
 				"if the lock was wiped, run `tilelog recover`"
 		}
 		return confirmedNotCreated, ""
+	case record.ForkReason != "" && s.storeForkRestriction(ctx):
+		return confirmedForked, ""
 	case membership.Next == nil && slices.Contains(members, name) && s.local.IsFollowing():
 		return confirmedMember, ""
 	case slices.Contains(members, name):

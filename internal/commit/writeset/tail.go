@@ -169,10 +169,14 @@ func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start 
 }
 
 // ReadBounds returns the size below which a member has trimmed its entries, which
-// are therefore in segments, and the size of the current checkpoint.
+// are therefore in segments, and the size of the current checkpoint. A forked shard
+// that has none never gets another, so only its sealed entries count as published.
 func (c *Client) ReadBounds(ctx context.Context, name ct.ShardName) (sealed, published ct.TreeSize, err error) {
 	checkpoint, err := c.ReadCheckpoint(ctx, name)
-	if err != nil {
+	if s := c.shards[name]; err != nil && s != nil && s.hasForked.Load() {
+		_, sealed, err = s.readSealed(ctx, "")
+		return sealed, sealed, err
+	} else if err != nil {
 		return 0, 0, err
 	}
 	for sealed = checkpoint.Size - checkpoint.Size%ct.SegmentSize; sealed > 0; sealed -= ct.SegmentSize {

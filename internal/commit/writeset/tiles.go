@@ -62,6 +62,20 @@ func (c *Client) readPage(ctx context.Context, request *writesetpb.PageRequest) 
 	if err != nil {
 		return TilePage{}, err
 	}
+	page, err := c.readPublishedPage(ctx, s, request)
+	if err == nil {
+		return page, nil
+	}
+	// Restarted members of a halted shard have no checkpoint, but its segments still need their roots.
+	if tile, parseErr := ct.ParseTilePath(request.TilePath); parseErr == nil && tile.Kind == ct.HashTile && tile.Level >= ct.SegmentLevel {
+		if content, _, _ := s.readSealed(ctx, request.TilePath); len(content) == tile.Width*ct.HashSize {
+			return TilePage{Content: content, EndOffset: tile.Width}, nil
+		}
+	}
+	return TilePage{}, err
+}
+
+func (c *Client) readPublishedPage(ctx context.Context, s *shard, request *writesetpb.PageRequest) (TilePage, error) {
 	if s.local == nil {
 		return parsePage(c.readPageFromMembers(ctx, s, request))
 	}

@@ -49,7 +49,7 @@ func classifyRequest(request *protocolpb.Request) peer.Class {
 	switch request.Operation.(type) {
 	case *protocolpb.Request_ReadTail, *protocolpb.Request_Append:
 		return peer.Repair
-	case *protocolpb.Request_ReadIssuerFingerprint:
+	case *protocolpb.Request_ReadIssuerFingerprint, *protocolpb.Request_ReadSealed:
 		return peer.Read
 	default:
 		return peer.Commit

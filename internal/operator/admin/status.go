@@ -45,6 +45,8 @@ type ShardStatus struct {
 	// Error says why no majority answered. TreeSize and Timestamp are then the
 	// newest that this node has seen.
 	Error string `json:"error,omitempty"`
+	// TakeoverError says why this node cannot take the shard over, if it has tried or the shard has forked.
+	TakeoverError string `json:"takeover_error,omitempty"`
 }
 
 // Problems lists what keeps the cluster from being fully healthy.
