@@ -39,9 +39,17 @@ func (t *term) isMembershipChangeDue() bool {
 		return true
 	}
 	next := t.plan.writeSet
-	return slices.Equal(t.plan.origin, membership.Current) && !slices.Equal(next, membership.Current) && next.Count(func(member topology.NodeName) bool {
+	if !slices.Equal(t.plan.origin, membership.Current) || slices.Equal(next, membership.Current) {
+		return false
+	}
+	hasCaughtUp := func(member topology.NodeName) bool {
 		f := t.findFollower(member)
 		return f != nil && f.acceptedTimestamp+maxLagMilliseconds >= t.published.Timestamp && t.machine.isReachable(member)
+	}
+	// A change that adds working members does not wait for a failed one that stays.
+	addsWorkingMembers := next.Count(hasCaughtUp) > membership.Current.Count(hasCaughtUp)
+	return next.Count(func(member topology.NodeName) bool {
+		return hasCaughtUp(member) || addsWorkingMembers && slices.Contains(membership.Current, member)
 	}) == len(next)
 }
 
