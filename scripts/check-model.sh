@@ -52,6 +52,11 @@ check_model generations 1 CLUSTERS=1 COLD_STARTS=5 CLAIM_MINORITY
 check_model generations 1 CLUSTERS=1 COLD_STARTS=5 REPLACE_INTERRUPTED
 check_model generations 0 CLUSTERS=1 COLD_STARTS=5
 
+check_model mirror_lag 1 TICKS=22 COMPARE_HEAD
+check_model mirror_lag 1 TICKS=22 SKIP_CHECK
+check_model mirror_lag 1 TICKS=22 RESET_AFTER_GAP
+check_model mirror_lag 0 TICKS=22
+
 check_model settings 1 USE_OWN_FILE
 check_model settings 1 IGNORE_REVISION
 check_model settings 0
