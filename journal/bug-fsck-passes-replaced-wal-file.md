@@ -1,4 +1,4 @@
-# Open: `fsck` passes a member whose issuer file was replaced
+# `fsck` passed a member whose issuer file was replaced
 
 **Found by** an independent tester of migration.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The check only tests that these paths exist, and reads the old, open inodes.
 
-**Fix.** None was attempted.
+**Fix.** Each path must still name the inode that the node has open. That covers the issuer file and every file of the journal and of a shard's WAL. An identical replacement is reported too, because later writes would miss it.
 
-**Test.** `TestCheckFilesDetectsReplacedIssuerFile` is an expected failure. It does not cover journal files.
+**Cost.** One `stat` for each opened file.
+
+**Test.** `TestCheckFilesDetectsReplacedIssuerFile`, `TestCheckFilesDetectsReplacedOlderFile`. They use real files, because a file in memory has no inode.

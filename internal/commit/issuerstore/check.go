@@ -1,9 +1,13 @@
 package issuerstore
 
-import "path/filepath"
+import (
+	"path/filepath"
 
-// CheckFileExists detects a deleted issuer file, which stays readable until a restart.
+	"navarretrust.example/tilelog/internal/base/vfs"
+)
+
+// CheckFileExists detects a deleted or replaced issuer file, which stays readable until a restart.
 func (s *Store) CheckFileExists() error {
-	_, err := s.fs.Stat(filepath.Join(s.directory, dataFileName))
+	_, err := vfs.StatSameFile(s.fs, filepath.Join(s.directory, dataFileName), s.dataInfo)
 	return err
 }

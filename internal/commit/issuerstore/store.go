@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -49,6 +50,7 @@ type Store struct {
 	fs        vfs.FS
 	directory string
 	data      dataFile
+	dataInfo  fs.FileInfo
 	index     index
 
 	rebuildCount atomic.Uint64
@@ -74,6 +76,9 @@ func Open(fs vfs.FS, directory string, state State) (*Store, error) {
 	var err error
 	if s.data.File, err = fs.OpenReadWrite(filepath.Join(directory, dataFileName)); err != nil {
 		return nil, err
+	}
+	if s.dataInfo, err = fs.Stat(filepath.Join(directory, dataFileName)); err != nil {
+		return nil, errors.Join(err, s.data.Close())
 	}
 	if s.index.file, err = fs.OpenReadWrite(filepath.Join(directory, indexFileName)); err != nil {
 		return nil, errors.Join(err, s.data.Close())

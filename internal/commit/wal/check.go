@@ -5,16 +5,18 @@ import (
 	"io"
 	"maps"
 	"slices"
+
+	"navarretrust.example/tilelog/internal/base/vfs"
 )
 
 // CheckFiles returns an error if a restart would miss one of the files, or a record from file first to end.
 // Those records must be durable. It may run concurrently with a write, but not with RemoveFiles.
 func (l *Log) CheckFiles(first FileNumber, end Position) error {
 	l.readersMutex.RLock()
-	numbers := slices.Sorted(maps.Keys(l.readers))
+	readers := maps.Clone(l.readers)
 	l.readersMutex.RUnlock()
-	for _, number := range numbers {
-		info, err := l.fs.Stat(l.formatPath(number))
+	for _, number := range slices.Sorted(maps.Keys(readers)) {
+		info, err := vfs.StatSameFile(l.fs, l.formatPath(number), readers[number].info)
 		if err == nil && number == end.File {
 			err = l.checkRecords(end)
 		} else if err == nil && first <= number && number < end.File {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -55,7 +56,12 @@ type Log struct {
 	writer vfs.File
 
 	readersMutex sync.RWMutex
-	readers      map[FileNumber]vfs.File
+	readers      map[FileNumber]openFile
+}
+
+type openFile struct {
+	vfs.File
+	info fs.FileInfo
 }
 
 // Open opens the log in directory, which it creates if necessary.
@@ -71,7 +77,7 @@ func Open(fs vfs.FS, directory string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{fs: fs, directory: directory, readers: map[FileNumber]vfs.File{}}
+	log := &Log{fs: fs, directory: directory, readers: map[FileNumber]openFile{}}
 	for _, name := range names {
 		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
 		if number, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil {
@@ -93,9 +99,13 @@ func (l *Log) openReader(number FileNumber) error {
 	if err != nil {
 		return err
 	}
+	info, err := l.fs.Stat(l.formatPath(number))
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	l.readersMutex.Lock()
 	defer l.readersMutex.Unlock()
-	l.readers[number] = file
+	l.readers[number] = openFile{file, info}
 	return nil
 }
 
@@ -110,7 +120,7 @@ func (l *Log) Replay(visit func(Record) error) (damage, err error) {
 }
 
 func (l *Log) replayFile(number FileNumber, visit func(Record) error) (damage, err error) {
-	file := l.readers[number]
+	file := l.readers[number].File
 	if file == nil {
 		return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.formatPath(number)), nil
 	}
@@ -169,7 +179,7 @@ func (l *Log) writeBytes(content []byte) error {
 // ReadAt fills buffer from position. The caller verifies the content.
 func (l *Log) ReadAt(buffer []byte, position Position) error {
 	l.readersMutex.RLock()
-	file := l.readers[position.File]
+	file := l.readers[position.File].File
 	l.readersMutex.RUnlock()
 	if file == nil {
 		return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.formatPath(position.File))
