@@ -16,7 +16,8 @@ normally the sequencer covers the rest, so the submit node now reads the keys ab
 **Elsewhere.** A failed signature check takes the same path, because a recent entry can be resubmitted with a wrong intermediate.
 
 **Cost and limits.** A well-formed but rejected chain costs a lookup and a checkpoint read, and gets 503 without a majority or under
-overload. A precertificate without its intermediate still gets 400, because the key covers the issuer's public key;
-`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt` is an expected failure.
+overload. The key of a precertificate covers its issuer's public key, so without the intermediate the node tries the last one of that name in its cache of verified chains
+(`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`). **Still open:** a node that has not verified that issuer since its start or the last change of the roots answers 400.
+A complete fix needs an index of the log's issuers by name. `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt` is an expected failure.
 
 **Test.** `TestLoggedCertificateGetsItsReceiptWithARejectedChain`, `TestRejectionNeedsProofThatTheCertificateIsNotLogged`.

@@ -1,11 +1,13 @@
-# Open: an imported certificate that the parser rejects gets a final 400
+# An imported certificate that the parser rejects got a final 400
 
 **Found by** an independent tester of migration.
 
 **How it showed.** TesseraCT logged certificates with an extra element after `signatureValue` or inside an extension. After the cutover, their resubmission got `malformed_certificate`, although `get-entry` proved their inclusion.
 
-**Cause.** Probably that the [lookup of rejected chains](bug-imported-duplicate-refused.md) needs `certificate.Parse` to succeed.
+**Cause.** The [lookup of rejected chains](bug-imported-duplicate-refused.md) needed `certificate.Parse` to succeed.
 
-**Fix.** None was attempted.
+**Fix.** It uses [the import's lenient parser](bug-import-still-refuses-precertificate.md), for the leaf and its issuers. The rules for new entries are unchanged.
 
-**Test.** `TestImportedMalformedCertificateKeepsItsIndex` is an expected failure.
+**Cost.** A certificate with trailing elements costs a lookup before its 400, like any other rejected chain.
+
+**Test.** `TestImportedMalformedCertificateKeepsItsIndex`, `TestVariantOfImportedPrecertificateGetsItsReceipt`.

@@ -17,13 +17,7 @@ const issuerCacheBytes = 16 << 20
 // its precertificate, which no leaf hash covers. issuerDER is the first certificate of its chain, or nil.
 func MatchesPrecertificate(entry ct.Entry, issuerDER []byte) bool {
 	isLogged := func(tbs []byte) bool { return bytes.Equal(tbs, entry.Certificate) }
-	return hasStrictEncoding(entry.Precertificate, issuerDER, isLogged) ||
-		slices.ContainsFunc(certificate.ListLenientTBSEncodings(entry.Precertificate, issuerDER), isLogged)
-}
-
-// hasStrictEncoding reports whether the front end can parse the precertificate der, and one of its encodings satisfies isLogged.
-func hasStrictEncoding(der, issuerDER []byte, isLogged func(tbs []byte) bool) bool {
-	parsed, err := certificate.Parse(der)
+	parsed, err := certificate.ParseLenient(entry.Precertificate)
 	if err != nil {
 		return false
 	}
@@ -33,8 +27,9 @@ func hasStrictEncoding(der, issuerDER []byte, isLogged func(tbs []byte) bool) bo
 	if isLogged(parsed.RemovePoison()) {
 		return true
 	}
-	issuer, _ := certificate.Parse(issuerDER) // A malformed issuer is no precertificate signing certificate.
-	return slices.ContainsFunc(parsed.ListTBSEncodings(issuer), isLogged)
+	issuer, _ := certificate.ParseLenient(issuerDER) // A malformed issuer is no precertificate signing certificate.
+	// Logs differ in which certificates they treat as such.
+	return slices.ContainsFunc(parsed.ListTBSEncodings(nil), isLogged) || issuer != nil && slices.ContainsFunc(parsed.ListTBSEncodings(issuer), isLogged)
 }
 
 // PrecertificateChecker applies MatchesPrecertificate to the entries of one source. It is safe for concurrent use.

@@ -85,6 +85,19 @@ func (c *issuerCache) get(set *roots.Set, submitted [][]byte) *issuerChain {
 	return entry.chain
 }
 
+// findBySubject returns the most recently used issuer with that subject, or nil.
+func (c *issuerCache) findBySubject(subject []byte) *certificate.Certificate {
+	c.mutex.Lock()
+	entries := c.entries.Values()
+	c.mutex.Unlock()
+	for _, entry := range slices.Backward(entries) {
+		if bytes.Equal(entry.chain.first.Subject, subject) {
+			return entry.chain.first
+		}
+	}
+	return nil
+}
+
 // add caches chain under its first submittedCount issuers.
 func (c *issuerCache) add(set *roots.Set, submittedCount int, chain *issuerChain) {
 	entry := cacheEntry{chain: chain}

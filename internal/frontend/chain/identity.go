@@ -16,7 +16,7 @@ func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool) i
 		if len(chain) == 0 {
 			return
 		}
-		leaf, err := certificate.Parse(chain[0])
+		leaf, err := certificate.ParseLenient(chain[0])
 		if err != nil {
 			return
 		}
@@ -60,15 +60,21 @@ func (s *Submission) ListOtherEncodings() []ct.Leaf {
 }
 
 // listPossibleIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
+// If there is none, it returns the issuer with that name from an earlier submission.
 func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
 	for _, der := range submitted {
-		if parsed, err := certificate.Parse(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
+		if parsed, err := certificate.ParseLenient(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
 			issuers = append(issuers, parsed)
 			break
 		}
 	}
 	for _, root := range v.roots.Current().FindBySubject(subject.Issuer) {
 		issuers = append(issuers, root.Certificate)
+	}
+	if len(issuers) == 0 {
+		if cached := v.cache.findBySubject(subject.Issuer); cached != nil {
+			issuers = append(issuers, cached)
+		}
 	}
 	return issuers
 }

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -58,15 +60,32 @@ func TestImportedPrecertificateKeepsItsIndex(t *testing.T) {
 	}
 }
 
-// The entry's key covers the issuer's public key, which such a request does not identify.
 func TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt(t *testing.T) {
 	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
 	f.setRoots(root)
 	issuer := chaintest.IssueCA(root, "issuer")
 	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
 	expected := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, issuer)).body
-	actual := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf)).body
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf)).body)
+	unlogged := chaintest.Issue(issuer, "other leaf", chaintest.WithExtensions(chaintest.Poison))
+	require.Equal(t, http.StatusBadRequest, f.sendRequest("POST", addPreChainPath, encodeCertificates(unlogged)).StatusCode)
+	require.Equal(t, 1, f.GetSize())
+}
+
+// The entry's key covers the issuer's public key, which such a request does not identify.
+func TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	issuer := chaintest.IssueCA(root, "issuer")
+	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	entry := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(certificate.Parse(leaf.DER)).RemovePoison(), Precertificate: leaf.DER,
+		IssuerKeyHash: sha256.Sum256(issuer.PublicKeyInfo.FullBytes),
+	}
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	f.AppendLeaves([]ct.Leaf{testutil.Must(entry.Encode())}, []ct.Issuer{ct.NewIssuer(issuer.DER)})
+	response := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf))
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode, response.body) })
 }
 
 func TestPrecertificateKeepsItsIndexBesideAnotherEncoding(t *testing.T) {

@@ -1,6 +1,8 @@
 package public
 
 import (
+	"context"
+	"crypto/sha256"
 	"encoding/asn1"
 	"net/http"
 	"slices"
@@ -33,5 +35,32 @@ func TestImportedMalformedCertificateKeepsItsIndex(t *testing.T) {
 	f.expectSuccess("POST", addChainPath, importCertificate(nil))
 	response := f.sendRequest("POST", addChainPath, importCertificate(asn1.NullBytes))
 	require.Equal(t, 2, f.GetSize())
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode, response.body) })
+	require.Equal(t, http.StatusOK, response.StatusCode, response.body)
+}
+
+// The variants have the TBSCertificate of the imported precertificate, which TesseraCT has re-encoded.
+func TestVariantOfImportedPrecertificateGetsItsReceipt(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	var outer struct {
+		TBS, Algorithm asn1.RawValue
+		Signature      asn1.BitString
+		Trailer        asn1.RawValue `asn1:"optional"`
+	}
+	testutil.Must(asn1.Unmarshal(leaf.DER, &outer))
+	outer.Signature.Bytes, outer.Trailer = slices.Clone(outer.Signature.Bytes), asn1.NullRawValue
+	outer.Signature.Bytes[10] ^= 1
+	tbs := leaf.TBS
+	tbs.Extensions = nil
+	imported := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: testutil.Must(asn1.Marshal(outer)),
+		IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
+	}
+	f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
+
+	expected := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root)).body
+	require.Equal(t, 1, f.GetSize(), "another signature has added an entry")
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeChain([][]byte{imported.Precertificate, root.DER})).body)
 }

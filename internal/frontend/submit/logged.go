@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 )
@@ -38,6 +39,7 @@ func (s *submission) findLoggedEntry(ctx context.Context, leaves iter.Seq[ct.Lea
 	return receipt{}, false, nil
 }
 
+// hasPrecertificate ignores the signature, which the key of an entry does not cover either.
 func (s *submission) hasPrecertificate(ctx context.Context, index ct.LeafIndex, precertificate []byte) (bool, error) {
 	encoded, err := s.handler.tiles.ReadEntry(ctx, s.shard.Signer.Name, index)
 	if err != nil {
@@ -47,7 +49,12 @@ func (s *submission) hasPrecertificate(ctx context.Context, index ct.LeafIndex, 
 	if err != nil {
 		return false, refusal.DuplicateUnverified.Wrap(err)
 	}
-	return len(leaves) == 1 && bytes.Equal(leaves[0].Entry().Precertificate, precertificate), nil
+	if len(leaves) != 1 {
+		return false, nil
+	}
+	logged, loggedErr := certificate.ParseLenient(leaves[0].Entry().Precertificate)
+	submitted, submittedErr := certificate.ParseLenient(precertificate)
+	return loggedErr == nil && submittedErr == nil && logged.HasSameTBS(submitted), nil
 }
 
 // findLeaf reads checkpoint if it needs it and it is zero.

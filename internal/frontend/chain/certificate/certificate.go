@@ -7,6 +7,7 @@
 package certificate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -37,11 +38,28 @@ type Certificate struct {
 	// poison is the last of poisonCount poison extensions.
 	poison      extension
 	poisonCount int
+
+	isLenient bool
+	// These follow the Extensions sequence within its tag, and that tag. They are empty unless isLenient.
+	extensionsTrailer, tbsTrailer cryptobyte.String
 }
 
 // Parse checks the structure of der. It accepts any key and signature algorithm.
-func Parse(der []byte) (*Certificate, error) {
-	c := &Certificate{DER: der}
+func Parse(der []byte) (*Certificate, error) { return parseCertificate(der, false) }
+
+// ParseLenient is like Parse, but ignores the trailing elements of every structure, as the parsers of other
+// logs do. It is for entries that such a log has accepted, and must not decide whether to log one.
+func ParseLenient(der []byte) (*Certificate, error) { return parseCertificate(der, true) }
+
+// HasSameTBS reports whether c and other differ at most outside the signed bytes.
+func (c *Certificate) HasSameTBS(other *Certificate) bool { return bytes.Equal(c.tbs, other.tbs) }
+
+func (c *Certificate) acceptsTrailer(trailer cryptobyte.String) bool {
+	return c.isLenient || trailer.Empty()
+}
+
+func parseCertificate(der []byte, isLenient bool) (*Certificate, error) {
+	c := &Certificate{DER: der, isLenient: isLenient}
 	input := cryptobyte.String(der)
 	var content cryptobyte.String
 	if !input.ReadASN1(&content, asn1.SEQUENCE) {
@@ -54,7 +72,7 @@ func Parse(der []byte) (*Certificate, error) {
 		!content.ReadASN1(&c.signatureBits, asn1.BIT_STRING) {
 		return nil, errors.New("expected tbsCertificate, signatureAlgorithm and signatureValue in DER")
 	}
-	if !content.Empty() {
+	if !c.acceptsTrailer(content) {
 		return nil, fmt.Errorf("%d trailing bytes after signatureValue", len(content))
 	}
 	if err := c.parseTBS(); err != nil {
@@ -76,7 +94,7 @@ func (c *Certificate) parseTBS() error {
 	case !input.ReadASN1Element(&c.Issuer, asn1.SEQUENCE):
 		return errors.New("malformed issuer")
 	case !input.ReadASN1(&validity, asn1.SEQUENCE) || !readTime(&validity, &c.NotBefore) ||
-		!readTime(&validity, &c.NotAfter) || !validity.Empty():
+		!readTime(&validity, &c.NotAfter) || !c.acceptsTrailer(validity):
 		return errors.New("malformed validity")
 	case !input.ReadASN1Element(&c.Subject, asn1.SEQUENCE):
 		return errors.New("malformed subject")
@@ -86,14 +104,15 @@ func (c *Certificate) parseTBS() error {
 		return errors.New("malformed unique identifier")
 	}
 	c.tbsFields = content[:len(content)-len(input)]
-	if input.Empty() {
+	if input.Empty() || c.isLenient && !input.PeekASN1Tag(tagExtensions) {
 		return nil
 	}
 	var tagged cryptobyte.String
 	if !input.ReadASN1(&tagged, tagExtensions) || !tagged.ReadASN1(&c.extensions, asn1.SEQUENCE) ||
-		!tagged.Empty() || !input.Empty() {
+		!c.acceptsTrailer(tagged) || !c.acceptsTrailer(input) {
 		return errors.New("malformed extensions or trailing bytes in tbsCertificate")
 	}
+	c.extensionsTrailer, c.tbsTrailer = tagged, input
 	return c.scanExtensions()
 }
 

@@ -2,18 +2,18 @@ package certificate
 
 import (
 	"bytes"
+	stdpkix "crypto/x509/pkix"
+	"encoding/asn1"
 	"slices"
+	"time"
 
-	ctasn1 "github.com/google/certificate-transparency-go/asn1"
 	ctx509 "github.com/google/certificate-transparency-go/x509"
 	"github.com/google/certificate-transparency-go/x509/pkix"
-	"golang.org/x/crypto/cryptobyte"
-	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
 // ListTBSEncodings returns the distinct TBSCertificates that a log may have derived from the
-// precertificate c. tilelog preserves the bytes, Sunlight and Trillian re-encode them as DER,
-// and TesseraCT also omits an empty list of extensions.
+// precertificate c. tilelog preserves the bytes, Sunlight and Trillian re-encode them with
+// certificate-transparency-go, and TesseraCT with encoding/asn1, which preserves less.
 //
 // issuer is the certificate that signed c, or nil if it is unknown. If it is a precertificate
 // signing certificate, every result names the issuer of that certificate (RFC 6962, section 3.2),
@@ -28,23 +28,17 @@ func (c *Certificate) ListTBSEncodings(issuer *Certificate) (encodings [][]byte)
 	return slices.CompactFunc(append(encodings, reencodeTBS(c.tbs, signer)...), bytes.Equal)
 }
 
-// ListLenientTBSEncodings returns the TBSCertificates that a log which re-encodes may have derived from the
-// precertificate der, signed by issuerDER, which may be nil. Like the parsers of such logs, and unlike Parse,
-// it ignores trailing elements in a SEQUENCE.
-func ListLenientTBSEncodings(der, issuerDER []byte) [][]byte {
-	var precertificate struct {
-		TBS       ctasn1.RawValue
-		Algorithm pkix.AlgorithmIdentifier
-		Signature ctasn1.BitString
-	}
-	if rest, err := ctasn1.Unmarshal(der, &precertificate); err != nil || len(rest) > 0 {
-		return nil
-	}
-	signer, _ := ctx509.ParseCertificate(issuerDER) // Only a fatal error returns nil.
-	if signer != nil && !slices.Contains(signer.ExtKeyUsage, ctx509.ExtKeyUsageCertificateTransparency) {
-		signer = nil
-	}
-	return reencodeTBS(precertificate.TBS.FullBytes, signer)
+// tbsCertificate is the structure of RFC 5280, section 4.1, with the fields decoded that TesseraCT decodes.
+type tbsCertificate struct {
+	Version                int `asn1:"optional,explicit,default:0,tag:0"`
+	SerialNumber           asn1.RawValue
+	Signature              stdpkix.AlgorithmIdentifier
+	Issuer                 asn1.RawValue
+	Validity               struct{ NotBefore, NotAfter time.Time }
+	Subject, PublicKeyInfo asn1.RawValue
+	IssuerUniqueID         asn1.BitString      `asn1:"optional,tag:1"`
+	SubjectUniqueID        asn1.BitString      `asn1:"optional,tag:2"`
+	Extensions             []stdpkix.Extension `asn1:"optional,omitempty,explicit,tag:3"`
 }
 
 // reencodeTBS returns the DER encodings of poisonedTBS without its poison extension. signer may be nil.
@@ -54,10 +48,11 @@ func reencodeTBS(poisonedTBS []byte, signer *ctx509.Certificate) (encodings [][]
 		return nil // A log that re-encodes has refused poisonedTBS.
 	}
 	encodings = append(encodings, reencoded)
-	if parsed := (&Certificate{tbs: reencoded}); parsed.parseTBS() == nil && len(parsed.extensions) == 0 {
-		var builder cryptobyte.Builder
-		builder.AddASN1(asn1.SEQUENCE, func(tbs *cryptobyte.Builder) { tbs.AddBytes(parsed.tbsFields) })
-		encodings = append(encodings, builder.BytesOrPanic())
+	var decoded tbsCertificate
+	if _, err := asn1.Unmarshal(reencoded, &decoded); err == nil {
+		if reencoded, err = asn1.Marshal(decoded); err == nil {
+			encodings = append(encodings, reencoded)
+		}
 	}
 	return encodings
 }

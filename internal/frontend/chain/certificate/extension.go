@@ -38,7 +38,7 @@ func (c *Certificate) readExtension(offset int) (e extension, ok bool) {
 	input := c.extensions[offset:]
 	var content cryptobyte.String
 	ok = input.ReadASN1(&content, asn1.SEQUENCE) && content.ReadASN1(&e.id, asn1.OBJECT_IDENTIFIER) &&
-		readOptionalBoolean(&content, &e.critical) && content.ReadASN1(&e.value, asn1.OCTET_STRING) && content.Empty()
+		readOptionalBoolean(&content, &e.critical) && content.ReadASN1(&e.value, asn1.OCTET_STRING) && c.acceptsTrailer(content)
 	e.start, e.end = offset, len(c.extensions)-len(input)
 	return e, ok
 }
@@ -136,7 +136,9 @@ func (c *Certificate) RemovePoison() []byte {
 				extensions.AddBytes(c.extensions[:c.poison.start])
 				extensions.AddBytes(c.extensions[c.poison.end:])
 			})
+			tagged.AddBytes(c.extensionsTrailer)
 		})
+		tbs.AddBytes(c.tbsTrailer)
 	})
 	// Each length is at most one that Parse has read, so none overflows.
 	return builder.BytesOrPanic()
