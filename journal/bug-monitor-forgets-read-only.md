@@ -1,4 +1,4 @@
-# Open: a running `monitor` forgets that a shard is read-only
+# A running `monitor` forgot that a shard is read-only
 
 **Found by** an independent tester of migration.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The node omits an unknown status, the client assumes `active`, and `MonitorSet.addLogs` lets that assumption replace a declared status.
 
-**Fix.** None was attempted.
+**Fix.** Only a declared status replaces the known one.
 
-**Test.** `TestMonitorKeepsReadOnlyStatusIfMetadataOmitsIt` is an expected failure.
+**Test.** `TestMonitorKeepsReadOnlyStatusIfMetadataOmitsIt`.

@@ -60,7 +60,8 @@ type Catalog struct {
 	InactiveOrigins []string
 	// Unreadable names the listed logs that are missing from Logs, or is nil. One halted
 	// shard must not keep a client from the others.
-	Unreadable error
+	Unreadable      error
+	unreadableCount int
 	// transientError is the failure of a request that may succeed later, or nil.
 	transientError error
 }
@@ -108,7 +109,8 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 			errs = append(errs, fmt.Errorf("%q: %w", logURL, err))
 		}
 	}
-	catalog.Unreadable = errors.Join(errs...)
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	catalog.Unreadable, catalog.unreadableCount = errors.Join(errs...), len(errs)
 	if len(catalog.Logs) == 0 {
 		return catalog, errors.Join(fmt.Errorf("%s gives no usable static-ct-api log", location), catalog.Unreadable)
 	}
@@ -163,6 +165,12 @@ func (s CatalogSource) FindLog(ctx context.Context, selectLog func(Catalog) (Log
 		catalog, err := s.ReadCatalog(ctx)
 		if err == nil {
 			log, err = selectLog(catalog)
+		}
+		if err != nil && catalog.Unreadable == nil && len(catalog.Logs) > 0 && len(s.NodeURLs) > 1 {
+			// The node that has answered may have an outdated configuration.
+			if merged, mergeErr := s.readMergedCatalog(ctx); mergeErr == nil {
+				log, err = selectLog(merged)
+			}
 		}
 		if err == nil || lastError == nil || ctx.Err() == nil {
 			lastError = err

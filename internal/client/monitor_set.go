@@ -31,12 +31,12 @@ func NewMonitorSet(source CatalogSource, options MonitorOptions) *MonitorSet {
 	return &MonitorSet{source: source, options: options, origins: map[string][]*Endpoint{}, catalogInterval: defaultCatalogInterval}
 }
 
-// addLogs returns the endpoints of the new origins. A known origin keeps its first key, and follows the status listed with that key.
+// addLogs returns the endpoints of the new origins. A known origin keeps its first key, and follows the status declared with that key.
 func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
 	for _, log := range catalog.Logs {
 		if known := s.origins[log.Origin]; known != nil {
 			for _, endpoint := range known {
-				if endpoint.log.ID == log.ID {
+				if endpoint.log.ID == log.ID && !log.isStatusAssumed {
 					endpoint.setStatus(log.Status)
 				}
 			}
@@ -62,7 +62,7 @@ func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
 
 // RunOnce runs one round, writes a line for each endpoint that passes, and returns the failures.
 func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
-	catalog, err := s.source.ReadCatalog(ctx)
+	catalog, err := s.source.readMergedCatalog(ctx)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 	})
 	stopsByOrigin := map[string][]context.CancelFunc{}
 	for ctx.Err() == nil {
-		catalog, err := s.source.ReadCatalog(ctx)
+		catalog, err := s.source.readMergedCatalog(ctx)
 		delay := s.catalogInterval
 		if err := errors.Join(err, catalog.Unreadable); err != nil {
 			s.options.Logger.Warn("metadata is unreadable", "error", err)

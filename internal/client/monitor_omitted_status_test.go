@@ -22,5 +22,5 @@ func TestMonitorKeepsReadOnlyStatusIfMetadataOmitsIt(t *testing.T) {
 	endpoint := addMetadata(metadata.ReadOnly)[0]
 	require.False(t, endpoint.isActive())
 	require.Empty(t, addMetadata(""))
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, endpoint.isActive(), "freshness is checked again") })
+	require.False(t, endpoint.isActive(), "freshness is checked again")
 }

@@ -1,0 +1,15 @@
+# `monitor` never checked a shard that its first URL did not list
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** The first `--url` was a node with an outdated configuration. After 75 s, the monitor had no series for the newest shard, and `metadata_up` was 1.
+
+**Cause.** The first complete catalog was taken for the cluster's.
+
+**Fix.** The monitor merges the catalogs of all URLs by origin. A shard that any node declares inactive is inactive.
+
+**Elsewhere.** `submit` and `get-entry` use the merged catalog if the first has no matching shard.
+
+**Cost.** Each read of the catalog waits for the slowest URL.
+
+**Test.** `TestMonitorChecksShardsThatAnyNodeLists`.
