@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,8 +14,8 @@ func TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut(t *testing.T) {
 	cluster := newImportFixture(t, harness.Options{SkipCreation: true})
 	survivor, path := cluster.Nodes[0], cluster.importSegment()[0]
 	cluster.killNodes(cluster.Nodes...)
-	// The new change time invalidates the segment's verification record.
-	require.NoError(t, os.Chown(path, os.Getuid(), -1))
+	// Earlier releases wrote no verification records.
+	require.NoError(t, os.Remove(filepath.Dir(path)+".verified"))
 	cluster.startNodes(survivor)
 	cluster.waitForAdminText("/status.json", survivor.Name, survivor)
 	cluster.expectUnreadablePath(survivor, "tile/data/000")

@@ -3,9 +3,8 @@
 - **Found by:** An independent tester of storage.
 - **Symptom:** A starting node served tiles of another tree, and logged resubmitted certificates again.
 - **Cause:** Only the scrubber compared a file's root with the published one.
-- **Fix:** No tile or key is read before that comparison. Its result is stored with the file's inode and change time, so later starts need no write set, and a restored record covers no restored file.
+- **Fix:** No tile or key is read before that comparison. Its result is stored with the file's inode and creation time, so later starts need no write set, and a restored record covers no restored file.
 - **Failed attempt:** At first, the rename of a damaged copy invalidated its record, so its intact tiles needed the write set.
-- **Elsewhere:** Reads for peers, the page cache path and damaged copies use the same check. A shard that is not created has no published roots, so during an import only the importer compares them. An index that already has foreign keys is not detected.
+- **Elsewhere:** Reads for peers, the page cache path and damaged copies use the same check. An import and an existing index needed [two more checks](bug-foreign-keys-indexed.md).
 - **Cost:** Each uncached read also reads the record. The first read of a restored or upgraded file needs one member of the write set.
 - **Test:** `TestForeignSegmentIsNeverRead`, `TestOnlyVerifiedFilesAreReadWithoutTheWriteSet`.
-- **Open:** `TestForeignSegmentIsNotReadDuringAnImport` and `TestIndexWithForeignKeysIsRebuilt` are expected failures. The index compares only one early entry with the log, so a later entry can be a false miss, and be logged again. The second test also checks the remedy: stop the node and delete its store.

@@ -6,6 +6,9 @@
 
 **Cause.** By reading: a segment without a valid verification record is compared with a root from an unsealed tile, which needs the lock after a power cut.
 
-**Fix.** None was attempted.
+**Fix, for `chown`.** The record covers the file's creation time instead of its change time, where the file system has one. A restored file still has another.
 
-**Test.** `TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut` is an expected failure. It covers `chown`, not the upgrade.
+**Still open** for a segment without a record: the first start after the upgrade, or after a restore, if it reaches no write set. Comparing the file with the node's own WAL was rejected,
+because a directory from another tree agrees with itself, and its tiles would be [served as immutable](bug-foreign-segment-served.md).
+
+**Test.** `TestFileStaysVerifiedAfterChown`. `TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut` deletes the records, and is an expected failure.

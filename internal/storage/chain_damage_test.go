@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -19,20 +21,14 @@ func TestChainThatWasDamagedBeforeItsChecksumIsNotServed(t *testing.T) {
 	cluster := newTestCluster(t, 3)
 	node, damagedTile := cluster.nodes[0], getID(0).GetDataTile(0)
 	expected := testutil.Must(testContent.ReadTile(damagedTile))
-	leaf, otherLeaves, err := ct.CutLeaf(expected)
-	require.NoError(t, err)
-	entry := leaf.Entry()
-	entry.Chain = []ct.Fingerprint{{1}}
-	damagedLeaf := testutil.Must(entry.Encode())
-	damagedLeaf.Assign(leaf.Index(), leaf.Timestamp())
-	require.Equal(t, leaf.Hash(), damagedLeaf.Hash())
+	damaged := damageChain(t, expected)
 
 	writeCopies(0, cluster.nodes...)
 	file := testutil.Must(os.Create(node.getPath(getID(0))))
 	defer file.Close()
-	_, err = segment.Build(file, getID(0), func(tile ct.Tile) ([]byte, error) {
+	_, err := segment.Build(file, getID(0), func(tile ct.Tile) ([]byte, error) {
 		if tile == damagedTile {
-			return slices.Concat(damagedLeaf.Bytes(), otherLeaves), nil
+			return damaged, nil
 		}
 		return testContent.ReadTile(tile)
 	})
@@ -43,4 +39,53 @@ func TestChainThatWasDamagedBeforeItsChecksumIsNotServed(t *testing.T) {
 	testutil.ExpectFailure(t, func(t require.TestingT) {
 		require.True(t, bytes.Equal(expected, actual), "%s differs from the log's content", damagedTile.Path())
 	})
+}
+
+// damageChain changes the first entry of a data tile, but not its leaf hash.
+func damageChain(t *testing.T, tile []byte) []byte {
+	leaf, otherLeaves, err := ct.CutLeaf(tile)
+	require.NoError(t, err)
+	entry := leaf.Entry()
+	entry.Chain = []ct.Fingerprint{{1}}
+	damagedLeaf := testutil.Must(entry.Encode())
+	damagedLeaf.Assign(leaf.Index(), leaf.Timestamp())
+	require.Equal(t, leaf.Hash(), damagedLeaf.Hash())
+	return slices.Concat(damagedLeaf.Bytes(), otherLeaves)
+}
+
+// damagingReplica returns damaged for one read of tile.
+type damagingReplica struct {
+	storage.Replica
+	tile    ct.Tile
+	damaged *atomic.Pointer[[]byte]
+}
+
+func (r damagingReplica) ReadTilePage(tile ct.Tile, offset, pageBytes int, committed []ct.TreeHead) ([]byte, int, error) {
+	if tile == r.tile {
+		if damaged := r.damaged.Swap(nil); damaged != nil {
+			return *damaged, tile.Width, nil
+		}
+	}
+	return r.Replica.ReadTilePage(tile, offset, pageBytes, committed)
+}
+
+func TestChainThatIsDamagedDuringSealingIsNotStored(t *testing.T) {
+	t.Parallel()
+	for _, position := range []int{0, ct.TileWidth - 1} {
+		cluster, tile := newTestCluster(t, 3), getID(0).GetDataTile(position)
+		expected := testutil.Must(testContent.ReadTile(tile))
+		var damaged atomic.Pointer[[]byte]
+		damaged.Store(new(damageChain(t, expected)))
+		cluster.configure = func(options *storage.Options) {
+			replica := damagingReplica{options.GetReplica(testShard), tile, &damaged}
+			options.GetReplica = func(ct.ShardName) storage.Replica { return replica }
+		}
+		cluster.startAll()
+		cluster.publish(ct.SegmentSize)
+		cluster.waitForCopies(0, 3)
+		require.Nil(t, damaged.Load())
+		for _, node := range cluster.nodes {
+			checkTile(t, node.store, tile)
+		}
+	}
 }

@@ -3,9 +3,11 @@ package storage_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -19,11 +21,19 @@ func TestForeignSegmentIsNotReadDuringAnImport(t *testing.T) {
 	writeCopies(0, cluster.nodes[1:]...)
 	cluster.startAll()
 
-	allKeys := segment.KeyRange{Last: 0xffff}
-	expected, err := cluster.nodes[1].store.ReadKeys(t.Context(), testShard, 0, allKeys)
-	require.NoError(t, err)
-	actual, err := cluster.nodes[0].store.ReadKeys(t.Context(), testShard, 0, allKeys)
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, err != nil || slices.Equal(expected, actual), "two nodes return different keys for segment 0")
-	})
+	readKeys := func(store *storage.Store) (keys []segment.IndexedKey) {
+		testutil.WaitUntil(t, time.Minute, "the keys are read", func() bool {
+			var err error
+			keys, err = store.ReadKeys(t.Context(), testShard, 0, segment.KeyRange{Last: 0xffff})
+			return err == nil
+		})
+		return keys
+	}
+	expected := readKeys(cluster.nodes[1].store)
+	require.NotEmpty(t, expected)
+	for _, store := range []*storage.Store{cluster.nodes[0].store, cluster.openClient(topology.RoleRead)} {
+		for range 4 {
+			require.True(t, slices.Equal(expected, readKeys(store)), "two nodes return different keys for segment 0")
+		}
+	}
 }

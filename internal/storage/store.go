@@ -118,6 +118,8 @@ type Store struct {
 	sealer   *sealing.Sealer
 	recovery *recovery.Recovery
 	repair   *repair.Service
+
+	importRoots importRoots
 }
 
 // Open lists the local segment files and registers the gRPC services. It does
@@ -137,7 +139,8 @@ func Open(options Options) (*Store, error) {
 	}
 	var err error
 	s.disk, err = disk.Open(disk.Options{
-		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, ReadRoot: s.readRoot, Fail: options.Fail, Logger: logger,
+		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
+		ReadRoot: s.readRoot, CheckImportedRoot: s.checkImportedRoot,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open segment directory: %w", err)

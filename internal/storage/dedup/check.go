@@ -70,6 +70,7 @@ func (r *replica) checkHistory(ctx context.Context, store *keystore.Store) {
 		if state, changed := r.getState(); !state.isCreated {
 			wait.Receive(ctx, changed.Done())
 		} else if r.checkFirstEntry(ctx, store) == nil {
+			r.checkLaterEntries(ctx, store)
 			return
 		} else {
 			wait.Sleep(ctx, retryInterval)
@@ -84,11 +85,7 @@ func (r *replica) checkFirstEntry(ctx context.Context, store *keystore.Store) er
 	if sample == nil {
 		return err
 	}
-	matches, watermarks, err := store.Lookup([]ct.DedupKey{sample.Key})
-	if err == nil && !matches[0].Found && ct.TreeSize(sample.Index) < watermarks[keystore.PartitionOf(sample.Key)] {
-		store.ReportCorruption(fmt.Errorf("key %x of entry %d is missing", sample.Key, sample.Index))
-	}
-	return err
+	return checkSamples(store, []segment.IndexedKey{*sample})
 }
 
 // findEarlyEntry waits for an entry of partition. It returns nil if there is none below size.

@@ -51,6 +51,8 @@ type Options struct {
 	ReserveBytes uint64
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
+	// CheckImportedRoot returns an error if a copy with the given root may not belong to an unfinished import.
+	CheckImportedRoot func(context.Context, segment.ID, ct.Hash) error
 	// Fail is called after an unrecoverable disk error.
 	Fail   func(error)
 	Logger *slog.Logger

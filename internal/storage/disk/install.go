@@ -82,19 +82,24 @@ func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.Wr
 		return d.checkFault(err)
 	}
 	// The rename has set the change time.
-	if info, err = file.Stat(); err != nil {
+	record, err := computeVerificationRecord(file, reader)
+	if err != nil {
 		return d.checkFault(err)
 	}
-	d.storeVerification(id, computeVerificationRecord(info, reader))
+	d.storeVerification(id, record)
 	// A lost segment stays lost until ClearLoss, because one copy is not f+1.
 	d.updateInventory(id.Log, func(inventory catalog.Inventory) { inventory.Held.Add(uint32(id.Index)) })
 	return nil
 }
 
 // Build installs segment id from the entries that segment.Build reads, if they give root.
-func (d *Disk) Build(id segment.ID, root ct.Hash, policy ReservePolicy, readEntries func(ct.Tile) ([]byte, error)) error {
+// confirm, unless nil, runs after the last read and can prevent the installation.
+func (d *Disk) Build(id segment.ID, root ct.Hash, policy ReservePolicy, confirm func() error, readEntries func(ct.Tile) ([]byte, error)) error {
 	write := func(file io.WriterAt) error {
 		_, err := segment.Build(file, id, readEntries)
+		if err == nil && confirm != nil {
+			return confirm()
+		}
 		return err
 	}
 	return d.installCopy(id, policy, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })

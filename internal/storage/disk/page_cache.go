@@ -74,12 +74,11 @@ func (d *Disk) keepCopyOpen(key copyKey) {
 	if err != nil {
 		return
 	}
-	info, err := file.Stat()
+	reader, err := segment.NewReader(pageCacheReader{descriptor}, key.id)
 	if err != nil {
 		return
 	}
-	reader, err := segment.NewReader(pageCacheReader{descriptor}, key.id)
-	if err != nil || !d.isVerified(key.id, computeVerificationRecord(info, reader)) {
+	if record, err := computeVerificationRecord(file, reader); err != nil || !d.isVerified(key.id, record) {
 		return
 	}
 	d.mutex.Lock()

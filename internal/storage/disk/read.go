@@ -36,14 +36,18 @@ func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader, ve
 	if err != nil {
 		return err
 	}
+	var record verificationRecord
 	reader, err := openComplete(file, info, id)
 	if err == nil {
-		err = use(file, reader, computeVerificationRecord(info, reader))
+		record, err = computeVerificationRecord(file, reader)
+	}
+	if err == nil {
+		err = use(file, reader, record)
 	}
 	if errors.Is(err, segment.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		d.quarantineCopy(id, info, err)
 		if reader != nil && !errors.Is(err, segment.ErrWrongRoot) {
-			d.renewVerification(id, file, info, reader)
+			d.renewVerification(id, file, record, reader)
 		}
 	}
 	return err
@@ -68,15 +72,24 @@ func (d *Disk) Read(ctx context.Context, id segment.ID, use func(*segment.Reader
 		return inspectErr
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
 	reader, err := segment.NewReader(file, id)
 	if err != nil {
 		return err
 	}
-	return useVerified(file, reader, computeVerificationRecord(info, reader))
+	record, err := computeVerificationRecord(file, reader)
+	if err != nil {
+		return err
+	}
+	return useVerified(file, reader, record)
+}
+
+// ReadKeys returns the keys within keyRange from reader, which Read has supplied. Unlike tiles, keys are
+// also read during an import.
+func (d *Disk) ReadKeys(ctx context.Context, id segment.ID, reader *segment.Reader, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
+	if err := d.options.CheckImportedRoot(ctx, id, reader.Root()); err != nil {
+		return nil, err
+	}
+	return reader.ReadKeys(keyRange)
 }
 
 // openComplete returns a reader of file if it has the length that its header states.

@@ -1,13 +1,14 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -19,12 +20,17 @@ import (
 const verifiedSuffix = ".verified"
 
 // verificationRecord states that one file has the published root of its segment. It covers
-// the file's inode and change time, so it applies to no replaced, modified or restored file.
+// the file's inode and creation time, so it applies to no replaced or restored file.
 type verificationRecord [sha256.Size]byte
 
-func computeVerificationRecord(info fs.FileInfo, reader *segment.Reader) verificationRecord {
-	stat := info.Sys().(*syscall.Stat_t)
-	return sha256.Sum256(fmt.Appendln(nil, reader.Root(), stat.Ino, stat.Ctim.Nano()))
+// computeVerificationRecord uses the change time on a file system without creation times.
+func computeVerificationRecord(file *os.File, reader *segment.Reader) (verificationRecord, error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &stat); err != nil {
+		return verificationRecord{}, fmt.Errorf("statx %s: %w", file.Name(), err)
+	}
+	timestamp := cmp.Or(stat.Btime, stat.Ctime)
+	return sha256.Sum256(fmt.Appendln(nil, reader.Root(), stat.Ino, timestamp.Sec, timestamp.Nsec)), nil
 }
 
 func (d *Disk) isVerified(id segment.ID, expected verificationRecord) bool {
@@ -47,9 +53,9 @@ func (d *Disk) storeVerification(id segment.ID, record verificationRecord) {
 }
 
 // renewVerification keeps a file verified after a rename, which sets its change time.
-func (d *Disk) renewVerification(id segment.ID, file *os.File, previous fs.FileInfo, reader *segment.Reader) {
-	if current, err := file.Stat(); err == nil && d.isVerified(id, computeVerificationRecord(previous, reader)) {
-		d.storeVerification(id, computeVerificationRecord(current, reader))
+func (d *Disk) renewVerification(id segment.ID, file *os.File, previous verificationRecord, reader *segment.Reader) {
+	if current, err := computeVerificationRecord(file, reader); err == nil && d.isVerified(id, previous) {
+		d.storeVerification(id, current)
 	}
 }
 
@@ -69,7 +75,7 @@ func (d *Disk) compareRoot(id segment.ID, reader *segment.Reader, record verific
 }
 
 // checkRoot returns an error unless the file of record is known to have the published root.
-// A shard that is being imported has no published roots; the importer compares them.
+// A shard that is being imported has no published roots, and serves no tiles; see ReadKeys.
 func (d *Disk) checkRoot(ctx context.Context, id segment.ID, reader *segment.Reader, record verificationRecord) error {
 	if d.isVerified(id, record) {
 		return nil

@@ -115,7 +115,7 @@ func (s *Server) ReadKeys(ctx context.Context, request *storagepb.ReadKeysReques
 	}
 	var keys []segment.IndexedKey
 	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
-		keys, err = reader.ReadKeys(segment.KeyRange{First: uint16(first), Last: uint16(last)})
+		keys, err = s.options.Disk.ReadKeys(ctx, id, reader, segment.KeyRange{First: uint16(first), Last: uint16(last)})
 		return err
 	})
 	return storagepb.EncodeKeys(keys), convertError(err)

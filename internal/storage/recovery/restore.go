@@ -103,7 +103,7 @@ func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	}
 	var decoder *segment.EntryDecoder
 	isTileComplete := true
-	return r.options.Disk.Build(id, root, disk.UseReserve, func(tile ct.Tile) (entries []byte, err error) {
+	return r.options.Disk.Build(id, root, disk.UseReserve, nil, func(tile ct.Tile) (entries []byte, err error) {
 		if isTileComplete {
 			decoder = segment.NewEntryDecoder(r.options.Client.OpenTile(id.Log, tile))
 		}

@@ -56,7 +56,9 @@ func (c *Client) readPage(ctx context.Context, logID ct.LogID, tile ct.Tile, pag
 		return segment.Page{}, fmt.Errorf("segments contain no tiles of level %d", tile.Level)
 	}
 	id := segment.ID{Log: logID, Index: tile.Start().Segment()}
-	readLocal := func(reader *segment.Reader) (segment.Page, error) { return c.pages.ReadPage(reader, tile, pageIndex) }
+	readLocal := func(_ context.Context, reader *segment.Reader) (segment.Page, error) {
+		return c.pages.ReadPage(reader, tile, pageIndex)
+	}
 	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) (segment.Page, error) {
 		page, err := node.ReadTilePage(ctx, &storagepb.ReadTileRequest{
 			Segment: storagepb.EncodeID(id), IsData: tile.Kind == ct.DataTile, Level: uint32(tile.Level), Index: tile.Index, PageIndex: uint32(pageIndex),
@@ -67,7 +69,9 @@ func (c *Client) readPage(ctx context.Context, logID ct.LogID, tile ct.Tile, pag
 
 // ReadKeys returns the segment's keys within keyRange, sorted by key and index.
 func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
-	readLocal := func(reader *segment.Reader) ([]segment.IndexedKey, error) { return reader.ReadKeys(keyRange) }
+	readLocal := func(ctx context.Context, reader *segment.Reader) ([]segment.IndexedKey, error) {
+		return c.options.Disk.ReadKeys(ctx, id, reader, keyRange)
+	}
 	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) ([]segment.IndexedKey, error) {
 		response, err := node.ReadKeys(ctx, &storagepb.ReadKeysRequest{
 			Segment: storagepb.EncodeID(id), FirstPrefix: uint32(keyRange.First), LastPrefix: uint32(keyRange.Last),
@@ -82,7 +86,7 @@ func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.K
 // readHedged returns the first successful read of segment id. It lists the nodes
 // in stages, so that a read pays only for the stages that it reaches.
 func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
-	readLocal func(*segment.Reader) (T, error), readRemote func(context.Context, storagepb.SegmentsClient) (T, error),
+	readLocal func(context.Context, *segment.Reader) (T, error), readRemote func(context.Context, storagepb.SegmentsClient) (T, error),
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -95,7 +99,7 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 				return err
 			}
 			return c.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
-				value, err = readLocal(reader)
+				value, err = readLocal(ctx, reader)
 				return err
 			})
 		})

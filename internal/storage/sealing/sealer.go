@@ -272,13 +272,12 @@ func (j *job) build(ctx context.Context, root ct.Hash, policy disk.ReservePolicy
 	}
 	defer j.buildSlots.Release(1)
 	var pacer segment.Pacer
-	offset := 0
-	return j.options.Disk.Build(j.id, root, policy, func(tile ct.Tile) ([]byte, error) {
-		content, endOffset, err := j.replica.ReadTilePage(tile, offset, segment.PageBytes, nil)
+	entries := walReader{replica: j.replica}
+	return j.options.Disk.Build(j.id, root, policy, entries.verifyLastPage, func(tile ct.Tile) ([]byte, error) {
+		content, err := entries.readEntries(tile)
 		if err != nil {
 			return nil, err
 		}
-		offset = endOffset % ct.TileWidth
 		return content, pacer.WaitForTile(ctx, content)
 	})
 }

@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+// importRoots caches the results of checkImportedRoot.
+type importRoots struct {
+	// createdLogs has a key for each ct.LogID, and confirmed for each segmentRoot.
+	createdLogs, confirmed sync.Map
+}
+
+type segmentRoot struct {
+	id   segment.ID
+	root ct.Hash
+}
+
+// checkImportedRoot returns an error if the shard is not created and fewer than f+1 hosts have a copy with root.
+// Such a shard has no published roots, and the importer accepts a segment once f+1 hosts have the source's root.
+func (s *Store) checkImportedRoot(ctx context.Context, id segment.ID, root ct.Hash) error {
+	_, isCreated := s.importRoots.createdLogs.Load(id.Log)
+	if _, isConfirmed := s.importRoots.confirmed.Load(segmentRoot{id, root}); isCreated || isConfirmed {
+		return nil
+	}
+	log := s.options.Logs[slices.IndexFunc(s.options.Logs, func(log *ct.Log) bool { return log.ID == id.Log })]
+	if _, _, err := s.options.WriteSet.ReadBounds(ctx, log.Name); err == nil {
+		s.importRoots.createdLogs.Store(id.Log, true)
+		return nil
+	} else if !errors.Is(err, writeset.ErrNotCreated) {
+		// The cause is not wrapped, because a member's EIO must not quarantine this copy.
+		return fmt.Errorf("it is unknown whether shard %s is created: %s", log.Name, err.Error())
+	}
+	copies := slices.DeleteFunc(s.client.FindCopies(ctx, id, remote.StatTimeout), func(reply remote.Copy) bool { return !remote.HasRoot(reply, root) })
+	if hostCount := s.client.GetTable().Select(remote.ListHolders(copies)).CountHosts(); hostCount < s.GetRequiredCopies() {
+		return fmt.Errorf("%d hosts have the root of this copy of %s, expected %d", hostCount, id, s.GetRequiredCopies())
+	}
+	s.importRoots.confirmed.Store(segmentRoot{id, root}, true)
+	return nil
+}
