@@ -148,18 +148,13 @@ func TestCutoverRefusesRecentCopyOfTheSource(t *testing.T) {
 
 func TestCutoverOfRunningSourceIsRepeatableWithoutFinalCheckpoint(t *testing.T) {
 	cluster := startImportCluster(t)
-	directory, head := cluster.writeTesseraCT(90, 100), cluster.generateSource(90).Checkpoint.TreeHead
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/checkpoint" && !isFenced(directory) {
-			head.Timestamp = ct.NewTimestamp(time.Now())
-			cluster.writeSourceObject(directory, ct.CheckpointPath, testutil.Must(cluster.options.Signer.SignCheckpoint(head)).Note)
-		}
-		http.FileServer(http.Dir(directory)).ServeHTTP(writer, request)
-	}))
+	directory := cluster.writeTesseraCT(90, 100)
+	server := httptest.NewServer(cluster.newPublishingHandler(directory, 0))
 	defer server.Close()
 	unpublishedTile := filepath.Join(directory, "tile/data/000.p/100")
 	flipByte(t, unpublishedTile, 100)
-	cluster.requireFailure("The source is fenced", "import cutover", server.URL, "--tesseract-directory", directory)
+	cluster.requireFailure("tile/data/000.p/100", "import cutover", server.URL, "--tesseract-directory", directory)
+	cluster.requireUnfenced(directory)
 	flipByte(t, unpublishedTile, 100)
 	cluster.requireOutput("took over at tree size 100", "import cutover", server.URL, "--tesseract-directory", directory)
 }
@@ -180,13 +175,11 @@ func TestCutoverChecksEntryLengthBeforeFence(t *testing.T) {
 	cluster.requireRefusalBeforeFence("entry 0 has 16777", cluster.writeSingleEntrySource(1<<24-1, time.Now()))
 }
 
-func TestCutoverImportsUnpublishedEntryOfAnyLength(t *testing.T) {
+func TestCutoverChecksUnpublishedEntryLengthBeforeFence(t *testing.T) {
 	cluster := startImportCluster(t)
 	directory := cluster.writeTesseraCT(0, 0)
 	cluster.commitFirstEntry(directory, 1<<24-1, time.Now())
-	_, err := cluster.runOnShard("import cutover", listStoppedSourceArguments(directory)...)
-	isStuck := err != nil && isFenced(directory)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isStuck, "%v", err) })
+	cluster.requireRefusalBeforeFence("entry 0 has 16777", directory)
 }
 
 func TestCutoverImportsLongestTailEntry(t *testing.T) {

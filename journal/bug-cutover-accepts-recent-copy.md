@@ -8,6 +8,6 @@ Found by the developers, as a known issue.
 
 **Fix.** The source must publish a new checkpoint, or extend `--final-checkpoint`, whatever its age.
 
-**Related code, cost and limits.** A cutover waits for one checkpoint before its fence, up to 30 s for an idle TesseraCT. A log that was just stopped now needs `--final-checkpoint`, and the tests with static sources pass it. A continuously synchronized copy, and in a read-only import a running source that never republishes, remain indistinguishable.
+**Related code, cost and limits.** A cutover waits for one checkpoint before its fence, up to 30 s for an idle TesseraCT. A log that was just stopped now needs `--final-checkpoint`, and the tests with static sources pass it. [A continuously synchronized copy](bug-cutover-accepts-synchronized-copy.md) needed another check.
 
 **Test.** `TestCutoverRefusesRecentCopyOfTheSource`.

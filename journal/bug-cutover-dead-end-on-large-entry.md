@@ -8,6 +8,9 @@ Found by an independent tester of migration.
 
 **Fix.** An unsealed entry over 12 MiB is refused before the fence, with the tree size from which it is in a segment.
 
-**Related code, cost and limits.** **Still open:** such an entry that the source publishes only after that check. The transport, the copy of a tail and its reads would all need to split entries; that was not attempted.
+That check first missed the entries that the source had committed but not published. The fence of TesseraCT now verifies them while it holds the source's locks, and
+that of `--source-key` before it renames the key. So any entry that cannot be imported, also a damaged one, leaves the source unfenced.
 
-**Test.** `TestCutoverChecksEntryLengthBeforeFence`, `TestCutoverImportsLongestTailEntry`. `TestCutoverImportsUnpublishedEntryOfAnyLength` is an expected failure.
+**Related code, cost and limits.** The same work was done after the fence before. Sunlight's fence is one SQL statement, so its staged entries are still read after it.
+
+**Test.** `TestCutoverChecksEntryLengthBeforeFence`, `TestCutoverChecksUnpublishedEntryLengthBeforeFence`, `TestCutoverImportsLongestTailEntry`.

@@ -10,6 +10,6 @@ Found by an independent tester of migration, as a regression of the [check for c
 
 **Rejected.** The record alone would admit a copy after a fence that had failed. The marker alone would admit an old copy that was fenced in a rehearsal.
 
-**Related code, cost and limits.** It covers Sunlight and TesseraCT; `--source-key` always has `--final-checkpoint`. It costs one more read of the checkpoint before the fence. A copy made after a failed fence is accepted if another command has fenced that copy, which needs a wrong `--final-checkpoint`.
+**Later.** That record [admitted a fenced copy](bug-repetition-accepts-fenced-copy.md), and a line in the marker has replaced it.
 
-**Test.** `TestCutoverIsRepeatableAfterFailureDirectlyAfterFence`, `TestSunlightDetectorReportsFence`.
+**Test.** `TestCutoverIsRepeatableAfterFailureDirectlyAfterFence`.

@@ -121,10 +121,10 @@ func newImportCutoverCommand() *cobra.Command {
 		switch {
 		case *sunlightLock != "":
 			cutover.ApplyFence, checkFence = fence.NewSunlightFence(*sunlightLock), fence.NewSunlightCheck(*sunlightLock)
-			cutover.DetectFence = fence.NewSunlightDetector(*sunlightLock)
+			cutover.Running = fence.NewRunningSunlight(*sunlightLock, migration.Cluster.AuthorityKeyID)
 		case *tesseractDirectory != "":
 			cutover.ApplyFence, checkFence = fence.NewTesseraCTFence(*tesseractDirectory), fence.NewTesseraCTCheck(*tesseractDirectory)
-			cutover.DetectFence = fence.NewTesseraCTDetector(*tesseractDirectory)
+			cutover.Running = fence.NewRunningTesseraCT(*tesseractDirectory, migration.Cluster.AuthorityKeyID)
 		case key.File != "" && key.FinalCheckpointFile == "":
 			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":

@@ -27,8 +27,8 @@ type Outcome struct {
 // Cutover says how to end the source.
 type Cutover struct {
 	ApplyFence fence.Fence
-	// DetectFence is required unless the cutover is pinned or has a FinalCheckpoint.
-	DetectFence fence.Detector
+	// Running is required unless the cutover is pinned or has a FinalCheckpoint.
+	Running fence.RunningSource
 	// IsFrozen keeps the shard from extending the source's tree.
 	IsFrozen bool
 	// IsPinned makes the shard serve the source's checkpoint and sign no other. It is for an
@@ -53,12 +53,15 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 		if err := m.checkCluster(ctx, unsealed, cutover.IsPinned); err != nil {
 			return Outcome{}, fmt.Errorf("the cluster cannot take over: %w\nThis run has not fenced the source", err)
 		}
-		if err := m.recordFenceAttempt(ctx, cutover); err != nil {
-			return Outcome{}, fmt.Errorf("%w\nThis run has not fenced the source", err)
-		}
+	}
+	applyFence, isVerifiedRunning := cutover.ApplyFence, unsealed != nil && cutover.needsRunningSource()
+	if isVerifiedRunning {
+		applyFence = cutover.Running.ApplyFence
 	}
 	start := time.Now()
-	final, err := cutover.ApplyFence(ctx, m.Log, m.Source)
+	final, err := applyFence(ctx, m.Log, m.Source, func(ctx context.Context, committed fence.FinalTree) error {
+		return m.readCommittedEntries(ctx, unsealed, committed)
+	})
 	if err != nil {
 		return Outcome{}, fmt.Errorf("fence the source: %w", err)
 	}
@@ -69,10 +72,31 @@ func (m *Importer) CutOver(ctx context.Context, cutover Cutover) (Outcome, error
 		return outcome, fmt.Errorf("%w\nThe source is fenced. Keep it so, remove the cause and run the command again", err)
 	}
 	outcome.Duration = time.Since(start)
+	// The source is now a stale copy, which a cluster that has lost its data must not accept.
+	if isVerifiedRunning {
+		if _, err := cutover.ApplyFence(ctx, m.Log, m.Source, func(context.Context, fence.FinalTree) error { return nil }); err != nil {
+			m.Logger.Warn("cannot record in the source that the cutover is complete; run the command again", "error", err)
+		}
+	}
 	if err := m.state.deleteKeys(ctx); err != nil {
 		m.Logger.Warn("cannot delete the import's state from the lock", "error", err)
 	}
 	return outcome, nil
+}
+
+// readCommittedEntries adds the unpublished entries to unsealed, which is nil for a shard that exists.
+func (m *Importer) readCommittedEntries(ctx context.Context, unsealed *tail, committed fence.FinalTree) error {
+	if unsealed == nil {
+		return nil
+	}
+	tree, err := m.openTree(ctx, committed.Source, committed.TreeHead)
+	if err == nil {
+		err = m.extendTail(ctx, unsealed, tree)
+	}
+	if err != nil {
+		return fmt.Errorf("the source's committed state: %w\nThis run has not fenced the source", err)
+	}
+	return nil
 }
 
 // prepareCutover copies all that the source has published. It returns nil for a

@@ -7,7 +7,6 @@ import (
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/operator/importer/fence"
 )
 
 // needsRunningSource reports whether only a new checkpoint can show that the source is no stale copy.
@@ -23,26 +22,8 @@ func (m *Importer) checkSourceIsCurrent(ctx context.Context, cutover Cutover) er
 	if !cutover.needsRunningSource() {
 		return nil
 	}
-	// A fenced source publishes nothing. The record alone does not suffice, because the fence may have failed.
-	if recorded := m.state.fencedCheckpoint; recorded.Note != nil && published.Timestamp >= recorded.Timestamp {
-		if isFenced, err := cutover.DetectFence(ctx, m.Log); err != nil || isFenced {
-			return err
-		}
-	}
 	m.Logger.Info("waiting for the source's next checkpoint")
-	return fence.WaitForNextCheckpoint(ctx, m.Log, m.Source, published.TreeHead)
-}
-
-// recordFenceAttempt must precede the fence, so that checkSourceIsCurrent admits a repetition after any interruption.
-func (m *Importer) recordFenceAttempt(ctx context.Context, cutover Cutover) error {
-	if !cutover.needsRunningSource() {
-		return nil
-	}
-	published, err := m.Source.ReadCheckpoint(ctx, m.Log)
-	if err != nil {
-		return fmt.Errorf("source: %w", err)
-	}
-	return m.state.putFencedCheckpoint(ctx, published)
+	return cutover.Running.VerifyOriginal(ctx, m.Log, m.Source, published.TreeHead)
 }
 
 // verifyFinalCheckpoint accepts any tree if expected is zero.

@@ -20,12 +20,11 @@ import (
 )
 
 const (
-	stateVersion        = "v1"
-	segmentPrefix       = "segment/"
-	fencedKey           = "fenced-while-running"
-	unverifiedFencedKey = "fenced"
-	statePageSize       = 1000
-	fingerprintsPrefix  = "fingerprints/"
+	stateVersion       = "v1"
+	segmentPrefix      = "segment/"
+	fencedPrefix       = "fenced"
+	statePageSize      = 1000
+	fingerprintsPrefix = "fingerprints/"
 	// maxFingerprintsPerKey keeps a page of the state within one message.
 	maxFingerprintsPerKey = 256
 	lockTimeout           = 30 * time.Second
@@ -35,8 +34,7 @@ const (
 // resume or share the work. The keys below /imports/LOG_ID/v1/ are:
 //
 //	checkpoint             a checkpoint that every later tree of the source must extend
-//	fenced-while-running   the checkpoint of a source that a cutover has seen running; written before the fence
-//	fenced                 ignored, because earlier releases write it also for a stale copy
+//	fenced*                ignored; only earlier releases write them
 //	fingerprints/RANDOM    concatenated fingerprints of issuers, which the cutover reads from the source
 //	issuer/FINGERPRINT     a certificate; only the first release writes it
 //	segment/INDEX          empty; written after the segment's issuers
@@ -44,10 +42,10 @@ type state struct {
 	etcd   clientv3.KV
 	prefix string
 
-	mutex                        sync.RWMutex
-	checkpoint, fencedCheckpoint ct.Checkpoint
-	issuers                      map[ct.Fingerprint]bool
-	segments                     map[ct.SegmentIndex]bool
+	mutex      sync.RWMutex
+	checkpoint ct.Checkpoint
+	issuers    map[ct.Fingerprint]bool
+	segments   map[ct.SegmentIndex]bool
 
 	// issuerMutex orders the writes of issuers, so that lastIssuerKey is the first
 	// that a rollback of etcd would lose.
@@ -73,9 +71,7 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 			switch name := strings.TrimPrefix(end, s.prefix); {
 			case name == ct.CheckpointPath:
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
-			case name == unverifiedFencedKey:
-			case name == fencedKey:
-				s.fencedCheckpoint, err = log.VerifyCheckpoint(pair.Value)
+			case strings.HasPrefix(name, fencedPrefix):
 			case strings.HasPrefix(name, ct.IssuerPathPrefix):
 				s.issuers[ct.NewIssuer(pair.Value).Fingerprint], hasIssuers = true, true
 			case strings.HasPrefix(name, fingerprintsPrefix) && len(pair.Value)%sha256.Size == 0:
@@ -129,10 +125,6 @@ func (s *state) putValue(ctx context.Context, name string, value []byte, update 
 
 func (s *state) putCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) error {
 	return s.putValue(ctx, ct.CheckpointPath, checkpoint.Note, func() { s.checkpoint = checkpoint })
-}
-
-func (s *state) putFencedCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) error {
-	return s.putValue(ctx, fencedKey, checkpoint.Note, func() { s.fencedCheckpoint = checkpoint })
 }
 
 func (s *state) putSegment(ctx context.Context, index ct.SegmentIndex) error {

@@ -31,14 +31,18 @@ type FinalTree struct {
 	Source staticlog.Source
 }
 
+// Verifier returns an error if a tree cannot be imported. A Fence calls it before its irreversible step
+// if it can keep the source from committing meanwhile, and then fails without any change.
+type Verifier func(context.Context, FinalTree) error
+
 // Fence fences the log that publishes to source. It can be repeated, with the same result.
-type Fence func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error)
+type Fence func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error)
 
 // NewObservationFence fences nothing. It is for a log that is permanently stopped, and takes its
 // checkpoint as final if it does not change for observationDuration, nor before its
 // timestamp is minCheckpointAge old.
 func NewObservationFence(minCheckpointAge time.Duration) Fence {
-	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source, _ Verifier) (FinalTree, error) {
 		first, err := source.ReadCheckpoint(ctx, log)
 		if err != nil {
 			return FinalTree{}, err
@@ -59,7 +63,7 @@ func NewObservationFence(minCheckpointAge time.Duration) Fence {
 	}
 }
 
-// WaitForNextCheckpoint returns once source publishes a checkpoint after first, which no copy of a log
+// WaitForNextCheckpoint returns once source publishes a checkpoint after first, which no stale copy of a log
 // does. It fails when first is DefaultMinCheckpointAge old.
 func WaitForNextCheckpoint(ctx context.Context, log *ct.Log, source staticlog.Source, first ct.TreeHead) error {
 	const pollInterval = 250 * time.Millisecond

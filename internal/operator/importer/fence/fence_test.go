@@ -23,6 +23,8 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
+func acceptTree(context.Context, FinalTree) error { return nil }
+
 func TestSunlightFenceCoversStagedEntries(t *testing.T) {
 	if _, err := exec.LookPath("sqlite3"); err != nil {
 		t.Skip("sqlite3 is not installed")
@@ -52,18 +54,18 @@ func TestSunlightFenceCoversStagedEntries(t *testing.T) {
 		return published.ReadObject(ctx, path)
 	}
 
-	_, err := NewSunlightFence(database)(t.Context(), log, source)
+	_, err := NewSunlightFence(database)(t.Context(), log, source, acceptTree)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	runSQL("CREATE TABLE checkpoints (logID BLOB PRIMARY KEY, body BLOB NOT NULL) STRICT; INSERT INTO checkpoints VALUES (x'01', x'02')")
-	_, err = NewSunlightFence(database)(t.Context(), log, source)
+	_, err = NewSunlightFence(database)(t.Context(), log, source, acceptTree)
 	require.ErrorContains(t, err, "no record")
 	runSQL("INSERT INTO checkpoints VALUES (x'%x', x'%x')", log.ID, generateLog(249).Checkpoint.Note)
-	_, err = NewSunlightFence(database)(t.Context(), log, source)
+	_, err = NewSunlightFence(database)(t.Context(), log, source, acceptTree)
 	require.ErrorContains(t, err, "older than the published checkpoint")
 
 	runSQL("REPLACE INTO checkpoints VALUES (x'%x', x'%x')", log.ID, committed.Checkpoint.Note)
 	for range 2 {
-		final, err := NewSunlightFence(database)(t.Context(), log, source)
+		final, err := NewSunlightFence(database)(t.Context(), log, source, acceptTree)
 		require.NoError(t, err)
 		require.Equal(t, committed.Checkpoint.TreeHead, final.TreeHead)
 		tree, err := staticlog.OpenTree(t.Context(), final.Source, final.TreeHead, nil)
@@ -93,11 +95,11 @@ func TestTesseraCTFenceKeepsTreeState(t *testing.T) {
 		require.Equal(t, expected, string(content))
 	}
 
-	_, err = NewTesseraCTFence(directory)(t.Context(), other.Signer.Log, other.ReadObject)
+	_, err = NewTesseraCTFence(directory)(t.Context(), other.Signer.Log, other.ReadObject, acceptTree)
 	require.ErrorContains(t, err, "the key or the origin differs")
 	requireState(string(state))
 	for range 2 {
-		final, err := NewTesseraCTFence(directory)(t.Context(), published.Signer.Log, published.ReadObject)
+		final, err := NewTesseraCTFence(directory)(t.Context(), published.Signer.Log, published.ReadObject, acceptTree)
 		require.NoError(t, err)
 		require.Equal(t, committed.Checkpoint.Root, final.Root)
 		requireState(Marker + string(state))
@@ -113,7 +115,7 @@ func TestKeyFence(t *testing.T) {
 	applyFence := func(keyFile string, checkpoint []byte) (FinalTree, error) {
 		key := Key{File: keyFile, Address: listener.Addr().String(), FinalCheckpointFile: filepath.Join(t.TempDir(), "checkpoint")}
 		require.NoError(t, os.WriteFile(key.FinalCheckpointFile, checkpoint, 0o600))
-		return key.Apply(t.Context(), log.Signer.Log, log.ReadObject)
+		return key.Apply(t.Context(), log.Signer.Log, log.ReadObject, acceptTree)
 	}
 	_, err = applyFence(keyFile, log.Checkpoint.Note)
 	require.ErrorContains(t, err, "still listens")
@@ -146,7 +148,7 @@ func TestObservationFenceRefusesRunningSource(t *testing.T) {
 			head.Timestamp++
 			checkpoint, err := log.Signer.SignCheckpoint(head)
 			return checkpoint.Note, err
-		})
+		}, acceptTree)
 		require.ErrorContains(t, err, "still publishes")
 	})
 }
@@ -169,7 +171,7 @@ func TestObservationFenceWaitsForMinCheckpointAge(t *testing.T) {
 				head.Timestamp = ct.NewTimestamp(start.Add(time.Since(start).Truncate(test.republishInterval) - test.age))
 				checkpoint, err := log.Signer.SignCheckpoint(head)
 				return checkpoint.Note, err
-			})
+			}, acceptTree)
 			require.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
 			require.Equal(t, test.expectedDuration, time.Since(start), name)
 		})

@@ -32,7 +32,7 @@ type Key struct {
 }
 
 // Apply is a Fence.
-func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
 	committed, err := staticlog.ReadCheckpointFile(k.FinalCheckpointFile, log)
 	if err != nil {
 		return FinalTree{}, err
@@ -41,6 +41,9 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 		return FinalTree{}, err
 	}
 	final, err := readFinalTree(ctx, source, committed.TreeHead)
+	if err == nil {
+		err = verify(ctx, final)
+	}
 	if err != nil {
 		return FinalTree{}, fmt.Errorf("%s: %w", k.FinalCheckpointFile, err)
 	}
@@ -48,7 +51,7 @@ func (k Key) Apply(ctx context.Context, log *ct.Log, source staticlog.Source) (F
 		return FinalTree{}, err
 	}
 	// A process that read the key just before the rename has now had time to start.
-	published, err := NewObservationFence(0)(ctx, log, source)
+	published, err := NewObservationFence(0)(ctx, log, source, verify)
 	if err := errors.Join(err, k.verifyStopped(ctx)); err != nil {
 		return FinalTree{}, err
 	}

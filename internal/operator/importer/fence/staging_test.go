@@ -29,7 +29,7 @@ func TestSunlightIsNotFencedIfStagingIsUnreadable(t *testing.T) {
 			return nil, errRead
 		}
 		return log.ReadObject(ctx, path)
-	})
+	}, acceptTree)
 	require.ErrorIs(t, err, errRead)
 	require.NotContains(t, string(testutil.Must(os.ReadFile(database))), Marker)
 }

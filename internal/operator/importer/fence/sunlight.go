@@ -26,18 +26,34 @@ import (
 // NewSunlightFence fences a Sunlight log through its SQLite lock database, using the
 // sqlite3 program. Sunlight commits by a compare-and-swap of its checkpoint in
 // that database, so the fence also stops a running process.
-func NewSunlightFence(databaseFile string) Fence {
-	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+func NewSunlightFence(databaseFile string) Fence { return newSunlightFence(databaseFile, Marker) }
+
+func newSunlightFence(databaseFile, marker string) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source, _ Verifier) (FinalTree, error) {
 		if err := NewSunlightCheck(databaseFile)(ctx, log, source); err != nil {
 			return FinalTree{}, err
 		}
-		committed, err := querySunlightLock(ctx, databaseFile, log, fmt.Sprintf(
-			"UPDATE checkpoints SET body = CAST(x'%[1]x' || body AS BLOB) WHERE logID = x'%[2]x' AND instr(body, x'%[1]x') != 1;", Marker, log.ID))
+		committed, err := markSunlightLock(ctx, databaseFile, log, marker)
 		if err != nil {
 			return FinalTree{}, fmt.Errorf("lock database %s: %w", databaseFile, err)
 		}
 		return addStagedTiles(ctx, source, committed)
 	}
+}
+
+// markSunlightLock prepends marker to the log's row, in place of any other marker.
+func markSunlightLock(ctx context.Context, databaseFile string, log *ct.Log, marker string) (ct.TreeHead, error) {
+	body, err := querySunlightRow(ctx, databaseFile, log, fmt.Sprintf(
+		"UPDATE checkpoints SET body = CAST(x'%x' || body AS BLOB) WHERE logID = x'%x' AND instr(body, x'%x') != 1;", marker, log.ID, Marker))
+	if err != nil {
+		return ct.TreeHead{}, err
+	}
+	// Sunlight no longer writes the row.
+	if expected := marker + string(trimMarker(body)); string(body) != expected {
+		return querySunlightLock(ctx, databaseFile, log, fmt.Sprintf("UPDATE checkpoints SET body = x'%x' WHERE logID = x'%x';", expected, log.ID))
+	}
+	checkpoint, err := log.VerifyCheckpoint(trimMarker(body))
+	return checkpoint.TreeHead, err
 }
 
 // querySunlightLock runs statement, which may be empty, and then reads the log's checkpoint.
@@ -46,7 +62,7 @@ func querySunlightLock(ctx context.Context, databaseFile string, log *ct.Log, st
 	if err != nil {
 		return ct.TreeHead{}, err
 	}
-	checkpoint, err := log.VerifyCheckpoint(bytes.TrimPrefix(body, []byte(Marker)))
+	checkpoint, err := log.VerifyCheckpoint(trimMarker(body))
 	return checkpoint.TreeHead, err
 }
 

@@ -1,7 +1,6 @@
 package fence
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,7 +21,11 @@ import (
 // reads that file under a lock before each batch and each checkpoint, so the fence
 // also stops a running process.
 func NewTesseraCTFence(storageDirectory string) Fence {
-	return func(ctx context.Context, log *ct.Log, source staticlog.Source) (FinalTree, error) {
+	return newTesseraCTFence(storageDirectory, Marker)
+}
+
+func newTesseraCTFence(storageDirectory, marker string) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
 		published, err := source.ReadCheckpoint(ctx, log)
 		if err != nil {
 			return FinalTree{}, err
@@ -37,7 +40,9 @@ func NewTesseraCTFence(storageDirectory string) Fence {
 			err = verifyCovers(stored.TreeHead, published.TreeHead) // A copy of an idle log has the same size.
 		}
 		if err == nil {
-			final.TreeHead, err = markTreeState(ctx, filepath.Join(storageDirectory, ".state"), published.TreeHead)
+			final.TreeHead, err = markTreeState(ctx, filepath.Join(storageDirectory, ".state"), marker, published.TreeHead, func(committed ct.TreeHead) error {
+				return verify(ctx, FinalTree{TreeHead: committed, Source: final.Source})
+			})
 		}
 		if err == nil {
 			published, err = final.Source.ReadCheckpoint(ctx, log)
@@ -50,7 +55,7 @@ func NewTesseraCTFence(storageDirectory string) Fence {
 	}
 }
 
-func markTreeState(ctx context.Context, stateDirectory string, published ct.TreeHead) (ct.TreeHead, error) {
+func markTreeState(ctx context.Context, stateDirectory, marker string, published ct.TreeHead, verify func(ct.TreeHead) error) (ct.TreeHead, error) {
 	for _, name := range []string{"publish.lock", "treeState.lock"} {
 		file, err := os.OpenFile(filepath.Join(stateDirectory, name), os.O_RDWR, 0)
 		if err != nil {
@@ -66,7 +71,7 @@ func markTreeState(ctx context.Context, stateDirectory string, published ct.Tree
 	if err != nil {
 		return ct.TreeHead{}, err
 	}
-	content = bytes.TrimPrefix(content, []byte(Marker))
+	content = trimMarker(content)
 	var state struct {
 		Size ct.TreeSize `json:"size"`
 		Root []byte      `json:"root"`
@@ -78,7 +83,10 @@ func markTreeState(ctx context.Context, stateDirectory string, published ct.Tree
 	if err := verifyCovers(committed, published); err != nil {
 		return committed, err
 	}
-	return committed, durable.WriteFile(path, append([]byte(Marker), content...))
+	if err := verify(committed); err != nil {
+		return committed, err
+	}
+	return committed, durable.WriteFile(path, append([]byte(marker), content...))
 }
 
 // lockFile polls, because a blocking call could not be canceled.
