@@ -31,7 +31,7 @@ func (s CatalogSource) readMergedCatalog(ctx context.Context) (merged Catalog, _
 		}
 	}
 	if len(merged.Logs) == 0 {
-		return merged, errors.Join(append(errs, errors.New("no node lists a usable static-ct-api log"))...)
+		return merged, errors.Join(errors.New("no node lists a usable static-ct-api log"), errors.Join(errs...))
 	}
 	return merged, nil
 }
