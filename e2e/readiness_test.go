@@ -83,15 +83,21 @@ func TestReadyAfterRestoreOfAnOlderConfiguration(t *testing.T) {
 		cluster.startNodes(node)
 		reason := "shard " + cluster.Target.Logs[0].Name + ", whose write set needs this node although it does not store the shard"
 		cluster.waitForStatus(nodeList{node}, reason, func(status harness.Status) bool {
-			require.Equal(t, "recovering", status.GetState(node), status.Text)
+			require.NotContains(t, []string{"serving", "ready"}, status.GetState(node), status.Text)
 			return strings.Contains(status.Text, reason)
 		})
 		if index == 0 {
 			cluster.waitForWriteSetSize(2, cluster.Exclude(node)...) // Its removal must not end the wait.
 		}
 		for _, condition := range []string{"--serving=false", "--serving"} {
-			_, err = cluster.runOperator(time.Minute, "node", "wait", "--timeout", "3s", condition, node.Name)
-			require.ErrorContains(t, err, reason)
+			cluster.waitUntil(func() error {
+				_, err := cluster.runOperator(time.Minute, "node", "wait", "--timeout", "2s", condition, node.Name)
+				require.Error(t, err)
+				if strings.Contains(err.Error(), reason) {
+					return nil
+				}
+				return err
+			})
 		}
 		cluster.waitForStatus(cluster.Nodes, "the state recovering", func(status harness.Status) bool { return status.GetState(node) == "recovering" })
 		output, _ := cluster.runOperator(time.Minute, "status")

@@ -13,4 +13,4 @@ Found by an independent tester of migration.
 **Test.** `TestVerifyCopiesWaitsForSealing`.
 
 The test failed once under the race detector, after 43 s. Either a status call exceeded 1 s and counted as "not sealing", or the transfer exceeded the sealer's 15 s; which is unknown.
-The call now has 10 s, and the test no longer runs with `-short`.
+The call now has 10 s, and the test raises the sealer's timeout. An independent review rejected a first remedy, which skipped the test under the detector.

@@ -45,6 +45,7 @@ const (
 	defaultRepairBytesPerSecond = 64 << 20
 	defaultRepairDelay          = 10 * time.Second
 	defaultSilentPeerTimeout    = 10 * time.Second
+	defaultFirstTransferTimeout = 15 * time.Second
 )
 
 // ErrUnavailable reports that no intact copy of a segment could be reached. It
@@ -104,6 +105,8 @@ type Options struct {
 	RepairDelay time.Duration
 	// SilentPeerTimeout is that of recovery.Options; default 10 s.
 	SilentPeerTimeout time.Duration
+	// FirstTransferTimeout is that of sealing.Options; default 15 s.
+	FirstTransferTimeout time.Duration
 	// ReserveBytes is the free space below which the node accepts no segment; see disk.Options.
 	ReserveBytes uint64
 }
@@ -151,6 +154,7 @@ func Open(options Options) (*Store, error) {
 	s.sealer = sealing.New(sealing.Options{
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
 		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Logger: logger,
+		FirstTransferTimeout: cmp.Or(options.FirstTransferTimeout, defaultFirstTransferTimeout),
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,

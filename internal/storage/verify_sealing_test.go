@@ -28,12 +28,10 @@ func (w blockedWriteSet) ReadTile(ctx context.Context, shard ct.ShardName, tile 
 }
 
 func TestVerifyCopiesWaitsForSealing(t *testing.T) {
-	if testing.Short() {
-		t.Skip("with the race detector, a transfer can exceed the sealer's timeout, after which two copies are the correct result")
-	}
 	t.Parallel()
 	cluster, release := newTestCluster(t, 3), make(chan struct{})
 	cluster.configure = func(options *storage.Options) {
+		options.FirstTransferTimeout = time.Hour // After this timeout, two copies would be the correct result.
 		if options.Name == "n3" {
 			options.WriteSet = blockedWriteSet{cluster, release}
 		}

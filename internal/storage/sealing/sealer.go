@@ -34,9 +34,7 @@ const (
 	rankDelay = 2 * time.Second
 	// peerSealingTimeout is the longest wait for a member that reports progress.
 	peerSealingTimeout = 30 * time.Second
-	// firstTransferTimeout replaces a slow target. It doubles with each failure.
-	firstTransferTimeout = 15 * time.Second
-	maxBackoffExponent   = 4
+	maxBackoffExponent = 4
 	// Within each failureCycleLength failures, a job builds the segment again after
 	// rebuildFailureCount, and logs a warning after warningFailureCount.
 	failureCycleLength  = 16
@@ -67,9 +65,11 @@ type Options struct {
 	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
-	Disk              *disk.Disk
-	Client            *remote.Client
-	Logger            *slog.Logger
+	// FirstTransferTimeout replaces a slow target. It doubles with each failure.
+	FirstTransferTimeout time.Duration
+	Disk                 *disk.Disk
+	Client               *remote.Client
+	Logger               *slog.Logger
 }
 
 // Sealer seals the logs of one node.
@@ -241,7 +241,7 @@ func (j *job) seal(ctx context.Context, root ct.Hash, holders []topology.NodeNam
 	}
 	replication := remote.Replication{
 		ID: j.id, Holders: holders, Candidates: writable.Select(writable.Choose(j.id, nil)),
-		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: firstTransferTimeout << min(j.failureCount, maxBackoffExponent),
+		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: j.options.FirstTransferTimeout << min(j.failureCount, maxBackoffExponent),
 	}
 	retainedHolders, failures := j.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {
