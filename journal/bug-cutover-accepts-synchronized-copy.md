@@ -9,6 +9,9 @@ Found by the developers, as the remainder of [the recent copy](bug-cutover-accep
 **Fix.** While it waits for a checkpoint, the cutover also polls `F_GETLK` until another process holds a lock on the files that it will fence. TesseraCT locks `.state/publish.lock`
 at each publication attempt. By its source code, Sunlight keeps an SQLite connection open, which holds a lock. A file copy takes no lock.
 
+**Failed attempt.** A tester passed the first version with `rsync --link-dest`, whose copy shares the lock file's inode. A lock file with several hard links is now refused, and so is a symbolic link at `publish.lock`
+(`TestLinkToLockFileIsNotTakenForTheSource`). That also refuses an original with such a backup, until the other links are deleted.
+
 **Rejected.** Watching for further checkpoints after the fence would stop submissions for as long as the unknown interval of the synchronization.
 
 **Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. A replica that a database tool keeps locked still passes.

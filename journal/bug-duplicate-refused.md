@@ -16,7 +16,7 @@ normally the sequencer covers the rest, so the submit node now reads the keys ab
 **Elsewhere.** A failed signature check takes the same path, because a recent entry can be resubmitted with a wrong intermediate.
 
 **Cost and limits.** A well-formed but rejected chain costs a lookup and a checkpoint read, and gets 503 without a majority or under
-overload. The key of a precertificate covers its issuer's public key, so without the intermediate the node tries the last one of that name in its cache of verified chains
+overload. The key of a precertificate covers its issuer's public key, so without the intermediate the node tries up to 8 keys of that name from its cache of verified chains (a tester found that the first version tried only one)
 (`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`). **Still open:** a node that has not verified that issuer since its start or the last change of the roots answers 400.
 A complete fix needs an index of the log's issuers by name. `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt` is an expected failure.
 

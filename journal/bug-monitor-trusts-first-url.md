@@ -6,10 +6,12 @@
 
 **Cause.** The first complete catalog was taken for the cluster's.
 
-**Fix.** The monitor merges the catalogs of all URLs by origin. A shard that any node declares inactive is inactive.
+**Fix.** The monitor merges the catalogs of all URLs by origin. A shard is inactive only if no node lists it with another status.
+
+**Failed attempt.** At first, any node could declare a shard inactive. A tester showed that one wrong file then ended the checks of a live shard.
 
 **Elsewhere.** `submit` and `get-entry` use the merged catalog if the first has no matching shard.
 
-**Cost.** Each read of the catalog waits for the slowest URL.
+**Cost.** Each read of the catalog waits for the slowest URL. A retired shard is checked, and fails, while an outdated node still lists it.
 
 **Test.** `TestMonitorChecksShardsThatAnyNodeLists`.

@@ -24,7 +24,10 @@ func (s CatalogSource) readMergedCatalog(ctx context.Context) (merged Catalog, _
 		hasCompleteCatalog = hasCompleteCatalog || errs[i] == nil && catalog.Unreadable == nil
 		merged.addCatalog(catalog)
 	}
-	merged.Logs = slices.DeleteFunc(merged.Logs, func(log Log) bool { return slices.Contains(merged.InactiveOrigins, log.Origin) })
+	// One node's file must not end the checks of a shard that another node serves.
+	merged.InactiveOrigins = slices.DeleteFunc(merged.InactiveOrigins, func(origin string) bool {
+		return slices.ContainsFunc(merged.Logs, func(log Log) bool { return log.Origin == origin })
+	})
 	for _, catalog := range catalogs {
 		if !hasCompleteCatalog || catalog.countListedLogs() > merged.countListedLogs() {
 			merged.Unreadable = errors.Join(merged.Unreadable, catalog.Unreadable)

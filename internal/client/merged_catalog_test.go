@@ -48,7 +48,9 @@ func TestMonitorChecksShardsThatAnyNodeLists(t *testing.T) {
 	set, _ := runOnce(outdated, current)
 	require.Len(t, set.origins["log.example/new"], 2)
 	require.Len(t, set.origins["log.example/old"], 2)
-	require.Empty(t, set.origins["log.example/retired"])
+	require.Len(t, set.origins["log.example/retired"], 2, "one node has stopped the checks of a shard")
+	retiredSet, _ := runOnce(current, current+"/")
+	require.Empty(t, retiredSet.origins["log.example/retired"])
 
 	found, err := set.source.FindLog(t.Context(), func(catalog Catalog) (Log, error) { return catalog.FindByName("new") })
 	require.NoError(t, err)

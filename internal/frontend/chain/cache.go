@@ -85,17 +85,23 @@ func (c *issuerCache) get(set *roots.Set, submitted [][]byte) *issuerChain {
 	return entry.chain
 }
 
-// findBySubject returns the most recently used issuer with that subject, or nil.
-func (c *issuerCache) findBySubject(subject []byte) *certificate.Certificate {
+// findBySubject returns the most recently used issuers with that subject and distinct keys.
+func (c *issuerCache) findBySubject(subject []byte) (issuers []*certificate.Certificate) {
+	// Each issuer costs the caller a lookup, and a CA can issue any number with one name.
+	const maxIssuerCount = 8
 	c.mutex.Lock()
 	entries := c.entries.Values()
 	c.mutex.Unlock()
 	for _, entry := range slices.Backward(entries) {
-		if bytes.Equal(entry.chain.first.Subject, subject) {
-			return entry.chain.first
+		issuer := entry.chain.first
+		hasSameKey := func(other *certificate.Certificate) bool {
+			return bytes.Equal(other.PublicKeyInfo, issuer.PublicKeyInfo)
+		}
+		if len(issuers) < maxIssuerCount && bytes.Equal(issuer.Subject, subject) && !slices.ContainsFunc(issuers, hasSameKey) {
+			issuers = append(issuers, issuer)
 		}
 	}
-	return nil
+	return issuers
 }
 
 // add caches chain under its first submittedCount issuers.

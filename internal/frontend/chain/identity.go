@@ -60,7 +60,7 @@ func (s *Submission) ListOtherEncodings() []ct.Leaf {
 }
 
 // listPossibleIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
-// If there is none, it returns the issuer with that name from an earlier submission.
+// If there is none, it returns the issuers with that name from earlier submissions.
 func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
 	for _, der := range submitted {
 		if parsed, err := certificate.ParseLenient(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
@@ -72,9 +72,7 @@ func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submit
 		issuers = append(issuers, root.Certificate)
 	}
 	if len(issuers) == 0 {
-		if cached := v.cache.findBySubject(subject.Issuer); cached != nil {
-			issuers = append(issuers, cached)
-		}
+		return v.cache.findBySubject(subject.Issuer)
 	}
 	return issuers
 }

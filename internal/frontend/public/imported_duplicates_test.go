@@ -66,10 +66,13 @@ func TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt(t *testing.T) {
 	issuer := chaintest.IssueCA(root, "issuer")
 	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
 	expected := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, issuer)).body
+	rekeyed := chaintest.IssueCA(root, "issuer")
+	require.NotEqual(t, issuer.PublicKeyInfo.FullBytes, rekeyed.PublicKeyInfo.FullBytes)
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(chaintest.Issue(rekeyed, "leaf", chaintest.WithExtensions(chaintest.Poison)), rekeyed))
 	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf)).body)
 	unlogged := chaintest.Issue(issuer, "other leaf", chaintest.WithExtensions(chaintest.Poison))
 	require.Equal(t, http.StatusBadRequest, f.sendRequest("POST", addPreChainPath, encodeCertificates(unlogged)).StatusCode)
-	require.Equal(t, 1, f.GetSize())
+	require.Equal(t, 2, f.GetSize())
 }
 
 // The entry's key covers the issuer's public key, which such a request does not identify.

@@ -28,14 +28,16 @@ type RunningSource struct {
 
 	marker string
 	// The log holds a POSIX lock on lockFile at least while it publishes a checkpoint.
-	lockFile         string
+	lockFile string
+	// openFlags has O_NOFOLLOW unless the fence writes through a symbolic link at lockFile.
+	openFlags        int
 	readCommitRecord func(context.Context, *ct.Log) ([]byte, error)
 }
 
 // NewRunningSunlight corresponds to NewSunlightFence, for a cutover to the cluster clusterID.
 func NewRunningSunlight(databaseFile string, clusterID []byte) RunningSource {
 	marker := formatPendingMarker(clusterID)
-	return RunningSource{newSunlightFence(databaseFile, marker), marker, databaseFile, func(ctx context.Context, log *ct.Log) ([]byte, error) {
+	return RunningSource{newSunlightFence(databaseFile, marker), marker, databaseFile, 0, func(ctx context.Context, log *ct.Log) ([]byte, error) {
 		body, err := querySunlightRow(ctx, databaseFile, log, "")
 		if err != nil {
 			return nil, fmt.Errorf("lock database %s: %w", databaseFile, err)
@@ -47,7 +49,7 @@ func NewRunningSunlight(databaseFile string, clusterID []byte) RunningSource {
 // NewRunningTesseraCT corresponds to NewTesseraCTFence, for a cutover to the cluster clusterID.
 func NewRunningTesseraCT(storageDirectory string, clusterID []byte) RunningSource {
 	marker, stateDirectory := formatPendingMarker(clusterID), filepath.Join(storageDirectory, ".state")
-	return RunningSource{newTesseraCTFence(storageDirectory, marker), marker, filepath.Join(stateDirectory, "publish.lock"), func(context.Context, *ct.Log) ([]byte, error) {
+	return RunningSource{newTesseraCTFence(storageDirectory, marker), marker, filepath.Join(stateDirectory, "publish.lock"), unix.O_NOFOLLOW, func(context.Context, *ct.Log) ([]byte, error) {
 		return os.ReadFile(filepath.Join(stateDirectory, "treeState"))
 	}}
 }
@@ -75,7 +77,7 @@ func (r RunningSource) VerifyOriginal(ctx context.Context, log *ct.Log, source s
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return WaitForNextCheckpoint(ctx, log, source, first) })
 	group.Go(func() (err error) {
-		isLocked, err = waitForLockHolder(ctx, r.lockFile, deadline)
+		isLocked, err = r.waitForLockHolder(ctx, deadline)
 		return err
 	})
 	if err := group.Wait(); err != nil || isLocked {
@@ -85,19 +87,27 @@ func (r RunningSource) VerifyOriginal(ctx context.Context, log *ct.Log, source s
 		"run the command on the old log's machine, with the files that the log uses", r.lockFile)
 }
 
-// waitForLockHolder reports whether another process has locked a part of path before deadline. It takes no lock.
-func waitForLockHolder(ctx context.Context, path string, deadline time.Time) (bool, error) {
+// waitForLockHolder reports whether another process has locked a part of r.lockFile before deadline. It takes no lock.
+func (r RunningSource) waitForLockHolder(ctx context.Context, deadline time.Time) (bool, error) {
 	// A log can hold its lock for less than the resolution of time.Sleep.
 	pollInterval := unix.NsecToTimespec((20 * time.Microsecond).Nanoseconds())
-	file, err := os.Open(path)
+	file, err := os.OpenFile(r.lockFile, os.O_RDONLY|r.openFlags, 0)
 	if err != nil {
 		return false, err
 	}
 	defer func() { _ = file.Close() }()
+	// A lock belongs to the inode, which a copy shares through a hard link.
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return false, fmt.Errorf("stat %s: %w", r.lockFile, err)
+	} else if stat.Nlink > 1 {
+		return false, fmt.Errorf("%s has %d hard links, so this path may belong to a copy, whose import would fork the log; "+
+			"name the files that the log uses, and delete the other links to that file", r.lockFile, stat.Nlink)
+	}
 	for ctx.Err() == nil {
 		lock := unix.Flock_t{Type: unix.F_WRLCK}
 		if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil {
-			return false, fmt.Errorf("query the locks of %s: %w", path, err)
+			return false, fmt.Errorf("query the locks of %s: %w", r.lockFile, err)
 		}
 		if isLocked := lock.Type != unix.F_UNLCK; isLocked || !time.Now().Before(deadline) {
 			return isLocked, nil

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/client/staticlog/synthetic"
 	"navarretrust.example/tilelog/internal/client/staticlog/synthetic/synthetictest"
@@ -69,4 +72,24 @@ func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
 	require.NoError(t, verifyOriginal(time.Minute))
 	require.NoError(t, input.Close())
 	require.NoError(t, command.Wait())
+}
+
+func TestLinkToLockFileIsNotTakenForTheSource(t *testing.T) {
+	generateLog, _ := synthetictest.NewGenerator(t)
+	log := generateLog(5)
+	for name, createLink := range map[string]func(string, string) error{"hard": os.Link, "symbolic": os.Symlink} {
+		original, directory := testutil.Must(os.Create(filepath.Join(t.TempDir(), "publish.lock"))), t.TempDir()
+		require.NoError(t, unix.FcntlFlock(original.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+		require.NoError(t, os.Mkdir(filepath.Join(directory, ".state"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, ".state/treeState"), nil, 0o600))
+		require.NoError(t, createLink(original.Name(), filepath.Join(directory, ".state/publish.lock")))
+		head := log.Checkpoint.TreeHead
+		head.Timestamp = ct.NewTimestamp(time.Now())
+		err := NewRunningTesseraCT(directory, nil).VerifyOriginal(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+			head.Timestamp++
+			return testutil.Must(log.Signer.SignCheckpoint(head)).Note, nil
+		}, head)
+		assert.ErrorContains(t, err, "link", name)
+		require.NoError(t, original.Close())
+	}
 }
