@@ -12,9 +12,7 @@ exceeds that share at the limit while others compete.
 **Rejected and failed attempts.** A share of each priority's limit is insufficient, because an unparsed request reserves at the highest
 priority.
 
-**Cost and limits.** Two addresses can still fill the lower priorities' limits.
+**Cost and limits.** [Two addresses](bug-two-clients-memory.md) could still fill the lower priorities' limits.
 
 **Test.** `TestOneClientLeavesMemoryAtEveryPriority`. One step of `TestMemoryLimits` asserted the old refusal, and now asserts the new
 boundary.
-
-**Open.** Two addresses' uploads exclude other clients' old certificates and duplicates. `TestTwoClientsLeaveMemoryAtEveryPriority` is an expected failure.

@@ -100,15 +100,15 @@ func TestMemoryLimits(t *testing.T) {
 		expected           error
 	}{
 		{&a, 750, 100, nil}, {&a, 1, 100, errMemory}, {&b, 176, 70, errMemory}, {&b, 200, 100, nil},
-		{&a, 1, 100, errClientMemory}, {&b, 51, 100, errMemory}, {&b, 50, 100, nil},
+		{&a, 1, 100, errClientMemory}, {&b, 31, 100, errMemory}, {&b, 30, 100, nil},
 	} {
 		if err := step.reservation.Grow(step.size, step.limitPercent); !errors.Is(err, step.expected) {
 			t.Errorf("step %d: error is %v, expected %v", i, err, step.expected)
 		}
 	}
 	a.Release()
-	if used := memory.GetUsedBytes(); used != 250 {
-		t.Errorf("%d bytes are used, expected 250", used)
+	if used := memory.GetUsedBytes(); used != 230 {
+		t.Errorf("%d bytes are used, expected 230", used)
 	}
 }
 
