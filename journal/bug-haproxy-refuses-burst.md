@@ -9,4 +9,4 @@
 **Elsewhere.** The limit of 3,000 pending submissions needs no failure. It bounds the nodes' memory, and stays.
 
 **Test.** `TestHAProxyLimitsPendingSubmissions/in_a_burst_after_a_pause` failed before. The former case "in an outage" had no failure, and so had required the bug. It now begins with one refusal.
-`TestHAProxyShedsLoadAfterResponseTimeout` shows that a response timeout is such a failure. [A connect timeout is not](bug-haproxy-ignores-connect-failures.md).
+`TestHAProxyShedsLoadAfterResponseTimeout` shows that a response timeout is such a failure. [So is a connect timeout](bug-haproxy-ignores-connect-failures.md).

@@ -56,7 +56,7 @@ The configurations of f1036ee and 83405f7 ran alternately, both with the nodes a
 
 At 450/s the configuration saves only CPU time. `tilelog-harness stall` reports the last receipt of the backlog, which is the figure to compare with the 4.3 s.
 
-**Open: TLS from the clients at 3,000/s.** The final configuration ran once with a pause of 14 s, and **had not recovered after 28 s**, at about 2,500 receipts/s.
+**TLS from the clients at 3,000/s,** [since fixed](bug-haproxy-handshakes-prolong-outage.md). The final configuration ran once with a pause of 14 s, and **had not recovered after 28 s**, at about 2,500 receipts/s.
 Both balancers and the generator were busy with handshakes, and 180,000 attempts timed out. HAProxy accepts as fast as it can, so a short queue alone does not give it the
 [nodes' pacing](handshake-admission.md). With `maxsslrate 1000`, runs had a quarter or less of the transport errors and about 4,500 receipts/s, so rejecting it may have been wrong.
 A lower rate should be tried, with its cost to a failover, and with the balancers on machines of their own.

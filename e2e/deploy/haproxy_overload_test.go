@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // smallFlowCount pending requests of a flow are always forwarded.
@@ -102,7 +101,7 @@ func TestHAProxyShedsLoadAfterConnectTimeout(t *testing.T) {
 	forwardedCount := countForwardedRequests(t, edits, func(url string) {
 		require.Equal(t, "unavailable: no node is reachable\n", fetchText(t, http.MethodPost, url+"?unreachable", "{}"))
 	})
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, smallFlowCount, forwardedCount) })
+	require.Equal(t, smallFlowCount, forwardedCount)
 }
 
 func TestHAProxyLeavesPrioritiesToTheNodes(t *testing.T) {
