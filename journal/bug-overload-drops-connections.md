@@ -1,11 +1,33 @@
-# Open: an overloaded node drops connections instead of answering 503
+# An overloaded node dropped connections instead of answering 503 (fixed, except in a retry storm)
 
 **Found by** the overload measurements, and by an independent tester who paused two of three nodes at 3,000 submissions/s.
 
-**Cause.** At saturation, [the throttle](connection-throttle.md) has the kernel drop up to 255 of 256 connection attempts from an address that is often refused.
-The kernel sees only the address, so health checks, reads and other clients behind the same NAT or proxy time out too.
+**Cause.** [The throttle](connection-throttle.md) had the kernel drop an address's connection attempts from 80 refusals a second, which any node can afford.
+The kernel sees only the address, so health checks, reads and other clients behind the same NAT or proxy timed out too.
 
-**A fix needs** a refusal that costs about as little as a dropped SYN. Without the throttle, retries reduced throughput to between a seventh and a third of capacity.
-A separate port for health checks would protect only those. Neither was tried.
+**Fix.** The throttle starts only once refusals have outnumbered receipts ten times for 3 s; a refusal costs about a tenth of a receipt. A trusted HTTP proxy is never throttled.
 
-**Test.** `TestSaturatedNodeAcceptsEveryConnection` is an expected failure. It reports 3,000 refusals in one second to a server's throttle. In one run, 3 of 200 connections from that address then passed, and 1 of 200 if it counted as a trusted proxy.
+**Method.** That of [the manual](../docs/performance-under-load.md). A cell has the seconds until normal, and the attempts that timed out. Each is one run, beside the others of its row.
+
+| Two nodes paused for 15 s | 7b3c1ef | Before | Now |
+|---|---|---|---|
+| 1 core, 400/s | 9; 0 | 5; 1,586 | 10; 0 |
+| 1 core, 550/s | Over 32; 0 | 10; 6,147 | 14; 8,019 |
+| 1 core, 850/s | Over 32, almost without receipts; 6,252 | 18; 23,547 | 26; 31,612 |
+| 4 cores, 3,000/s | Over 32; 0, and 95,369 other errors | 7; 14,600 | 12; 0, and 1,523 other errors |
+
+In the first and last rows, 17 and 37 health checks from the client's address failed before, and none now. At twice the capacity without retries, 36,599 attempts timed out before, and none now.
+
+**Failed attempts.**
+
+- Removing the throttle. At 800/s on one core, the log had not recovered 32 s after the pause, and at 1,100/s it issued about a fifth of the offered rate. That is the worse bug.
+- Starting it once the runtime's poller is 30 or 150 ms behind. It started at 500/s anyway, which recovers without it.
+- Waiting 5 s instead of 3. That spared the run at 550/s, but on links of 50 Mbit/s recovery took over 32 s instead of 19. Ratios of 5 and 20 differed little from 10.
+
+Behind the shipped HAProxy, the throttle did not help: near saturation, two runs without it recovered in 14 and 18 s, against over 32 and 30 s with it. Other pairs differed little.
+
+**Cost.** Recovery from a long stall takes 2 to 8 s longer. A trusted HTTP proxy that sheds nothing has no protection against a storm, as in f1036ee.
+
+**Tests.** `TestSaturatedNodeAcceptsEveryConnection` was an expected failure. `TestOnlyALastingStormIsThrottled` is new.
+
+**Open.** In a storm, attempts still time out, since answering them all takes the whole processor. `TestNodeAcceptsEveryConnectionInARetryStorm` is an expected failure.

@@ -8,6 +8,6 @@ The first refusals of a stall, after 650 ms, also counted, because a shard was "
 
 **Fix.** Only a refusal within 375 ms of the shard's last commit counts. The rule for slow links is undone: it helped in a rare case, and broke the promise of refusals in an ordinary one.
 
-**Cost.** By the earlier measurement, retries that fill links of 50 Mbit/s can again prolong an outage indefinitely.
+**Cost.** Retries that fill slow links can again [prolong an outage](bug-retries-fill-slow-links.md).
 
 **Test.** `TestSheddingDependsOnWhichShardsCommit` had required the rule. It now requires the opposite, and failed before.

@@ -11,8 +11,9 @@ The address keeps about as many connections as the window and its queue hold, so
 Saturation means that a fresh precertificate is refused while entries commit. Before that, the node needs to see every request in order to choose by priority.
 A stall does not count, because P4 promises refusals during an outage; [one exception](#an-outage-on-slow-links) was needed.
 
+The throttle [now starts only in a storm](bug-overload-drops-connections.md), and exempts trusted HTTP proxies.
+
 Unless stated, each figure below is from one run on an 8-core virtual machine, with the nodes in network namespaces and 8 shards. The machines' speed varied by two times between runs.
-[The manual](../docs/performance-under-load.md) has the final figures.
 
 ## How to drop a SYN
 
@@ -122,5 +123,5 @@ The three nodes and the client saturate the 8 cores, so each of a commit's wakeu
 
 ## Result
 
-The manual's tables for overload and competing traffic are from 3d86abc and 5588f77. The independent check's case of the delayed duplicates was not repeated after its fix.
+The independent check's case of the delayed duplicates was not repeated after its fix.
 After that fix, five machines at 12,000/s still had a p99 of 514 to 1,191 ms over the whole run, with one client machine and a sudden start. So the delay was not the only limit there.

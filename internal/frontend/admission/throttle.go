@@ -13,10 +13,16 @@ type Shedding int
 const (
 	// NotShed includes refusals for any other cause.
 	NotShed Shedding = iota
+	// Served means that the request got a receipt.
+	Served
 	// ShedByPriority leaves the capacity to requests of a higher priority.
 	ShedByPriority
 	// ShedAtSaturation means that further requests are useless, whatever their priority.
 	ShedAtSaturation
+	// ShedInOutage means that the shard does not commit, or that other nodes did not answer in time.
+	ShedInOutage
+	// ArrivedLate means that the header or the body missed its deadline.
+	ArrivedLate
 )
 
 const (
@@ -27,15 +33,16 @@ const (
 	// A share doubles in 250 ms, which is about the delay until new connections cause refusals.
 	passShareGrowth = 1.15
 	minPassShare    = 1.0 / 256
-	// New connections count as waste for saturationDuration after a refusal at saturation.
+	// New connections count as waste for saturationDuration after a refusal in a storm.
 	saturationDuration = 500 * time.Millisecond
 	// MaxThrottledPeers keeps the kernel's filter within the default of net.core.optmem_max.
 	MaxThrottledPeers = 32
 )
 
 // Throttle turns the attempts of a retrying peer into a closed loop. Each attempt costs bandwidth
-// and CPU before the node can refuse it, and only TCP can keep it from being sent. At saturation, a peer
-// that is often refused therefore loses each refused connection, and most of its new ones are dropped.
+// and CPU before the node can refuse it, and only TCP can keep it from being sent. Dropped attempts time out,
+// as do the peer's reads and health checks, so this is reserved for a storm: see stormDetector. A peer
+// that is often refused then loses each refused connection, and most of its new ones are dropped.
 // It keeps the connections that the node can serve. See journal/connection-throttle.md.
 type Throttle struct {
 	// SetPassShares replaces the share of each listed peer's connection attempts that the kernel accepts.
@@ -45,7 +52,9 @@ type Throttle struct {
 	// wasteRatios has each peer's waste in this interval, relative to its limit. Both maps are nil
 	// unless adjustShares is running.
 	wasteRatios, passShares map[Client]float64
-	saturationTime          time.Time
+	// wasteTime is that of the last refusal in a storm.
+	saturationTime, wasteTime time.Time
+	storms                    stormDetector
 }
 
 // RecordResponse reports whether the caller must close the connection after the response, or delay an HTTP/2 response.
@@ -55,30 +64,54 @@ func (t *Throttle) RecordResponse(peer Client, isProxy bool, shedding Shedding) 
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, isThrottled := t.passShares[peer]
-	if shedding == ShedAtSaturation {
-		t.saturationTime = time.Now()
-	} else if time.Since(t.saturationTime) > throttleInterval {
+	now := time.Now()
+	t.storms.advancePeriod(now)
+	if shedding == Served {
+		t.storms.period.receiptCount++
 		return false
 	}
-	if t.passShares == nil {
-		t.wasteRatios, t.passShares = map[Client]float64{}, map[Client]float64{}
-		go t.adjustShares()
+	fillsLink := t.storms.recordRefusal(now, peer, shedding == ArrivedLate)
+	if shedding == ShedAtSaturation {
+		t.saturationTime = now
 	}
+	isSaturated := shedding == ShedAtSaturation || shedding == ShedByPriority && now.Sub(t.saturationTime) <= throttleInterval
+	_, isThrottled := t.passShares[peer]
+	period := &t.storms.period
+	if isSaturated || shedding == ShedInOutage {
+		period.refusalCount++
+	}
+	period.isSaturated = period.isSaturated || isSaturated
+	// An outage within a storm is probably its effect, but does not prolong the trigger.
+	if !fillsLink && (!isSaturated && shedding != ShedInOutage || !t.storms.processorStorm.isActive(now)) {
+		return false
+	}
+	period.hasThrottledRefusal = period.hasThrottledRefusal || isThrottled && isSaturated
+	t.wasteTime = now
 	t.recordWaste(peer, isProxy)
 	return isThrottled
 }
 
-// RecordConnection follows the acceptance of a connection.
-func (t *Throttle) RecordConnection(peer Client, isProxy bool) {
+// RecordConnection follows the acceptance of a connection. queueLength connections still wait to be accepted.
+func (t *Throttle) RecordConnection(peer Client, isProxy bool, queueLength int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, isThrottled := t.passShares[peer]; isThrottled && time.Since(t.saturationTime) < saturationDuration {
+	now := time.Now()
+	t.storms.advancePeriod(now)
+	_, isThrottled := t.passShares[peer]
+	isQueued := queueLength > shortAcceptQueue && t.storms.connectionStorm.isActive(now)
+	if queueLength > longAcceptQueue || isQueued && isThrottled {
+		t.storms.period.hasLongAcceptQueue = true
+	}
+	if isThrottled && now.Sub(t.wasteTime) < saturationDuration || isQueued {
 		t.recordWaste(peer, isProxy)
 	}
 }
 
 func (t *Throttle) recordWaste(peer Client, isProxy bool) {
+	if t.passShares == nil {
+		t.wasteRatios, t.passShares = map[Client]float64{}, map[Client]float64{}
+		go t.adjustShares()
+	}
 	if isProxy {
 		t.wasteRatios[peer] += 1.0 / maxProxyWaste
 	} else {

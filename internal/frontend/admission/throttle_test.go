@@ -46,9 +46,18 @@ func advanceClock(duration time.Duration) {
 	synctest.Wait()
 }
 
+// startStorm activates processorStorm, and leaves no peer throttled.
+func (f *throttleFixture) startStorm() {
+	for range triggerPeriodCount {
+		f.RecordResponse(newPeer(255), false, ShedAtSaturation)
+		advanceClock(triggerPeriod)
+	}
+}
+
 func TestThrottleAffectsOnlyPeersThatAreOftenRefusedAtSaturation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, flooder, authority, proxy := newThrottleFixture(), newPeer(1), newPeer(2), newPeer(3)
+		f.startStorm()
 		for _, shedding := range []Shedding{NotShed, ShedByPriority} {
 			f.refuseRequests(flooder, false, shedding, 1000)
 		}
@@ -65,8 +74,8 @@ func TestThrottleAffectsOnlyPeersThatAreOftenRefusedAtSaturation(t *testing.T) {
 		require.False(t, f.RecordResponse(flooder, false, NotShed))
 		require.False(t, f.RecordResponse(authority, false, ShedAtSaturation))
 		for range 2*maxClientWaste - 1 {
-			f.RecordConnection(flooder, false)
-			f.RecordConnection(authority, false)
+			f.RecordConnection(flooder, false, 0)
+			f.RecordConnection(authority, false, 0)
 		}
 		advanceClock(throttleInterval)
 		require.Equal(t, map[Client]float64{flooder: 1.0 / 16}, f.getShares())
@@ -81,6 +90,7 @@ func TestThrottleAffectsOnlyPeersThatAreOftenRefusedAtSaturation(t *testing.T) {
 func TestThrottleLimitsItsPeersAndClosesNothingWithoutAFilter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newThrottleFixture()
+		f.startStorm()
 		for i := range 2 * MaxThrottledPeers {
 			f.refuseRequests(newPeer(i), i%2 == 0, ShedAtSaturation, 2*maxProxyWaste)
 		}

@@ -23,9 +23,20 @@ const (
 // a stall leaves few abandoned connections. See journal/handshake-admission.md.
 type pacedListener struct{ *net.TCPListener }
 
-func paceHandshakes(tcp *net.TCPListener) (net.Listener, error) {
+func paceHandshakes(tcp *net.TCPListener) (*pacedListener, error) {
 	raw, _ := tcp.SyscallConn() // It fails only for a nil listener.
-	return pacedListener{tcp}, controlSocket(raw, func(descriptor int) error { return unix.Listen(descriptor, acceptQueueLength) })
+	return &pacedListener{tcp}, controlSocket(raw, func(descriptor int) error { return unix.Listen(descriptor, acceptQueueLength) })
+}
+
+// countQueuedConnections returns 0 once the listener is closed.
+func (l pacedListener) countQueuedConnections() (count int) {
+	raw, _ := l.SyscallConn() // It fails only for a nil listener.
+	_ = raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			count = int(info.Unacked) // For a listener, Linux stores the length of the accept queue here.
+		}
+	})
+	return count
 }
 
 // Accept skips the connections that their clients have closed.

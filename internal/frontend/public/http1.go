@@ -19,6 +19,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/submit"
@@ -38,7 +39,7 @@ func (s *Server) newHTTP1Server(logger fasthttp.Logger) *fasthttp.Server {
 			switch client := getSocket(connection); state {
 			case fasthttp.StateNew:
 				client.acquireSlot(s.limiter)
-				s.throttle.RecordConnection(client.peer, client.isTrustedProxy)
+				s.recordConnection(client)
 			case fasthttp.StateIdle:
 				client.isDownloading.Store(false)
 				client.slot.unprotect()
@@ -112,7 +113,7 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	}
 	shedding := s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()
-	if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, shedding) {
+	if s.recordResponse(client, shedding) {
 		exchange.SetConnectionClose()
 	}
 }
@@ -151,6 +152,7 @@ func (s *Server) refuseUnreadable(exchange *fasthttp.RequestCtx, err error) {
 		_ = client.Close()
 		return
 	case isTimeout:
+		s.recordResponse(client, admission.ArrivedLate) // fasthttp closes the connection anyway.
 		err = refusal.NewTimeout("header or body", client.getReadDeadline())
 	case isTooLarge:
 		err = errHeaderTooLarge

@@ -120,7 +120,7 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	if isOversized {
 		allowAnyOrigin(writer)
 		s.router.refusals.Write(writer, refusal.OtherEndpoint, errHeaderTooLarge)
-	} else if s.throttle.RecordResponse(client.peer, client.isTrustedProxy, s.router.serveRequest(writer, request, stream)) {
+	} else if s.recordResponse(client, s.router.serveRequest(writer, request, stream)) {
 		// Closing the connection would cost the peer all its streams. A late refusal costs it one.
 		wait.Sleep(request.Context(), time.Until(deadline))
 	}

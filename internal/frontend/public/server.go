@@ -71,8 +71,10 @@ type Server struct {
 	router   router
 	limiter  *limiter
 	throttle admission.Throttle
-	http1    *fasthttp.Server
-	http2    *http.Server
+	// paced is set before the first connection, if the server uses TLS.
+	paced *pacedListener
+	http1 *fasthttp.Server
+	http2 *http.Server
 	// servingLimiter publishes limiter to goroutines that Serve did not start.
 	servingLimiter atomic.Pointer[limiter]
 }
@@ -100,11 +102,30 @@ func (s *Server) Serve(tcp net.Listener) error {
 	s.http1.NextProto("h2", s.serveHTTP2)
 	if s.TLSConfig != nil {
 		var err error
-		if tcp, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
+		if s.paced, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
 			return err
 		}
+		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig), s.Clients})
 	}
-	return s.http1.Serve(listener{tcp, s.TLSConfig, s.Clients})
+	return s.http1.Serve(listener{tcp, nil, s.Clients})
+}
+
+// recordResponse reports whether the connection is throttled. A trusted HTTP proxy never is: it can
+// refuse its clients itself, and needs new connections for its health checks.
+func (s *Server) recordResponse(client *socket, shedding admission.Shedding) bool {
+	if isHTTPProxy := client.isTrustedProxy && client.sourceAddress == nil; isHTTPProxy && shedding != admission.Served {
+		return false
+	}
+	return s.throttle.RecordResponse(client.peer, client.isTrustedProxy, shedding)
+}
+
+// recordConnection never counts a trusted proxy's connections as a flood.
+func (s *Server) recordConnection(client *socket) {
+	queueLength := 0
+	if s.paced != nil && !client.isTrustedProxy {
+		queueLength = s.paced.countQueuedConnections()
+	}
+	s.throttle.RecordConnection(client.peer, client.isTrustedProxy, queueLength)
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.

@@ -34,6 +34,8 @@ type socket struct {
 	peer           admission.Client
 	isTrustedProxy bool
 	proxyState
+	// handshakeQueue is set while the connection holds one of its slots.
+	handshakeQueue atomic.Pointer[admission.Queue]
 	// slot is nil if the connection was refused.
 	slot *slot
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
@@ -104,6 +106,7 @@ func (s *socket) ObserveProgress() {
 }
 
 func (s *socket) Close() error {
+	s.releaseHandshakeSlot()
 	s.cancel()
 	if s.slot != nil {
 		defer s.slot.release()

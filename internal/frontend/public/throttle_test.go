@@ -5,18 +5,36 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
+
+// startStorm reports refusals of another address until the test ends, and returns once that address is throttled.
+func startStorm(t *testing.T, f *fixture) {
+	require.Positive(t, f.submitCalls.Load()) // This load orders the reports after Serve's setup of the throttle.
+	var isThrottled atomic.Bool
+	go func() {
+		client := &socket{peer: admission.Client(netip.MustParseAddr("127.0.0.3"))}
+		for wait.Sleep(t.Context(), 10*time.Millisecond) {
+			for range 100 {
+				isThrottled.Store(f.server.recordResponse(client, admission.ShedAtSaturation))
+			}
+		}
+	}()
+	require.Eventually(t, isThrottled.Load, time.Minute, time.Millisecond)
+}
 
 func TestSaturatedNodeThrottlesTheRefusedAddress(t *testing.T) {
 	for protocol, isThrottled := range map[string]func(*http.Response, time.Duration) bool{
@@ -26,6 +44,7 @@ func TestSaturatedNodeThrottlesTheRefusedAddress(t *testing.T) {
 		t.Run(protocol, func(t *testing.T) {
 			f, body := newProtocolFixture(t, protocol, nil), newPrecertificateBody()
 			f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody())
+			startStorm(t, f)
 			f.setSubmit(func(context.Context) (sequencer.Result, error) {
 				time.Sleep(admission.HoldTimeout / 3) // The window stays small.
 				return sequencer.Result{Outcome: sequencer.Committed}, nil

@@ -56,8 +56,7 @@ func TestIdleShardAdmitsBurstOfOldCertificates(t *testing.T) {
 			workload.priority = priorityCertificate
 			require.Zero(t, workload.countRefusals(t))
 			workload.priority = priorityOld
-			refusalCount := workload.countRefusals(t)
-			testutil.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, refusalCount) })
+			require.Zero(t, workload.countRefusals(t))
 		})
 	}
 }

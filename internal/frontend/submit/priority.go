@@ -38,7 +38,7 @@ var (
 	maxCreditDelays = [...]time.Duration{
 		priorityPrecertificate: 1300 * time.Millisecond,
 		priorityCertificate:    1200 * time.Millisecond,
-		priorityOld:            200 * time.Millisecond,
+		priorityOld:            time.Second,
 		priorityDuplicate:      100 * time.Millisecond,
 	}
 	memoryLimitPercents = [...]int{
@@ -73,6 +73,12 @@ func (s *submission) checkAdmission() error {
 // classifyShedding takes the request's result.
 func (s *submission) classifyShedding(err error) admission.Shedding {
 	switch kind := refusal.GetKind(err); {
+	case err == nil:
+		return admission.Served
+	case kind == refusal.RequestTimeout:
+		return admission.ArrivedLate
+	case isRetryable(err) || kind == refusal.Canceled:
+		return admission.ShedInOutage
 	case kind != refusal.QueueDelay && kind != refusal.MemoryLimit && kind != refusal.ClientLimit:
 		return admission.NotShed
 	case s.priority > priorityPrecertificate:
@@ -80,5 +86,5 @@ func (s *submission) classifyShedding(err error) admission.Shedding {
 	case s.shard.window.IsCommitting():
 		return admission.ShedAtSaturation
 	}
-	return admission.NotShed // Clients get refusals throughout an outage.
+	return admission.ShedInOutage
 }

@@ -49,9 +49,10 @@ func TestSheddingDependsOnWhichShardsCommit(t *testing.T) {
 			return (&submission{handler: h, shard: h.shards["own"], priority: priority}).classifyShedding(kind.Errorf("refused"))
 		}
 		requireNoThrottling := func() {
-			for _, kind := range []refusal.Kind{refusal.QueueDelay, refusal.SequencerUnavailable, refusal.RequestTimeout} {
-				require.Equal(t, admission.NotShed, classifyRefusal(kind, priorityPrecertificate), kind)
+			for _, kind := range []refusal.Kind{refusal.QueueDelay, refusal.SequencerUnavailable} {
+				require.Equal(t, admission.ShedInOutage, classifyRefusal(kind, priorityPrecertificate), kind)
 			}
+			require.Equal(t, admission.ArrivedLate, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
 		}
 		requireNoThrottling()
 		commitEntry("other")

@@ -1,0 +1,19 @@
+# Open: retries that fill slow links prolong an outage
+
+**Found by** the overload measurements.
+
+**How it showed.** Three nodes had links of 15 Mbit/s, and two were paused. After 12 s at 320/s, or 20 s at 250/s, four of four runs issued almost nothing in the next 32 s.
+
+**Cause.** The retries fill the links, so nothing commits. The node cannot tell that from an outage, in which it must answer 503 instead of dropping connections.
+
+**Partial fix.** An address is throttled for 10 s once one in 200 of its refused requests has arrived late in each of 3 seconds. [The former rule](bug-throttle-in-outage.md) needed a single
+late request, and lasted for the whole outage. A stall within a storm also no longer ends the throttle at once.
+
+**Result.** Both cases reached 100 receipts/s within 20 s, in one run each, but neither was normal after 32 s. A third run, on a busy machine, issued almost nothing for 25 s:
+in most seconds no request was late, although the link dropped a third of its packets. A request is often lost whole, and then arrives whole.
+
+**Failed attempts.** Three late requests in 50 ms as the trigger, without a minimum duration: no gain. One in 1,000 for 5 s: no clear gain.
+
+**A fix needs** a direct measure of the link, such as the loss between the nodes. HAProxy on the clients' side avoids the problem: 300/s were normal after 13 to 17 s in four runs.
+
+**Tests.** `TestRetriesThatFillALinkAreThrottledWithoutACommit` passes. `TestRetriesThatFillALinkWithoutLateRequestsAreThrottled` is an expected failure, on a model of the link.
