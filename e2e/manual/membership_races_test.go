@@ -40,7 +40,7 @@ func TestSimultaneousDrainsKeepEnoughHosts(t *testing.T) {
 		}
 		s.waitUntil(func() error {
 			if node := testutil.Must(connection.Table.FindNode(name)); node.Draining != (errs[i] == nil) {
-				return fmt.Errorf("node %s has draining %t after the result %v", name, node.Draining, errs[i])
+				return fmt.Errorf("node %s has draining %t, expected %t", name, node.Draining, errs[i] == nil)
 			}
 			return nil
 		})
