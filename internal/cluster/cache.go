@@ -83,7 +83,7 @@ func (r *Registry) loadKnownNodes() (known []record, _ error) {
 }
 
 // keepCache rewrites the cache file after changes, at most once per probe interval.
-// A removal is written at once: after a cold start, a stale cache would restore the node.
+// A removal or a changed draining flag is written at once: after a cold start, a stale cache would revert it.
 func (r *Registry) keepCache(ctx context.Context) error {
 	for {
 		changed := r.Changed()
@@ -102,17 +102,26 @@ func (r *Registry) keepCache(ctx context.Context) error {
 	}
 }
 
-// waitForRemoval returns when the table has fewer nodes than cached, or after timeout.
+// waitForRemoval returns when the table has fewer nodes than cached or other draining ones, or after timeout.
 func (r *Registry) waitForRemoval(ctx context.Context, cached []topology.Node, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for changed := r.Changed(); len(r.Nodes()) >= len(cached); changed = r.Changed() {
+	for changed := r.Changed(); len(r.Nodes()) >= len(cached) && slices.Equal(listDraining(r.Nodes()), listDraining(cached)); changed = r.Changed() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
 		}
 	}
+}
+
+func listDraining(nodes []topology.Node) (names []topology.NodeName) {
+	for _, node := range nodes {
+		if node.Draining {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 func (r *Registry) writeCache(nodes []topology.Node) error {
