@@ -202,6 +202,7 @@ func (t *term) finishClaim(err error) {
 	case errors.As(err, new(*protocol.SupersededError)):
 		t.fail(fmt.Errorf("%w: %w", ErrHalted, err))
 	case err != nil:
+		t.hasFailedClaim = true
 		t.fail(fmt.Errorf("waiting for the mirror to grant generation %v: %w", claim.current, err))
 	case claim.current == claim.proposed:
 		claim.isGranted = true

@@ -58,7 +58,9 @@ type shard struct {
 	// epochTime is when latestEpoch changed, and presenceTime when its owner last did not count as missing.
 	epochTime, presenceTime time.Time
 	problem                 string
-	takeovers               []Takeover
+	// hasFailedClaim keeps problem until a commit, because each failing claim follows a head that the members accept.
+	hasFailedClaim bool
+	takeovers      []Takeover
 }
 
 // advance does all that the current state allows. Every event ends with it.
@@ -135,5 +137,5 @@ func (s *shard) setProblem(problem string) {
 	if problem != s.problem && problem != "" {
 		s.logger.Warn("cannot take over", "problem", problem)
 	}
-	s.problem = problem
+	s.problem, s.hasFailedClaim = problem, s.hasFailedClaim && problem != ""
 }

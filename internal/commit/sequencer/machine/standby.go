@@ -94,7 +94,7 @@ func (s *shard) watchSequencer() {
 	now := s.env.Now()
 	if !s.isSequencerMissing() {
 		s.presenceTime = now
-		if s.problem != "" && s.hasWorkingSequencer() {
+		if s.problem != "" && s.hasWorkingSequencer() && (!s.hasFailedClaim || s.hint.Head.Epoch == s.latestEpoch) {
 			s.setProblem("")
 		}
 		return
@@ -236,7 +236,7 @@ func (s *shard) recordFailure(t *term) {
 func (s *shard) refreshHint() {
 	const hintInterval = 500 * time.Millisecond
 	isOwnerSuspected := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout-pollInterval)
-	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && (isOwnerSuspected || !s.hasWorkingSequencer())
+	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && (isOwnerSuspected || s.hasFailedClaim || !s.hasWorkingSequencer())
 	if !isNeeded && s.term == nil {
 		s.readStartTime = time.Time{} // A read that has failed is not repeated.
 	}
