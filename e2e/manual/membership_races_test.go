@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,10 +54,22 @@ func TestRemovalEndsWithTheTombstone(t *testing.T) {
 	ctx, connection := s.deployWithSpareNode()
 	s.controlNodes("stop", "n4")
 	etcd, catalogKey := connection.Lock.Etcd(), fmt.Sprintf("/segments/%x/n4", connection.Logs[0].ID[:])
-	testutil.Must(etcd.Put(ctx, catalogKey, ""))
+	events := etcd.Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+	<-events
+	_, err := etcd.Put(ctx, catalogKey, "")
+	require.NoError(t, err)
 	s.runScript("tilelog node remove n4")
 
-	tombstone := testutil.Must(etcd.Get(ctx, "/nodes/n4")).Kvs[0]
-	require.Contains(t, string(tombstone.Value), `"removed":true`)
-	require.Empty(t, testutil.Must(etcd.Get(ctx, catalogKey, clientv3.WithRev(tombstone.ModRevision))).Kvs)
+	isCatalogDeleted := false
+	for response := range events {
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			isCatalogDeleted = isCatalogDeleted || string(event.Kv.Key) == catalogKey && event.Type == clientv3.EventTypeDelete
+			if string(event.Kv.Key) == "/nodes/n4" && strings.Contains(string(event.Kv.Value), `"removed":true`) {
+				require.True(t, isCatalogDeleted, "the tombstone precedes the deletion of the catalog record")
+				return
+			}
+		}
+	}
+	t.Fatal("the watch ended without a tombstone")
 }
