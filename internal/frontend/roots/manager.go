@@ -198,7 +198,7 @@ func (m *Manager) synchronizeStore(ctx context.Context) {
 	if m.hasExchanged.Load() {
 		m.reportResult(stepExchange, err)
 	}
-	if err == nil && !m.store.IsSynchronized() && !m.awaitsRecords() {
+	if err == nil && !m.store.IsSynchronized() && !m.awaitsRecords(ctx) {
 		close(m.store.synchronized)
 	}
 }

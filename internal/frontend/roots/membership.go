@@ -4,7 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
@@ -53,7 +57,7 @@ func isFormerSubmitNode(node topology.Node) bool {
 
 // awaitsRecords reports whether the lock may be empty only because it has lost its data.
 // Every running node refills it within maxDeferralCount+1 polls, but a silent one may have newer files.
-func (m *Manager) awaitsRecords() bool {
+func (m *Manager) awaitsRecords(ctx context.Context) bool {
 	current, _ := m.getRecords()
 	isRefillDue := time.Since(m.firstExchangeTime) <= (maxDeferralCount+2)*m.options.PollInterval
 	if isRefillDue && m.usesCCADB() && !m.hasTriedCCADB.Load() && !current.hasPrefix(ccadbPrefix) {
@@ -64,7 +68,20 @@ func (m *Manager) awaitsRecords() bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(m.options.ListNodes(), func(node topology.Node) bool {
+	hasPeer := slices.ContainsFunc(m.options.ListNodes(), func(node topology.Node) bool {
 		return node.Name != m.options.Node && !isFormerSubmitNode(node)
+	})
+	return hasPeer && (isRefillDue || !m.hasUnauthenticatedPeer(ctx))
+}
+
+// hasUnauthenticatedPeer reports whether the lock has another node's record that this node cannot
+// authenticate. That lock is not empty, and the two nodes have no shard in common.
+func (m *Manager) hasUnauthenticatedPeer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
+	defer cancel()
+	response, err := m.options.Lock.Get(ctx, lockRecordPrefix+nodePrefix, clientv3.WithPrefix())
+	return err == nil && slices.ContainsFunc(response.Kvs, func(pair *mvccpb.KeyValue) bool {
+		key := strings.TrimPrefix(string(pair.Key), lockRecordPrefix)
+		return key != nodePrefix+string(m.options.Node) && len(m.authenticator.openAll(map[string][]byte{key: pair.Value})) == 0
 	})
 }

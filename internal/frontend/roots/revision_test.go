@@ -137,3 +137,15 @@ func TestReplacedFilesDoNotApplyAgain(t *testing.T) {
 		checkConvergence(t, []*Manager{updated, startNode(oldOptions, oldRevision)}, rootA)
 	}
 }
+
+// A rollout that replaces every shard waits for the first node before it changes the others.
+func TestNodeWithoutACommonKeyDoesNotWaitForItsPeers(t *testing.T) {
+	lock := startLock(t)
+	newTestManager(t, lock, "outdated", rootA).pollSources(t.Context())
+	options := newOptions(t, lock, "updated", rootB)
+	options.Signers, options.PollInterval = options.Signers[:1], time.Nanosecond
+	updated := testutil.Must(NewManager(options))
+	setPeer(updated, topology.Node{Name: "outdated", Roles: submitRole})
+	checkConvergence(t, []*Manager{updated}, rootB)
+	require.Empty(t, updated.Waiting())
+}
