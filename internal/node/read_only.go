@@ -61,8 +61,16 @@ func (n *node) leaveCluster(ctx context.Context) {
 		c.publicServer.RefuseSubmissions(errReadOnly)
 	}
 	n.stopTasks()
-	go c.registry.FollowTable(ctx, *n.startupStep.Load())
+	c.followCluster(ctx, *n.startupStep.Load())
 	go c.peerServer.Stop() // A handler that reported the fault never returns.
+}
+
+// followCluster starts the tasks that a node needs for reads, none of which writes to its disk.
+func (c *components) followCluster(ctx context.Context, startupStep string) {
+	go c.registry.FollowTable(ctx, startupStep)
+	if c.publicTLS != nil {
+		go c.publicTLS.Follow(ctx)
+	}
 }
 
 func (n *node) setDiskStep(err error) { n.setStartupStep(fmt.Sprintf("a working disk: %v", err)) }
@@ -78,7 +86,7 @@ func (n *node) serveFromPeers(ctx context.Context) error {
 		return err
 	}
 	c.publicServer.RefuseSubmissions(errReadOnly)
-	go c.registry.FollowTable(ctx, *n.startupStep.Load())
+	c.followCluster(ctx, *n.startupStep.Load())
 	c.publicServer.SetHandlers(c.publicHandlers)
 	c.publicServer.EndStartup()
 	return nil

@@ -120,7 +120,7 @@ func (s *acmeSource) NewTLSConfig() *tls.Config {
 func (s *acmeSource) Run(ctx context.Context) error {
 	var nextOrderTime time.Time
 	joinTime, orderDelay := time.Now(), minOrderDelay
-	for wait.Sleep(ctx, refreshInterval) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, refreshInterval) {
 		if time.Now().Before(computeRenewalTime(s.issued.Load().Leaf, 0)) {
 			nextOrderTime, orderDelay = time.Time{}, minOrderDelay
 			continue
@@ -140,6 +140,18 @@ func (s *acmeSource) Run(ctx context.Context) error {
 	return nil
 }
 
+// Follow implements Source.
+func (s *acmeSource) Follow(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, refreshInterval) {
+		if time.Now().Before(computeRenewalTime(s.issued.Load().Leaf, 0)) {
+			continue
+		}
+		if newest := s.fetchKeyPair(ctx, &publictlspb.KeyPairRequest{}); expiresLater(newest, s.issued.Load()) {
+			s.useCertificate(newest)
+		}
+	}
+}
+
 // computeRenewalTime spreads the turns of the first four nodes over the last third of the validity.
 func computeRenewalTime(leaf *x509.Certificate, rank int) time.Time {
 	return leaf.NotAfter.Add(-leaf.NotAfter.Sub(leaf.NotBefore) / 12 * time.Duration(max(4-rank, 1)))
@@ -157,11 +169,15 @@ func (s *acmeSource) renewCertificate(ctx context.Context) {
 	}
 }
 
-func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
+func (s *acmeSource) useCertificate(certificate *tls.Certificate) {
 	s.current.Store(certificate)
 	s.issued.Store(certificate)
 	s.problem.Store(nil)
 	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
+}
+
+func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
+	s.useCertificate(certificate)
 	content, err := s.encodeKeyPair(certificate)
 	if err == nil {
 		err = durable.WritePrivateFile(s.options.File, content)

@@ -22,6 +22,8 @@ const refreshInterval = time.Second
 // Source is a node component that keeps a certificate current.
 type Source interface {
 	Run(context.Context) error
+	// Follow replaces Run on a node that serves only reads. It neither orders a certificate nor writes a file.
+	Follow(context.Context)
 	Waiting() []string
 	// NewTLSConfig returns the configuration of the public listener.
 	NewTLSConfig() *tls.Config
@@ -114,5 +116,8 @@ func (s *fileSource) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Follow implements Source.
+func (s *fileSource) Follow(ctx context.Context) { _ = s.Run(ctx) } // Run only reads, and returns nil.
 
 func (s *fileSource) Waiting() []string { return nil }
