@@ -1,0 +1,46 @@
+package read
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// See journal/bug-monitors-fill-link.md.
+func TestBulkReadsLeaveAGigabitLinkFreeWhileReceiptsAreLate(t *testing.T) {
+	const linkBytesPerSecond, tileBytes, monitorCount = 125_000_000, 200_000, 40
+	countBytesInOneSecond := func(bulkBytesPerSecond int) int64 {
+		var byteCount atomic.Int64
+		synctest.Test(t, func(t *testing.T) {
+			congestion := new(admission.Congestion)
+			congestion.RecordLatency("shard", time.Millisecond)
+			time.Sleep(time.Second)
+			congestion.RecordLatency("shard", time.Second)
+			bulk := newBudgets(congestion, bulkBytesPerSecond).bulk
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second-time.Millisecond)
+			defer cancel()
+			var monitors sync.WaitGroup
+			for range monitorCount {
+				monitors.Go(func() {
+					for ctx.Err() == nil && bulk.acquire(query{clientContext: ctx}, newPriority, 0) == nil {
+						byteCount.Add(tileBytes)
+						bulk.releaseSlot(tileBytes)
+					}
+				})
+			}
+			monitors.Wait()
+		})
+		return byteCount.Load()
+	}
+	require.Less(t, countBytesInOneSecond(linkBytesPerSecond/2), int64(linkBytesPerSecond))
+	byteCount := countBytesInOneSecond(0)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, byteCount, int64(linkBytesPerSecond)) })
+}
