@@ -93,7 +93,7 @@ func TestCutoverRefusesSynchronizedCopy(t *testing.T) {
 	copiedCheckpoint := filepath.Join(synchronizedCopy, ct.CheckpointPath)
 	require.NoError(t, os.Remove(copiedCheckpoint))
 	require.NoError(t, os.Symlink(filepath.Join(directory, ct.CheckpointPath), copiedCheckpoint))
-	cluster.requireFailure("copy, whose import would fork the log", "import cutover", server.URL, "--tesseract-directory", synchronizedCopy)
+	cluster.requireFailure("synchronized copy", "import cutover", server.URL, "--tesseract-directory", synchronizedCopy)
 	cluster.requireUnfenced(synchronizedCopy)
 }
 

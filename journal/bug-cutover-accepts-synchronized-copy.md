@@ -14,7 +14,7 @@ at each publication attempt. By its source code, Sunlight keeps an SQLite connec
 
 **Rejected.** Watching for further checkpoints after the fence would stop submissions for as long as the unknown interval of the synchronization.
 
-**Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. A replica that a database tool keeps locked still passes.
+**Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. **Still open:** a replica that a database tool keeps open holds the same lock as Sunlight. `TestOpenReplicaIsNotTakenForTheSource` is an expected failure.
 
 **Test.** `TestCutoverRefusesSynchronizedCopy`, `TestSynchronizedCopyIsNotTakenForTheSource`.
 

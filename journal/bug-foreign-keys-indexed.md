@@ -6,5 +6,6 @@
 - **Fix:** Until the shard is created, a copy's keys are read only if f+1 hosts have its root. After each start and after an import, the index looks up every unsealed entry and one entry of each segment, and is rebuilt after a miss.
 - **Rejected:** A check only of files without a verification record, because a copy that an abandoned import has uploaded has one. A comparison of all keys costs as much as a rebuild.
 - **Cost:** During an import, one round of requests per segment and node, and the index waits while a segment has fewer than f+1 live copies. After a start, one read per segment, at most 256 a second.
-- **Limits:** The comparison does not delay `ready`, so a false miss is possible until it arrives at the segment. It samples one partition of each segment, so foreign keys in only some partitions may take several starts to find.
+- **Still open:** The store answers meanwhile, so a false miss is possible until the comparison arrives at the segment (`TestIndexWithForeignKeysAnswersNoMissBeforeItsComparison`, an expected failure).
+  Withholding answers would make each start take minutes, and one lost segment would stop all submissions. It samples one partition of each segment, so foreign keys in only some partitions may take several starts to find.
 - **Test:** `TestForeignSegmentIsNotReadDuringAnImport`, `TestIndexWithForeignKeysIsRebuilt`.

@@ -9,6 +9,7 @@
 **Fix.** The monitor merges the catalogs of all URLs by origin. A shard is inactive only if no node lists it with another status.
 
 **Failed attempt.** At first, any node could declare a shard inactive. A tester showed that one wrong file then ended the checks of a live shard.
+The checks of an inactive shard now also resume once it is listed with another status.
 
 **Elsewhere.** `submit` and `get-entry` use the merged catalog if the first has no matching shard.
 

@@ -89,12 +89,12 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 }
 
 // Run starts a round every interval until ctx ends. It adds new logs, and stops checking those
-// that their metadata declares inactive. A log that only disappears from the list is still checked.
+// while their metadata declares them inactive. A log that only disappears from the list is still checked.
 func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 	isComplete := promauto.With(s.options.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "tilelog_monitor_metadata_up", Help: "1 if the metadata of every listed log was readable at the latest attempt.",
 	})
-	stopsByOrigin := map[string][]context.CancelFunc{}
+	stopsByOrigin := map[string]func(){}
 	for ctx.Err() == nil {
 		catalog, err := s.source.readMergedCatalog(ctx)
 		delay := s.catalogInterval
@@ -105,21 +105,34 @@ func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 		} else {
 			isComplete.Set(1)
 		}
-		endpoints, err := s.addLogs(catalog)
-		if err != nil {
+		if _, err := s.addLogs(catalog); err != nil {
 			return err
 		}
-		for _, endpoint := range endpoints {
-			endpointContext, stop := context.WithCancel(ctx)
-			stopsByOrigin[endpoint.log.Origin] = append(stopsByOrigin[endpoint.log.Origin], stop)
-			go endpoint.Run(endpointContext, interval)
+		for _, log := range catalog.Logs {
+			if stopsByOrigin[log.Origin] == nil {
+				stopsByOrigin[log.Origin] = startEndpoints(ctx, s.origins[log.Origin], interval)
+			}
 		}
 		for _, origin := range catalog.InactiveOrigins {
-			for _, stop := range stopsByOrigin[origin] {
+			if stop := stopsByOrigin[origin]; stop != nil {
 				stop()
+				delete(stopsByOrigin, origin)
 			}
 		}
 		wait.Sleep(ctx, delay)
 	}
 	return nil
+}
+
+// startEndpoints returns a function that stops the endpoints and waits for them.
+func startEndpoints(ctx context.Context, endpoints []*Endpoint, interval time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var runs sync.WaitGroup
+	for _, endpoint := range endpoints {
+		runs.Go(func() { endpoint.Run(ctx, interval) })
+	}
+	return func() {
+		cancel()
+		runs.Wait()
+	}
 }

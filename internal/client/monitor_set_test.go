@@ -77,5 +77,8 @@ func TestMonitorIsDownOnlyBetweenCreationAndRetirement(t *testing.T) {
 	waitForChecks(4, 3)
 	isRetired.Store(true)
 	waitForChecks(0, 0)
+	isCreated.Store(true)
+	isRetired.Store(false)
+	waitForChecks(4, 4)
 	require.Equal(t, 1, testutil.CollectAndCount(registry, "tilelog_monitor_inconsistent"))
 }

@@ -64,3 +64,20 @@ func TestVariantOfImportedPrecertificateGetsItsReceipt(t *testing.T) {
 	require.Equal(t, 1, f.GetSize(), "another signature has added an entry")
 	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeChain([][]byte{imported.Precertificate, root.DER})).body)
 }
+
+func TestSecondImportedPrecertificateWithOneKeyGetsNoNewEntry(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	f.appendOtherEncoding(leaf, root)
+	tbs := leaf.TBS
+	tbs.Extensions = nil
+	imported := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: leaf.DER, IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
+	}
+	f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root))
+	size := f.GetSize()
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, size) })
+}

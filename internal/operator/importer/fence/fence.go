@@ -67,10 +67,12 @@ func NewObservationFence(minCheckpointAge time.Duration) Fence {
 // does. It fails when first is DefaultMinCheckpointAge old.
 func WaitForNextCheckpoint(ctx context.Context, log *ct.Log, source staticlog.Source, first ct.TreeHead) error {
 	const pollInterval = 250 * time.Millisecond
-	for deadline := computeAgeDeadline(first, DefaultMinCheckpointAge); time.Now().Before(deadline); {
+	deadline := computeAgeDeadline(first, DefaultMinCheckpointAge)
+	for isExpired := false; !isExpired; {
 		if !wait.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
+		isExpired = !time.Now().Before(deadline)
 		if latest, err := source.ReadCheckpoint(ctx, log); err != nil || latest.Timestamp > first.Timestamp {
 			return err
 		}

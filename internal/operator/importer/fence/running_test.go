@@ -36,7 +36,11 @@ func TestOnlyUnfinishedCutoverToTheSameClusterAdmitsFencedSource(t *testing.T) {
 	log, database := createSunlightLock(t)
 	running := NewRunningSunlight(database, []byte{1})
 	verifyOriginal := func(running RunningSource) error {
-		return running.VerifyOriginal(t.Context(), log.Signer.Log, log.ReadObject, ct.TreeHead{})
+		old := log.Checkpoint.TreeHead
+		old.Timestamp = ct.NewTimestamp(time.Now().Add(-time.Hour))
+		return running.VerifyOriginal(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+			return testutil.Must(log.Signer.SignCheckpoint(old)).Note, nil
+		}, old)
 	}
 	require.ErrorContains(t, verifyOriginal(running), "stale copy")
 	for range 2 {
@@ -50,28 +54,40 @@ func TestOnlyUnfinishedCutoverToTheSameClusterAdmitsFencedSource(t *testing.T) {
 	require.ErrorContains(t, verifyOriginal(running), "stale copy")
 }
 
-func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
-	log, database := createSunlightLock(t)
-	// The source has a new checkpoint at every read.
-	verifyOriginal := func(timeout time.Duration) error {
-		head := log.Checkpoint.TreeHead
-		head.Timestamp = ct.NewTimestamp(time.Now().Add(timeout - DefaultMinCheckpointAge))
-		return NewRunningSunlight(database, nil).VerifyOriginal(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
-			head.Timestamp++
-			return testutil.Must(log.Signer.SignCheckpoint(head)).Note, nil
-		}, head)
-	}
-	require.ErrorContains(t, verifyOriginal(time.Second), "copy, whose import would fork the log")
+// verifyPublishingSunlight checks database for a source that has a new checkpoint at every read.
+func verifyPublishingSunlight(t *testing.T, log *synthetic.Log, database string, timeout time.Duration) error {
+	head := log.Checkpoint.TreeHead
+	head.Timestamp = ct.NewTimestamp(time.Now().Add(timeout - DefaultMinCheckpointAge))
+	return NewRunningSunlight(database, nil).VerifyOriginal(t.Context(), log.Signer.Log, func(context.Context, string) ([]byte, error) {
+		head.Timestamp++
+		return testutil.Must(log.Signer.SignCheckpoint(head)).Note, nil
+	}, head)
+}
 
-	// Sunlight keeps one connection open.
+// openConnection keeps database open in another process until the test ends, as Sunlight does.
+func openConnection(t *testing.T, database string) {
 	command := exec.CommandContext(t.Context(), "sqlite3", "-batch", database)
 	input, output := testutil.Must(command.StdinPipe()), testutil.Must(command.StdoutPipe())
 	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
 	testutil.Must(fmt.Fprintln(input, "SELECT count(*) FROM checkpoints;"))
 	require.Equal(t, "1\n", testutil.Must(bufio.NewReader(output).ReadString('\n')))
-	require.NoError(t, verifyOriginal(time.Minute))
-	require.NoError(t, input.Close())
-	require.NoError(t, command.Wait())
+}
+
+func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
+	log, database := createSunlightLock(t)
+	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 0), "synchronized copy")
+	openConnection(t, database)
+	require.NoError(t, verifyPublishingSunlight(t, log, database, time.Minute))
+}
+
+func TestOpenReplicaIsNotTakenForTheSource(t *testing.T) {
+	log, database := createSunlightLock(t)
+	replica := filepath.Join(t.TempDir(), "replica.db")
+	require.NoError(t, os.WriteFile(replica, testutil.Must(os.ReadFile(database)), 0o600))
+	openConnection(t, replica)
+	err := verifyPublishingSunlight(t, log, replica, 0)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestLinkToLockFileIsNotTakenForTheSource(t *testing.T) {
