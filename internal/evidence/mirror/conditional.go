@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 // isConflict reports whether a conditional write was refused. Amazon S3 answers 409 to
@@ -55,14 +59,12 @@ func (b *Bucket) selectConditionalClient(ctx context.Context, probeKey string) (
 func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio.Client, error) {
 	content := []byte("tilelog tests conditional writes with this object.\n")
 	writeConditionally := func(client *minio.Client, expected entityTag) error {
-		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-		defer cancel()
-		_, err := b.writeIfMatch(ctx, client, key, expected, content)
+		_, err := retryThrottledWrite(ctx, func(ctx context.Context) (entityTag, error) {
+			return b.writeIfMatch(ctx, client, key, expected, content)
+		})
 		return err
 	}
-	writeContext, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	tag, err := b.writeObject(writeContext, key, content, mutableHeaders)
+	tag, err := retryThrottledWrite(ctx, func(ctx context.Context) (entityTag, error) { return b.writeObject(ctx, key, content, mutableHeaders) })
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +84,22 @@ func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio
 		}
 	}
 	return client, nil
+}
+
+// retryThrottledWrite gives each attempt recordTimeout. Some services accept one write per key and
+// second, which the client library's own attempts do not span. All nodes probe the same key as they start.
+func retryThrottledWrite(ctx context.Context, write func(context.Context) (entityTag, error)) (entityTag, error) {
+	const maxThrottledAttempts = 10
+	for attempt := 1; ; attempt++ {
+		writeContext, cancel := context.WithTimeout(ctx, recordTimeout)
+		tag, err := write(writeContext)
+		cancel()
+		response, _ := errors.AsType[minio.ErrorResponse](err)
+		isThrottled := response.StatusCode == http.StatusTooManyRequests || response.Code == "SlowDown"
+		if !isThrottled || attempt == maxThrottledAttempts || !wait.Sleep(ctx, time.Second+rand.N(time.Second)) {
+			return tag, err
+		}
+	}
 }
 
 // unquotingTransport removes the quotes that minio-go always puts in If-Match. The

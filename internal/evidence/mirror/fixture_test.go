@@ -28,6 +28,8 @@ type fixture struct {
 	*tilestest.Log
 	t      *testing.T
 	bucket *Bucket
+	// credentialsFile is accepted by the service.
+	credentialsFile string
 
 	mutex             sync.Mutex
 	objects           map[string][]byte
@@ -46,6 +48,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Cleanup(server.Close)
 	file := filepath.Join(t.TempDir(), "credentials")
 	require.NoError(t, os.WriteFile(file, []byte("\ufeff[default]\r\naws_access_key_id = id\r\naws_secret_access_key = secret\r\n"), 0o600))
+	f.credentialsFile = file
 	var err error
 	f.bucket, err = OpenBucket(config.Mirror{Endpoint: server.URL, Region: "test", Bucket: "bucket", Prefix: "/logs/", CredentialsFile: file})
 	require.NoError(t, err)

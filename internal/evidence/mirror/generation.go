@@ -94,7 +94,9 @@ func (s *Shard) ClaimGeneration(ctx context.Context, generation protocol.Generat
 			return err
 		}
 		record.Generation = generation
-		return s.swapRecord(ctx, &record)
+		// A cold start may need two claims in succession, and repeats both after a failure.
+		_, err = retryThrottledWrite(ctx, func(ctx context.Context) (entityTag, error) { return "", s.swapRecord(ctx, new(record)) })
+		return err
 	})
 }
 

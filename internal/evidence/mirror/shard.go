@@ -266,6 +266,10 @@ func (s *Shard) swapProgress(ctx context.Context, hashes tlog.HashReader, curren
 	if err != nil {
 		return err
 	}
+	// The record also vouches for the tiles below the checkpoint, and its own tag may be the same after a restore.
+	if _, tag, err := s.readCheckpoint(ctx); err != nil || tag != current.tag {
+		return cmp.Or(err, fmt.Errorf("%s has changed during the upload", s.formatKey(ct.CheckpointPath)))
+	}
 	content, err := json.Marshal(progress{Version: progressVersion, Size: uploadedSize, Root: root})
 	if err != nil {
 		return err
