@@ -20,6 +20,7 @@ func TestMirrorWithMissingTileIsRepaired(t *testing.T) {
 	}
 
 	cluster.startNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
 	for _, path := range paths {
 		cluster.waitUntil(func() error {
 			_, err := cluster.FetchBody(t.Context(), shardURL+path)

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Tests.** `TestCurrentWitnessReplacesSilentOneBesideLaggingMirror`. In the tester's script, the shard signed after 5 s.
+**Tests.** `TestCurrentWitnessReplacesSilentOneBesideLaggingMirror`. In the tester's script, the shard signed after 5 s. That script's mirror is 12 s behind, so its cold start
+[now waits for `recover`](bug-cold-start-ahead-of-mirror-forks.md). The fix still applies beside a first mirror, and to `recover` itself.

@@ -9,5 +9,6 @@ A member whose file is still too large raises its alarm again. An external etcd'
 
 **Cost.** A member does not answer while it copies the data that is in use. That happens only with a file of over 1.5 GiB.
 
-**Tests.** `TestSpaceAlarmEndsOnceTheDatabaseIsSmall` was an expected failure. It raises the alarm through etcd's API. `TestCompactedDatabaseIsDefragmented` passes a quota
+**Tests.** `TestSpaceAlarmEndsOnceTheDatabaseIsSmall` was an expected failure. It raises the alarm through etcd's API. Its wait was 5 s, which every run then spent in full. As a plain test
+it ends with the first write, and has the usual timeout of a minute for busy machines; no promise states a time. `TestCompactedDatabaseIsDefragmented` passes a quota
 of 4 MiB. No test fills 2 GiB or has several members.

@@ -57,6 +57,11 @@ func TestColdStartAheadOfTheMirrorWaitsForRecover(t *testing.T) {
 			w.mirror.isDown = true
 			w.runFor(20 * time.Second)
 		},
+		"outage beside a current witness": func(w *world) {
+			w.mirror.isDown = true
+			w.runFor(20 * time.Second)
+			w.evidence = w.checker.lastSigned
+		},
 		"outage with failovers": func(w *world) {
 			w.mirror.isDown = true
 			for range 8 {

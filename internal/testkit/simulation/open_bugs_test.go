@@ -128,6 +128,13 @@ func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
 			w.runFor(time.Minute)
 			w.restartAllHosts()
 		},
+		"silent mirror after a suspension": func(w *world) {
+			w.mirror = &mirror{}
+			w.restartAllHosts()
+			w.runFor(2 * time.Second)
+			w.mirror.isDown = true
+			w.pauseAllHosts()
+		},
 		"witness with a false size": func(w *world) {
 			w.evidence.Size = 1000
 			w.restartAllHosts()

@@ -25,6 +25,8 @@ type operator struct {
 	backups       []backup
 	// staleHosts have been restored, and have not been ready since.
 	staleHosts map[*host]bool
+	// hadMirrorOutage permits a cold start to wait for an operator.
+	hadMirrorOutage bool
 }
 
 // backup is the whole cluster at one instant.
@@ -90,7 +92,7 @@ var allOperations = []operation{
 	}},
 	{"mirror outage", func(o *operator, _ *host) {
 		if o.mirror != nil {
-			o.mirror.isDown = !o.mirror.isDown
+			o.mirror.isDown, o.hadMirrorOutage = !o.mirror.isDown, true
 		}
 	}},
 }
@@ -228,6 +230,7 @@ func startRecovery(h *host, done func(error)) { h.process.machine.Recover(shardN
 // runStep applies one operation, and continues before, during or after the cluster's reaction to it.
 func (o *operator) runStep(step operation) {
 	h := drawElement(o.world, o.hosts)
+	o.expect(o.hadMirrorOutage || !o.isHistoryUnverified(), "no wait for an operator with a healthy mirror")
 	o.takeBackup()
 	o.forgetReadyHosts()
 	o.tracef("OPERATION %s: %s", h.name, step.name)
@@ -267,10 +270,14 @@ func (o *operator) finishOperations() {
 			}
 		}
 	}
-	for attempt := 0; attempt < 5 && o.mirror != nil && !o.obtainReceipts(1, 5*time.Second); attempt++ {
-		if o.isHistoryUnverified() {
-			o.runWithinFaultModel(drawElement(o.world, o.hosts), startRecovery)
+	if o.hadMirrorOutage {
+		deadline := o.elapsed + 30*time.Second
+		for o.violation == nil && o.elapsed < deadline && !o.obtainReceipts(1, 500*time.Millisecond) {
+			if o.isHistoryUnverified() {
+				o.runWithinFaultModel(drawElement(o.world, o.hosts), startRecovery)
+			}
 		}
+		o.expect(o.elapsed < deadline, "P4: a receipt within 30 s of the last fault")
 	}
 	o.checker.checkProgress()
 	o.expect(o.getLockRecord().Head.Settings == protocol.Settings{WriteSetSize: o.writeSetSize}, "the settings of the majority")
