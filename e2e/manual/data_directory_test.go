@@ -31,8 +31,24 @@ func TestApplyStartsAStoppedClusterOnRenamedDirectories(t *testing.T) {
 	s := newSite(t)
 	s.deployCluster()
 	s.controlNodes("stop", "n1 n2 n3")
-	s.runScript("for node in n1 n2 n3; do mv ../hosts/$node/data ../hosts/$node/other; done; sed -i s,n1/data,n1/other, cluster.yaml")
+	s.runScript("for node in n1 n2 n3; do mv ../hosts/$node/data ../hosts/$node/other; done")
+	s.requireApplyRefusal("", "n1, n2, n3 would start with an empty data_directory")
+	s.runScript("sed -i s,n1/data,n1/other, cluster.yaml")
 	s.requireApplyRefusal("", "n2, n3 would start with an empty data_directory")
 	s.runScript("sed -i -E 's,(n[23])/data,\\1/other,' cluster.yaml; " + applyCommand + "; tilelog status --wait 1m")
 	require.Positive(t, s.submitChains("2027h2", "n1").Receipts)
+}
+
+func TestApplyResumesAFirstInstallationThatStartedNoNode(t *testing.T) {
+	s := newSite(t)
+	s.runScript("tilelog init cluster.yaml; for node in n1 n2 n3; do mkdir -p ../hosts/$node; cp -r nodes/$node ../hosts/$node/etc; done")
+	require.Contains(t, s.runScript(applyCommand+" --dry-run"), "To start: n1, n2, n3")
+}
+
+func TestDrainedAndStoppedNodeMayGetAnEmptyDirectory(t *testing.T) {
+	s := newSite(t)
+	s.replaceLine("name: n3", "${0}  - {name: n4, address: 192.0.2.4}\n")
+	s.deployCluster()
+	s.runSection("Drain a node")
+	s.runScript("sed -i s,n1/data,n1/other, cluster.yaml; " + applyCommand)
 }

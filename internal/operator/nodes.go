@@ -87,14 +87,22 @@ func (c *Connection) cancelConflictingDrain(ctx context.Context, checked []NodeS
 // ListRemainingData describes the shards, segments and index partitions that a drain has yet to
 // move from the named node.
 func (c *Connection) ListRemainingData(ctx context.Context, name topology.NodeName) []string {
+	pending := problemList(c.ListRemainingEntries(ctx, name))
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	partitions := c.Index.InspectNode(ctx, name)
+	pending.addIf(partitions.CountAll() > 0, "%d index partitions remain on the node", partitions.CountAll())
+	return pending
+}
+
+// ListRemainingEntries omits the index partitions, which only a running node can list, and which are rebuilt from the segments.
+func (c *Connection) ListRemainingEntries(ctx context.Context, name topology.NodeName) []string {
 	pending := listDependentShards(c.describeShards(ctx), name)
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	segments, err := c.Segments.InspectNode(ctx, name)
-	partitions := c.Index.InspectNode(ctx, name)
 	pending.addIf(err != nil, "the segment catalog is unreadable: %v", err)
 	pending.addIf(segments.CountAll() > 0, "%d segments remain on the node", segments.CountAll())
-	pending.addIf(partitions.CountAll() > 0, "%d index partitions remain on the node", partitions.CountAll())
 	return pending
 }
 

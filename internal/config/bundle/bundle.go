@@ -6,7 +6,7 @@
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys and a certificate for administrative calls
 //	operators/   the same for each named operator
-//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.retired and shard-settings
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.retired, shard-settings and started
 //	nodes/NAME/  config.yaml and every file that it names
 //	revisions    the history of the bundles
 package bundle
@@ -49,6 +49,9 @@ func (d Directory) OperatorDirectory() string { return d.join("operator") }
 // ShardSettingsFile returns the file with the shards of the last run, as a config.Operator.
 // Unlike the operator directory, it is part of the key backup.
 func (d Directory) ShardSettingsFile() string { return d.join("log-keys", "shard-settings") }
+
+// StartedFile returns the empty file with which `tilelog apply` records that a node has answered. It is part of the key backup.
+func (d Directory) StartedFile() string { return d.join("log-keys", "started") }
 
 // OperatorFiles returns the paths of the operator's credentials.
 func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.OperatorDirectory()) }

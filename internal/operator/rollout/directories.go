@@ -139,8 +139,11 @@ func (r *rollout) checkDirectoryMove(h *host) error {
 }
 
 // checkEmptyStarts returns an error if a stopped cluster would start with more than f hosts that have no data.
+// It permits the repetition of a first installation that has started no node.
 func (r *rollout) checkEmptyStarts() error {
-	if r.cluster != nil || r.AllowsOutage || !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.nextState.hasData() }) {
+	_, err := os.Stat(r.directory.StartedFile())
+	hasStarted := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.nextState.hasData() })
+	if r.cluster != nil || r.AllowsOutage || !hasStarted {
 		return nil
 	}
 	empty := r.selectHosts(func(h *host) bool {

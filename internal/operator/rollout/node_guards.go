@@ -96,7 +96,11 @@ func (r *rollout) checkStorageChange(ctx context.Context, h *host) error {
 	case !member.Draining:
 		return refusal
 	}
-	if pending := r.cluster.ListRemainingData(ctx, h.name); len(pending) > 0 {
+	listRemaining := r.cluster.ListRemainingData
+	if member.State == topology.StateDown {
+		listRemaining = r.cluster.ListRemainingEntries
+	}
+	if pending := listRemaining(ctx, h.name); len(pending) > 0 {
 		return fmt.Errorf("%w; its drain is incomplete: %s", refusal, strings.Join(pending, "; "))
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
@@ -153,7 +154,11 @@ func (r *rollout) readHosts(ctx context.Context, nodes []config.Node) error {
 // refreshMembers finds no member while the cluster is stopped.
 func (r *rollout) refreshMembers(ctx context.Context) {
 	if r.cluster == nil {
-		r.cluster, _ = operator.Connect(ctx, r.directory.OperatorDirectory())
+		if r.cluster, _ = operator.Connect(ctx, r.directory.OperatorDirectory()); r.cluster != nil {
+			if err := durable.WriteFile(r.directory.StartedFile(), nil); err != nil {
+				fmt.Fprintf(r.Output, "Cannot record that the cluster has started: %v\n", err)
+			}
+		}
 	}
 	if r.cluster != nil {
 		r.members = r.cluster.DescribeMembers(ctx)
