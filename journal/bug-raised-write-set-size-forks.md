@@ -17,6 +17,10 @@ cut, after which it must resume. Only outside evidence prevents that fork.
 known storage node. It does not require further hosts, because that file may be wrong. If all three hosts have their old files and disks, they are exactly as after
 a power cut before the change. Waiting then would make every cold start depend on every storage node.
 
+**Third fix.** After an unrelated change of the schedule, the second fix's test forked. The probe had found the successor, but the three former members answered the fence first, and
+formed a quorum by their own head. A cold start's quorum now includes every follower whose poll has shown a later head.
+`TestFormerSmallerWriteSetWaitsForSlowFenceOfItsSuccessor` forked before.
+
 **Cost.** While one member's file has a larger size, a cold start with a silent storage node needs `recover`. Any cold start waits about 1 s for a storage node that neither answers nor refuses, and is not yet marked as down.
 
 **Tests.** `TestFormerSmallerWriteSetWaitsForOtherStorageNodes` and `TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor`.

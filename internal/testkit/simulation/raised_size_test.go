@@ -80,3 +80,16 @@ func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
 	w.violation = nil
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, violation) })
 }
+
+// Polls have shown the successor, but the former set answers the fence first.
+func TestFormerSmallerWriteSetWaitsForSlowFenceOfItsSuccessor(t *testing.T) {
+	w := restoreFormerSmallerWriteSet(t)
+	held := w.holdMessages(func(m message) bool { return m.request.GetFence() != nil && m.to.name > "C" })
+	// C is a member of the set that these files select, so it is fenced too.
+	w.nodes[5].Draining = true
+	w.restartAllHosts()
+	w.expectNoSignature()
+	w.expect(len(*held) > 0, "a fence of the successor")
+	w.nodes[5].Draining = false
+	w.expectRecovery()
+}

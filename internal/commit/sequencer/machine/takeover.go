@@ -257,7 +257,14 @@ func (t *term) startFenceRound(followers []*follower) *fenceRound {
 }
 
 func (t *term) hasQuorum(reports protocol.Reports) bool {
-	return reports.FindLatestHead(t.record.Head).Membership.HasTakeoverQuorum(reports.IsTrusted, reports.Contains)
+	latest := reports.FindLatestHead(t.record.Head)
+	// A former write set that is smaller than its successor may be wholly stale, so its cold start must not outrun a later head.
+	hasUnfencedLaterHead := func(f *follower) bool {
+		polled, _ := t.getReport(f.name)
+		return !reports.Contains(f.name) && polled.GetLatestHead().IsAfter(latest) && polled.GetLatestHead().IsAuthentic(t.signer)
+	}
+	return latest.Membership.HasTakeoverQuorum(reports.IsTrusted, reports.Contains) &&
+		(latest.Membership.HasMajority(reports.IsTrusted) || !slices.ContainsFunc(t.followers, hasUnfencedLaterHead))
 }
 
 // awaitQuorum returns the round's reports so far, once they form a takeover quorum.
