@@ -20,6 +20,9 @@ A member that has kept running and belongs to every majority replaces the mirror
 
 A current witness does not replace the mirror, because it cosigns an unchanged tree for a copy too.
 
+At first the requirement advanced only while the sequencer's file had the mirror. An independent tester of outside evidence forked the log through one file without it.
+It now advances from the first sequencer with a mirror on.
+
 **The same mistake elsewhere.** The check after a [suspension](bug-restore-with-memory-signs.md) also accepted a mirror that was behind. It now has the same rule.
 
 **Remaining cases.** A snapshot from the first 10 s of the mirror's outage equals a power cut with a healthy, slow mirror. Those 10 s begin again after a gap of 4 s,

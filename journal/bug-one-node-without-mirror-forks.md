@@ -18,9 +18,12 @@ from a running majority, and the mirror then lags.
 
 **Two later findings.** With two sequencer nodes and one down, the other's file still decided alone. It now needs the second file or `recover` if it has no mirror
 although the head shows that the shard has had one. Nothing in the head shows a witness, and always requiring both nodes would stop every such cold start, so
-`TestOneOfTwoFilesDoesNotDeclineAWitness` is an expected failure. Two files with different endpoints for one bucket also blocked each other. The endpoints are now
-compared only if the node's own mirror is not [current](bug-cold-start-ahead-of-mirror-forks.md). Ignoring them always would let one file create a shard against another service.
-The tests are `TestOneOfTwoFilesDoesNotDeclineTheMirror` and `TestCurrentMirrorMayHaveSeveralEndpoints`.
+`TestOneOfTwoFilesDoesNotDeclineAWitness` is an expected failure. `TestOneOfTwoFilesDoesNotDeclineTheMirror` covers the fix.
+
+Two files of one revision with different endpoints for one bucket block each other until `apply` runs. A fix ignored the endpoints if the node's own mirror was
+[current](bug-cold-start-ahead-of-mirror-forks.md). It was undone: an independent tester of outside evidence moved the mirror to another service, rolled the disks back, and forked the log
+with one former file, because the abandoned bucket was current for those disks. Nothing shows that two endpoints are one service, so the refusal is right, and only
+their case is ignored. `TestOneFileWithAFormerEndpointStartsNoShard` failed with the undone fix.
 
 **Cost.** One round trip between nodes per cold start. Nodes of the previous release report no sources, so the check protects only upgraded clusters.
 

@@ -13,7 +13,8 @@ Waiting for the mirror after every gap would stop a log that has only lost its l
 
 **Second fix.** The first one signed if the mirror was silent or behind. A gap between two of the node's own ticks distinguishes a suspension from other outages.
 A node that has seen one since the shard last advanced now signs only with an answer from a [current](bug-cold-start-ahead-of-mirror-forks.md) mirror, or for `tilelog recover`.
-It ends its term, so that a node that kept running can take over. The check also ignored a conflicting generation record if the read of the mirror's
+It ends its term, so that a node that kept running can take over. An independent tester of outside evidence found that two suspended standbys then alternated and excluded
+the third, so they now back off for another standby's turn (`TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning`). The check also ignored a conflicting generation record if the read of the mirror's
 `checkpoint` failed. It now reads only the record.
 
 **Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore

@@ -49,8 +49,7 @@ func (n *node) openEvidence(c *components) (err error) {
 func (n *node) listEvidenceSources() machine.EvidenceSources {
 	configured, sources := n.config.OutsideEvidence, machine.EvidenceSources{Revision: protocol.Revision(n.config.Revision)}
 	if mirror := configured.Mirror; configured.HasMirror() {
-		sources.Names = append(sources.Names, "mirror "+path.Join(mirror.Bucket, mirror.Prefix),
-			machine.MirrorEndpointPrefix+strings.ToLower(strings.TrimSuffix(mirror.Endpoint, "/")))
+		sources.Names = append(sources.Names, "mirror "+strings.ToLower(strings.TrimSuffix(mirror.Endpoint, "/"))+path.Join("/", mirror.Bucket, mirror.Prefix))
 	}
 	for _, witness := range configured.Witnesses {
 		// An ML-DSA-44 key has 1,312 bytes, so its name and ID stand for it.

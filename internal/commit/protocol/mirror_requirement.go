@@ -17,9 +17,9 @@ const (
 // cannot: it advances without commits, and the first commit after an outage precedes its record.
 type MirrorRequirement struct {
 	// MinTimestamp is a lower bound for the mirror's newest checkpoint. It is zero until the shard
-	// has committed with a mirror for MaxEvidenceLagMilliseconds.
+	// has had a mirror, and has since committed for MaxEvidenceLagMilliseconds.
 	MinTimestamp ct.Timestamp
-	// StartTimestamp is since when sequencers with a mirror have committed without a gap, or zero.
+	// StartTimestamp is since when the shard has committed without a gap. It is zero until a sequencer has had a mirror.
 	StartTimestamp ct.Timestamp
 }
 
@@ -27,8 +27,7 @@ type MirrorRequirement struct {
 // is that of the last committed head, and hasMirror describes the sequencer's file.
 func (r MirrorRequirement) Advance(timestamp, committedTimestamp ct.Timestamp, hasMirror bool) MirrorRequirement {
 	switch {
-	case !hasMirror:
-		r.StartTimestamp = 0
+	case !hasMirror && r == MirrorRequirement{}: // Later, one file without the mirror must not relax the requirement.
 	case r.StartTimestamp == 0 || timestamp.Time().Sub(committedTimestamp.Time()) > MaxCommitGap:
 		r.StartTimestamp = timestamp
 	case committedTimestamp >= r.StartTimestamp+MaxEvidenceLagMilliseconds:

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -61,6 +62,16 @@ func TestColdStartAheadOfTheMirrorWaitsForRecover(t *testing.T) {
 			w.mirror.isDown = true
 			w.runFor(20 * time.Second)
 			w.evidence = w.checker.lastSigned
+		},
+		"sequencer without the mirror": func(w *world) {
+			deviating := w.hosts[2]
+			deviating.removeMirror(0)
+			deviating.restart()
+			w.runFor(2 * time.Second)
+			w.findSequencer().process.machine.Move(shardName, deviating.name, func(error) {})
+			w.runFor(20 * time.Second)
+			w.expect(w.findSequencer() == deviating, "a sequencer without the mirror")
+			deviating.lacksMirror = false
 		},
 		"outage with failovers": func(w *world) {
 			w.mirror.isDown = true
@@ -241,6 +252,19 @@ func TestSilentMirrorStopsNoNodeThatKeptRunning(t *testing.T) {
 	}
 }
 
+func TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning(t *testing.T) {
+	for runningIndex := range 3 {
+		for _, isDown := range []bool{false, true} {
+			w := startScheduleWithoutRecords(t)
+			w.findSequencer().process.machine.Move(shardName, w.hosts[(runningIndex+1)%3].name, func(error) {})
+			w.runFor(30 * time.Second)
+			w.mirror.isDown = isDown
+			w.suspendHosts(6*time.Second, slices.Delete(slices.Clone(w.hosts), runningIndex, runningIndex+1)...)
+			w.expect(w.obtainReceipts(1, 10*time.Second), "a receipt")
+		}
+	}
+}
+
 func (w *world) suspendHosts(duration time.Duration, hosts ...*host) {
 	for _, h := range hosts {
 		h.pausedUntil = w.elapsed + duration
@@ -279,20 +303,14 @@ func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
 	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
 }
 
-func TestCurrentMirrorMayHaveSeveralEndpoints(t *testing.T) {
+// A's mirror is current for these disks, but so is an abandoned one for disks that were rolled back.
+func TestOneFileWithAFormerEndpointStartsNoShard(t *testing.T) {
 	w := startSequencerPair(t)
-	for _, h := range w.hosts {
-		h.evidenceSources = machine.EvidenceSources{Revision: 2, Names: []string{"mirror", machine.MirrorEndpointPrefix + string(h.name)}}
-	}
+	w.hosts[0].evidenceSources = machine.EvidenceSources{Revision: 1, Names: []string{"mirror", "mirror endpoint former"}}
+	w.hosts[1].evidenceSources = machine.EvidenceSources{Revision: 2, Names: []string{"mirror", "mirror endpoint current"}}
 	w.restartAllHosts()
-	w.expectReceipts(3)
-
-	// Without a current record, the endpoints may be those of different services.
-	w.mirror = &mirror{}
-	w.restartAllHosts()
-	w.runFor(time.Second)
-	w.runRecoverWithRetries()
-	w.expectNoSignature()
+	w.runFor(100 * time.Millisecond)
+	w.expect(strings.Contains(fmt.Sprint(w.hosts[0].runRecover(nil)), "lacks the mirror endpoint current"), "a refusal")
 }
 
 func TestRollbackOfAllDisksIntoMirrorOutageSignsNothing(t *testing.T) {

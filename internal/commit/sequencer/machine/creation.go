@@ -65,7 +65,7 @@ func (t *term) checkCreation(tree ct.TreeHead) error {
 	if required := t.restriction.RequiredHead; !head.Covers(required) {
 		return fmt.Errorf("%w: the key has signed a later checkpoint, of size %d", ErrHalted, required.Size)
 	}
-	if err := t.checkOwnEvidenceSources(t.record.Head, nil); err != nil {
+	if err := t.checkOwnEvidenceSources(t.record.Head); err != nil {
 		return err
 	}
 	evidence, err := t.fetchEvidence()

@@ -34,17 +34,12 @@ type MirrorEvidence struct {
 	Signed, Complete ct.TreeHead
 }
 
-// isCurrent reports whether the mirror was following the shard when head was written.
-func (m MirrorEvidence) isCurrent(head protocol.Head) bool {
-	return max(m.Signed.Timestamp, m.Complete.Timestamp) >= head.MirrorRequirement.MinTimestamp
-}
-
 // checkCurrent refuses a head from an outage of the mirror, which would not know of a later history either.
 func (m MirrorEvidence) checkCurrent(head protocol.Head) error {
-	if m.isCurrent(head) {
+	recordedTimestamp := max(m.Signed.Timestamp, m.Complete.Timestamp)
+	if recordedTimestamp >= head.MirrorRequirement.MinTimestamp {
 		return nil
 	}
-	recordedTimestamp := max(m.Signed.Timestamp, m.Complete.Timestamp)
 	if recordedTimestamp == 0 {
 		return newUnverifiedHistoryError(errors.New("it has no checkpoint of the shard"))
 	}
@@ -52,10 +47,11 @@ func (m MirrorEvidence) checkCurrent(head protocol.Head) error {
 		head.Timestamp.Time().Sub(recordedTimestamp.Time()).Round(time.Second)))
 }
 
-// newUnverifiedHistoryError begins with the text by which package diagnosis recognizes it.
+// errUnverifiedHistory has the text by which package diagnosis recognizes it.
+var errUnverifiedHistory = errors.New("the mirror cannot rule out a restore or a copy of the cluster")
+
 func newUnverifiedHistoryError(cause error) error {
-	return fmt.Errorf("the mirror cannot rule out a restore or a copy of the cluster: %w; "+
-		"if no host was restored from a snapshot and no copy of the hosts exists, run `tilelog recover`", cause)
+	return fmt.Errorf("%w: %w; if no host was restored from a snapshot and no copy of the hosts exists, run `tilelog recover`", errUnverifiedHistory, cause)
 }
 
 // maxContactInterval bounds the time in which a serving sequencer updates a mirror that
@@ -90,10 +86,10 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if adopted.IsPinned() {
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
-	evidence, err := t.fetchEvidence()
-	if err := t.checkOwnEvidenceSources(adopted, evidence.Mirror); err != nil {
+	if err := t.checkOwnEvidenceSources(adopted); err != nil {
 		return err
 	}
+	evidence, err := t.fetchEvidence()
 	if conflict := evidence.checkCoveredBy(adopted); conflict != nil {
 		signed := evidence.Head
 		if signed.Root == (ct.Hash{}) {

@@ -3,15 +3,11 @@ package machine
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
-
-// MirrorEndpointPrefix begins the name of the mirror's service. Its bucket has a name of its own.
-const MirrorEndpointPrefix = "mirror endpoint "
 
 // EvidenceSources identifies the witnesses and the mirror in a sequencer node's configuration file.
 type EvidenceSources struct {
@@ -22,8 +18,6 @@ type EvidenceSources struct {
 // sourceSurvey collects the EvidenceSources of the standbys that are not drained. Other nodes' files name no mirror.
 type sourceSurvey struct {
 	own EvidenceSources
-	// hasCurrentMirror shows that the own endpoint reaches the shard's bucket, however the other files spell it.
-	hasCurrentMirror bool
 	// nodes includes the local one.
 	nodes protocol.WriteSet
 	// answers has nil for a node whose release reports no sources.
@@ -41,9 +35,7 @@ func (s sourceSurvey) hasMajority(predicate func(EvidenceSources) bool) bool {
 
 // listMissingSources returns the names that other has and s.own lacks.
 func (s sourceSurvey) listMissingSources(other EvidenceSources) []string {
-	return slices.DeleteFunc(slices.Clone(other.Names), func(name string) bool {
-		return slices.Contains(s.own.Names, name) || s.hasCurrentMirror && strings.HasPrefix(name, MirrorEndpointPrefix)
-	})
+	return slices.DeleteFunc(slices.Clone(other.Names), func(name string) bool { return slices.Contains(s.own.Names, name) })
 }
 
 // checkMissingSources lets s.own lack a source only if a majority of the files does. Without
@@ -66,16 +58,12 @@ func (s sourceSurvey) checkMissingSources() error {
 }
 
 // checkOwnEvidenceSources keeps this node's file from deciding alone which sources a cold start asks.
-// mirror is the answer of the own mirror, or nil.
-func (t *term) checkOwnEvidenceSources(head protocol.Head, mirror *MirrorEvidence) error {
-	m, isMirrored := t.machine, head.MirrorRequirement.MinTimestamp != 0
+func (t *term) checkOwnEvidenceSources(head protocol.Head) error {
+	m := t.machine
 	standbys, _ := policy.ListStandbys(slices.DeleteFunc(slices.Clone(t.env.Nodes()), func(node topology.Node) bool { return node.Draining }))
 	survey := sourceSurvey{
 		own: m.EvidenceSources, nodes: protocol.WriteSet{m.Name}.Union(standbys),
-		answers: map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources},
-
-		hasCurrentMirror: isMirrored && mirror != nil && mirror.isCurrent(head),
-	}
+		answers: map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources}}
 	others := slices.DeleteFunc(slices.Clone(survey.nodes), survey.hasAnswered)
 	pendingCount := len(others)
 	for _, node := range others {
@@ -96,7 +84,7 @@ func (t *term) checkOwnEvidenceSources(head protocol.Head, mirror *MirrorEvidenc
 	// unless the head shows that the own file may have lost the mirror.
 	toleratedCount := len(head.Membership.Current) / 2
 	availableCount := len(survey.nodes) - toleratedCount
-	if !m.HasMirror && (isMirrored || head.Generation.Number > 0) {
+	if !m.HasMirror && (head.MirrorRequirement.StartTimestamp != 0 || head.Generation.Number > 0) {
 		availableCount = len(survey.nodes)
 	}
 	if t.cause != CauseOperatorRecovery && len(survey.answers) < min(toleratedCount+1, availableCount) {

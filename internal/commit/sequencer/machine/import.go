@@ -101,7 +101,7 @@ func (t *term) finishDryRun() error {
 // checkPinnedTree refuses a source that has fewer entries than the mirror could supply.
 // Evidence without entries does not block it, because the shard will sign no checkpoint.
 func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
-	if err := t.checkOwnEvidenceSources(t.record.Head, nil); err != nil {
+	if err := t.checkOwnEvidenceSources(t.record.Head); err != nil {
 		return err
 	}
 	evidence, err := t.fetchEvidence()

@@ -223,6 +223,10 @@ func (s *shard) recordFailure(t *term) {
 		delay = retryDelay // isSequencerMissing leaves the other epoch its time.
 	}
 	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
+	if errors.Is(t.err, errUnverifiedHistory) && s.wasSuspendedAt(s.latestHead) {
+		// Two suspended standbys would otherwise alternate, and exclude one that has kept running.
+		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, len(s.plan.standbys)-2)) * (callTimeout + delay))
+	}
 	if errors.Is(t.err, errSuperseded) {
 		s.logger.Info("standing by", "reason", t.err)
 	} else if t.cause != CauseCreation && s.latestHead.IsCreated() {
