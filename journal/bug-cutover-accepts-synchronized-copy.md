@@ -11,6 +11,7 @@ at each publication attempt. By its source code, Sunlight keeps an SQLite connec
 
 **Failed attempt.** A tester passed the first version with `rsync --link-dest`, whose copy shares the lock file's inode. A lock file with several hard links is now refused, and so is a symbolic link at `publish.lock`
 (`TestLinkToLockFileIsNotTakenForTheSource`). That also refuses an original with such a backup, until the other links are deleted.
+The same tester passed it with a second cutover, whose `sqlite3` briefly locked the copy. One process must now be seen with Sunlight's lock at two times 1 s apart (`TestOneReadOfTheDatabaseIsNotTakenForTheSource`).
 
 **Rejected.** Watching for further checkpoints after the fence would stop submissions for as long as the unknown interval of the synchronization.
 

@@ -2,6 +2,7 @@ package fence
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -30,14 +31,16 @@ type RunningSource struct {
 	// The log holds a POSIX lock on lockFile at least while it publishes a checkpoint.
 	lockFile string
 	// openFlags has O_NOFOLLOW unless the fence writes through a symbolic link at lockFile.
-	openFlags        int
+	openFlags int
+	// One process must be seen with a lock at two times minLockSpan apart, if short-lived readers also lock the file.
+	minLockSpan      time.Duration
 	readCommitRecord func(context.Context, *ct.Log) ([]byte, error)
 }
 
 // NewRunningSunlight corresponds to NewSunlightFence, for a cutover to the cluster clusterID.
 func NewRunningSunlight(databaseFile string, clusterID []byte) RunningSource {
 	marker := formatPendingMarker(clusterID)
-	return RunningSource{newSunlightFence(databaseFile, marker), marker, databaseFile, 0, func(ctx context.Context, log *ct.Log) ([]byte, error) {
+	return RunningSource{newSunlightFence(databaseFile, marker), marker, databaseFile, 0, time.Second, func(ctx context.Context, log *ct.Log) ([]byte, error) {
 		body, err := querySunlightRow(ctx, databaseFile, log, "")
 		if err != nil {
 			return nil, fmt.Errorf("lock database %s: %w", databaseFile, err)
@@ -49,7 +52,7 @@ func NewRunningSunlight(databaseFile string, clusterID []byte) RunningSource {
 // NewRunningTesseraCT corresponds to NewTesseraCTFence, for a cutover to the cluster clusterID.
 func NewRunningTesseraCT(storageDirectory string, clusterID []byte) RunningSource {
 	marker, stateDirectory := formatPendingMarker(clusterID), filepath.Join(storageDirectory, ".state")
-	return RunningSource{newTesseraCTFence(storageDirectory, marker), marker, filepath.Join(stateDirectory, "publish.lock"), unix.O_NOFOLLOW, func(context.Context, *ct.Log) ([]byte, error) {
+	return RunningSource{newTesseraCTFence(storageDirectory, marker), marker, filepath.Join(stateDirectory, "publish.lock"), unix.O_NOFOLLOW, 0, func(context.Context, *ct.Log) ([]byte, error) {
 		return os.ReadFile(filepath.Join(stateDirectory, "treeState"))
 	}}
 }
@@ -83,7 +86,7 @@ func (r RunningSource) VerifyOriginal(ctx context.Context, log *ct.Log, source s
 	if err := group.Wait(); err != nil || isLocked {
 		return err
 	}
-	return fmt.Errorf("the source publishes checkpoints, but no process locks %s, so that file may be a synchronized copy, whose import would fork the log; "+
+	return fmt.Errorf("the source publishes checkpoints, but no process keeps locking %s, so that file may be a synchronized copy, whose import would fork the log; "+
 		"run the command on the old log's machine, with the files that the log uses", r.lockFile)
 }
 
@@ -104,13 +107,20 @@ func (r RunningSource) waitForLockHolder(ctx context.Context, deadline time.Time
 		return false, fmt.Errorf("%s has %d hard links, so this path may belong to a copy, whose import would fork the log; "+
 			"name the files that the log uses, and delete the other links to that file", r.lockFile, stat.Nlink)
 	}
-	for ctx.Err() == nil {
+	for firstTimesByPID := map[int32]time.Time{}; ctx.Err() == nil; {
 		lock := unix.Flock_t{Type: unix.F_WRLCK}
 		if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil {
 			return false, fmt.Errorf("query the locks of %s: %w", r.lockFile, err)
 		}
-		if isLocked := lock.Type != unix.F_UNLCK; isLocked || !time.Now().Before(deadline) {
-			return isLocked, nil
+		now := time.Now()
+		if lock.Type != unix.F_UNLCK {
+			firstTimesByPID[lock.Pid] = cmp.Or(firstTimesByPID[lock.Pid], now)
+			if now.Sub(firstTimesByPID[lock.Pid]) >= r.minLockSpan {
+				return true, nil
+			}
+		}
+		if !now.Before(deadline) {
+			return false, nil
 		}
 		_ = unix.Nanosleep(&pollInterval, nil) // A signal only shortens the interval.
 	}

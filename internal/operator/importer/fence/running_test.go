@@ -81,12 +81,19 @@ func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
 	require.NoError(t, verifyPublishingSunlight(t, log, database, time.Minute))
 }
 
+func TestOneReadOfTheDatabaseIsNotTakenForTheSource(t *testing.T) {
+	log, database := createSunlightLock(t)
+	openConnection(t, database)
+	// With a timeout of 0, the lock is seen once, like that of a short read.
+	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 0), "synchronized copy")
+}
+
 func TestOpenReplicaIsNotTakenForTheSource(t *testing.T) {
 	log, database := createSunlightLock(t)
 	replica := filepath.Join(t.TempDir(), "replica.db")
 	require.NoError(t, os.WriteFile(replica, testutil.Must(os.ReadFile(database)), 0o600))
 	openConnection(t, replica)
-	err := verifyPublishingSunlight(t, log, replica, 0)
+	err := verifyPublishingSunlight(t, log, replica, time.Minute)
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
