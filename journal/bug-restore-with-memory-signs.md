@@ -14,7 +14,9 @@ Waiting for the mirror after every gap would stop a log that has only lost its l
 **Second fix.** The first one signed if the mirror was silent or behind. A gap between two of the node's own ticks distinguishes a suspension from other outages.
 A node that has seen one since the shard last advanced now signs only with an answer from a [current](bug-cold-start-ahead-of-mirror-forks.md) mirror, or for `tilelog recover`.
 It ends its term, so that a node that kept running can take over. An independent tester of outside evidence found that two suspended standbys then alternated and excluded
-the third, so they now back off for another standby's turn (`TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning`). The check also ignored a conflicting generation record if the read of the mirror's
+the third, so they now back off for another standby's turn (`TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning`). The same tester forked the log by suspending
+one node 6 s before the others, which then saw a later head. A head from over 4 s before the suspension's end now counts too (`TestNodeThatWasSuspendedFirstWaitsForTheMirrorToo`).
+The check also ignored a conflicting generation record if the read of the mirror's
 `checkpoint` failed. It now reads only the record.
 
 **Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore

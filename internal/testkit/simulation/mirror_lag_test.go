@@ -265,6 +265,27 @@ func TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning(t *testing.T) {
 	}
 }
 
+func TestNodeThatWasSuspendedFirstWaitsForTheMirrorToo(t *testing.T) {
+	for index := range 3 {
+		w := startMirroredSchedule(t)
+		w.hosts[index].pausedUntil = w.elapsed + 6*time.Second + time.Minute
+		w.runFor(6 * time.Second)
+		w.mirror.isDown = true
+		w.pauseAllHosts()
+		w.expectWaitForRecover()
+	}
+}
+
+func TestRestartedSequencerNodeNeedsNoMirror(t *testing.T) {
+	w := startSequencerPair(t)
+	w.mirror.isDown = true
+	w.hosts[0].crash()
+	w.hosts[1].crash()
+	w.runFor(time.Minute)
+	w.hosts[0].start()
+	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
+}
+
 func (w *world) suspendHosts(duration time.Duration, hosts ...*host) {
 	for _, h := range hosts {
 		h.pausedUntil = w.elapsed + duration

@@ -41,8 +41,8 @@ type shard struct {
 	queuedIssuerBytes int
 
 	clock agreedClock
-	// suspensionTimestamp is that of latestHead when this process was last suspended, or zero.
-	suspensionTimestamp ct.Timestamp
+	// maxSuspendedHeadTime bounds the heads at which the shard may have stopped during this process's last suspension, or is zero.
+	maxSuspendedHeadTime time.Time
 
 	plan plan
 	// stalls outlive a term, because the replacement of a member starts a new one.

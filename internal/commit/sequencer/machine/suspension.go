@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -20,17 +21,20 @@ func (r clockReading) hasGapAfter(earlier clockReading) bool {
 // detectSuspension runs at least once per tick, so a gap between two calls means that this process did not run.
 func (m *Machine) detectSuspension() {
 	now := m.readClocks()
-	if now.hasGapAfter(m.lastClockReading) {
+	if !m.lastClockReading.monotonicTime.IsZero() && now.hasGapAfter(m.lastClockReading) {
 		for _, s := range m.shards {
-			s.suspensionTimestamp = s.latestHead.Timestamp
+			// The second bound covers members that were suspended later than this node.
+			s.maxSuspendedHeadTime = slices.MaxFunc([]time.Time{
+				s.latestHead.Timestamp.Time().Add(protocol.MaxCommitGap), now.wallTime.Add(-protocol.MaxCommitGap),
+			}, time.Time.Compare)
 		}
 	}
 	m.lastClockReading = now
 }
 
-// wasSuspendedAt reports whether the shard has not advanced since this process was suspended. The
+// wasSuspendedAt reports whether the shard has not advanced since a suspension of this process ended. The
 // process and the members may then have been restored with their memory to the time of head.
 func (s *shard) wasSuspendedAt(head protocol.Head) bool {
 	s.machine.detectSuspension()
-	return s.suspensionTimestamp != 0 && head.Timestamp.Time().Sub(s.suspensionTimestamp.Time()) <= protocol.MaxCommitGap
+	return !head.Timestamp.Time().After(s.maxSuspendedHeadTime)
 }
