@@ -245,7 +245,7 @@ func (m *Manager) loadFiles() error {
 	return m.proposeChange(func(next records) {
 		next.addCertificates(certificatePrefix, certificates)
 		if items := encodeItems(certificates, blockedKeys, m.polledRevision); len(m.records) == 0 || !bytes.Equal(items, m.localItems) {
-			next.markFormerItems(m.localItems, items)
+			next.markChange(m.localItems, items)
 			next.setNodeItems(m.options.Node, items)
 		}
 	})
@@ -298,7 +298,7 @@ func (m *Manager) mergeRecords(other records) {
 	next.merge(other)
 	key := nodePrefix + string(m.options.Node)
 	if own := other[key]; own != nil && bytes.HasPrefix(next[key], own[:revisionLength]) {
-		next.markFormerItems(own[revisionLength:], m.localItems) // The files may have changed between two boots.
+		next.markChange(own[revisionLength:], m.localItems) // The files may have changed between two boots.
 	}
 	if other[key] == nil && next.isRedundant(m.options.Node, m.localItems) {
 		delete(next, key)
@@ -339,14 +339,26 @@ func (m *Manager) ListErrors() (descriptions []string) {
 	defer m.mutex.Unlock()
 	own, revision := splitItems(m.localItems)
 	newest, highest := m.records.listNewestItems()
-	isOwn := func(items []byte) bool { return bytes.Equal(items, own) }
-	switch {
-	case revision >= highest:
-	case !slices.ContainsFunc(newest, isOwn):
+	if revision < highest && !slices.ContainsFunc(newest, func(items []byte) bool { return bytes.Equal(items, own) }) {
 		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d are ignored, because another node has revision %d", stepMerge, revision, highest))
-	case slices.ContainsFunc(newest, func(items []byte) bool { return len(items) > 0 && !isOwn(items) }):
-		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d apply together with other files of revision %d, because their order is unknown", stepMerge, revision, highest))
 	}
+	return append(descriptions, m.records.describeUnorderedFiles(highest)...)
+}
+
+// describeUnorderedFiles names each node whose files apply although they differ from all with the highest revision.
+func (r records) describeUnorderedFiles(highest ConfigurationRevision) (descriptions []string) {
+	isHighest := map[string]bool{"": true}
+	for _, items := range r.listNodeItems() {
+		if hashItems, revision := splitItems(items); revision == highest {
+			isHighest[string(hashItems)] = true
+		}
+	}
+	for name, items := range r.listNodeItems() {
+		if hashItems, revision := splitItems(items); !isHighest[string(hashItems)] && r.isUnordered(items) {
+			descriptions = append(descriptions, fmt.Sprintf("%s: the files of node %s also apply, although its revision %d is lower, because their order is unknown", stepMerge, name, revision))
+		}
+	}
+	slices.Sort(descriptions)
 	return descriptions
 }
 

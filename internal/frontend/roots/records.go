@@ -21,6 +21,8 @@ const (
 	certificatePrefix = "certificates/"
 	// formerPrefix and the hash of a node's roots and blocked keys mark those files as replaced by later ones.
 	formerPrefix = "former/"
+	// irregularPrefix and such a hash mark files that have replaced a node's others without a higher revision.
+	irregularPrefix = "irregular/"
 	// nodePrefix and a node name the content of that node's files: a big-endian
 	// revision, then items of one kind byte and a SHA-256 hash, then an optional
 	// itemConfigurationRevision. Node records sort last, so they are published after their certificates.
@@ -109,36 +111,48 @@ func (r records) listNodeItems() iter.Seq2[topology.NodeName, []byte] {
 	}
 }
 
-func formatFormerKey(hashItems []byte) string {
-	return fmt.Sprintf("%s%x", formerPrefix, sha256.Sum256(hashItems))
+func formatMarkKey(prefix string, hashItems []byte) string {
+	return fmt.Sprintf("%s%x", prefix, sha256.Sum256(hashItems))
 }
 
-// listNewestItems returns the roots and blocked keys of each node with the highest configuration revision, and
-// those that no later files are known to have replaced. A lower revision alone does not show that files are
-// older: earlier releases publish none, and a restored operator directory counts on from its backup.
+// isUnordered reports whether a higher revision does not show that other files are newer than items: earlier
+// releases publish no revision, and a restored operator directory counts on from its backup.
+func (r records) isUnordered(items []byte) bool {
+	hashItems, revision := splitItems(items)
+	return (revision == 0 || r[formatMarkKey(irregularPrefix, hashItems)] != nil) && r[formatMarkKey(formerPrefix, hashItems)] == nil
+}
+
+// listNewestItems returns the roots and blocked keys of each node with the highest configuration revision, or with unordered files.
 func (r records) listNewestItems() (newest [][]byte, highest ConfigurationRevision) {
 	for _, items := range r.listNodeItems() {
 		_, revision := splitItems(items)
 		highest = max(highest, revision)
 	}
 	for _, items := range r.listNodeItems() {
-		if hashItems, revision := splitItems(items); revision == highest || r[formatFormerKey(hashItems)] == nil {
+		if hashItems, revision := splitItems(items); revision == highest || r.isUnordered(items) {
 			newest = append(newest, hashItems)
 		}
 	}
 	return newest, highest
 }
 
-// markFormerItems records that a node's files have changed from previous to next. A higher revision
+// markChange records that a node's files have changed from previous to next. A higher revision
 // also replaces the other nodes' files of lower ones, unless the node has only begun to publish its revision.
-func (r records) markFormerItems(previous, next []byte) {
+func (r records) markChange(previous, next []byte) {
 	previousItems, previousRevision := splitItems(previous)
 	nextItems, nextRevision := splitItems(next)
-	if len(previousItems) == 0 || nextRevision == 0 || nextRevision < previousRevision {
+	if len(previousItems) == 0 || nextRevision == 0 {
+		return
+	}
+	hasNewItems := !bytes.Equal(previousItems, nextItems)
+	if hasNewItems && (nextRevision <= previousRevision || previousRevision > 0 && r.isUnordered(previous)) {
+		r[formatMarkKey(irregularPrefix, nextItems)] = []byte{1}
+	}
+	if nextRevision < previousRevision {
 		return
 	}
 	former := [][]byte{previousItems}
-	if nextRevision > previousRevision && (previousRevision > 0 || !bytes.Equal(previousItems, nextItems)) {
+	if nextRevision > previousRevision && (previousRevision > 0 || hasNewItems) {
 		for _, items := range r.listNodeItems() {
 			if hashItems, revision := splitItems(items); revision < nextRevision {
 				former = append(former, hashItems)
@@ -147,7 +161,7 @@ func (r records) markFormerItems(previous, next []byte) {
 	}
 	for _, hashItems := range former {
 		if !bytes.Equal(hashItems, nextItems) {
-			r[formatFormerKey(hashItems)] = []byte{1}
+			r[formatMarkKey(formerPrefix, hashItems)] = []byte{1}
 		}
 	}
 }

@@ -101,8 +101,10 @@ func TestNewerFilesWithLowerRevisionApply(t *testing.T) {
 		restarted := testutil.Must(NewManager(stopped.options))
 		checkConvergence(t, []*Manager{restarted, running}, rootB)
 
-		// A further revision keeps the same files in force, although it is still the lower one.
-		setRevision(running, revision+1)
+		// The restored directory's next revision keeps the same files in force, although it is still the lower one.
+		if revision > 0 {
+			setRevision(running, revision+1)
+		}
 		checkConvergence(t, []*Manager{restarted, running}, rootB)
 
 		writeFile(t, restarted.options.Files.Roots[0], chaintest.EncodePEM(rootC))
@@ -115,26 +117,22 @@ func TestReplacedFilesDoNotApplyAgain(t *testing.T) {
 	// 0 is a node that was stopped before the upgrade from a release without revisions.
 	for _, oldRevision := range []ConfigurationRevision{0, 1} {
 		lock := startLock(t)
-		startNode := func(options Options, revision ConfigurationRevision) *Manager {
-			options.ReadRevision = func() ConfigurationRevision { return revision }
-			return testutil.Must(NewManager(options))
-		}
 		options := newOptions(t, lock, "updated", rootA, rootB)
 		oldOptions := newOptions(t, lock, "restored", rootA, rootB)
 		oldOptions.Files.BlockedKeys = options.Files.BlockedKeys
-		checkConvergence(t, []*Manager{startNode(options, 1), startNode(oldOptions, oldRevision)}, rootA, rootB)
+		checkConvergence(t, []*Manager{startNodeWithRevision(options, 1), startNodeWithRevision(oldOptions, oldRevision)}, rootA, rootB)
 
 		// The files change while the node is stopped, and its data directory is emptied.
 		writeFile(t, options.Files.Roots[0], chaintest.EncodePEM(rootA))
 		require.NoError(t, os.Remove(options.StatePath))
-		updated := startNode(options, 2)
+		updated := startNodeWithRevision(options, 2)
 		checkConvergence(t, []*Manager{updated}, rootA)
 
 		// The other host is updated, and then restored with its former bundle.
 		newerOptions := oldOptions
 		newerOptions.Files = options.Files
-		checkConvergence(t, []*Manager{updated, startNode(newerOptions, 2)}, rootA)
-		checkConvergence(t, []*Manager{updated, startNode(oldOptions, oldRevision)}, rootA)
+		checkConvergence(t, []*Manager{updated, startNodeWithRevision(newerOptions, 2)}, rootA)
+		checkConvergence(t, []*Manager{updated, startNodeWithRevision(oldOptions, oldRevision)}, rootA)
 	}
 }
 
@@ -148,4 +146,43 @@ func TestNodeWithoutACommonKeyDoesNotWaitForItsPeers(t *testing.T) {
 	setPeer(updated, topology.Node{Name: "outdated", Roles: submitRole})
 	checkConvergence(t, []*Manager{updated}, rootB)
 	require.Empty(t, updated.Waiting())
+}
+
+func startNodeWithRevision(options Options, revision ConfigurationRevision) *Manager {
+	options.ReadRevision = func() ConfigurationRevision { return revision }
+	return testutil.Must(NewManager(options))
+}
+
+// An `apply` installed revision 2 only on a stopped node, which the next run skipped.
+func TestUnpublishedOlderRevisionDoesNotApply(t *testing.T) {
+	lock := startLock(t)
+	options, skippedOptions := newOptions(t, lock, "updated", rootA), newOptions(t, lock, "skipped", rootA)
+	skippedOptions.Files.BlockedKeys = options.Files.BlockedKeys
+	checkConvergence(t, []*Manager{startNodeWithRevision(options, 1), startNodeWithRevision(skippedOptions, 1)}, rootA)
+	writeFile(t, skippedOptions.Files.Roots[0], chaintest.EncodePEM(rootA, rootB))
+	updated := startNodeWithRevision(options, 3)
+	checkConvergence(t, []*Manager{updated}, rootA)
+	checkConvergence(t, []*Manager{updated, startNodeWithRevision(skippedOptions, 2)}, rootA)
+}
+
+func TestChangesAfterARestoreApplyBelowTheHighestRevision(t *testing.T) {
+	lock := startLock(t)
+	options := newOptions(t, lock, "running", rootA)
+	checkConvergence(t, []*Manager{startNodeWithRevision(options, 9), startNodeWithRevision(newOptions(t, lock, "stopped", rootA), 9)}, rootA)
+	for i, added := range []*chaintest.Certificate{rootB, rootC} {
+		writeFile(t, options.Files.Roots[0], chaintest.EncodePEM(rootA, added))
+		checkConvergence(t, []*Manager{startNodeWithRevision(options, ConfigurationRevision(2+i))}, rootA, added)
+	}
+}
+
+// The earlier release united all files, and left no record of their order.
+func TestRootDeletedBeforeTheUpgradeIsRefusedBesideADeadNode(t *testing.T) {
+	lock := startLock(t)
+	options := newOptions(t, lock, "upgraded", rootA)
+	checkConvergence(t, []*Manager{startNodeWithRevision(options, 0), newTestManager(t, lock, "dead", rootA, rootB)}, rootA, rootB)
+	upgraded := startNodeWithRevision(options, 2)
+	upgraded.pollSources(t.Context())
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasExactly(upgraded.Store().Current(), rootA)) })
+	require.Equal(t, []string{"merge: the files of node dead also apply, although its revision 0 is lower, because their order is unknown"}, upgraded.ListErrors())
+	checkConvergence(t, []*Manager{startNodeWithRevision(options, 3)}, rootA)
 }
