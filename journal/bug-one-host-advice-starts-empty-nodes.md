@@ -4,7 +4,8 @@
 - **Symptom:** All directories of a stopped cluster were renamed. `apply` demanded one host per run, and then also started the other two on their former paths. The shards halted.
 - **Cause:** `apply` could not distinguish a renamed directory from a copy, and started every stopped node without a look at its directory.
 - **Fix:** The hosts [report their directories](bug-guards-skipped-without-connection.md). Any number of hosts may change to an original, if the former path has no data, which would be newer.
-  If no node answers, and a host has data or `log-keys/started` records that a node once answered, `apply` refuses to start more than f hosts with an empty directory.
-- **First attempt:** It required a host with data, so that a first installation can be repeated. Another independent tester renamed every directory, and all nodes started empty.
+  `apply` refuses to start members on more than f hosts with an empty directory, unless this may be a first installation: no answering node stores a shard, or none answers, no host has data and `log-keys/started` is absent.
+- **First attempt:** It required a host with data, so that a first installation can be repeated. Another independent tester renamed every directory, and all nodes started empty. It also skipped the check while one node was running.
 - **Cost and limits:** The file appears with the first `apply` of this release that reaches a node. The refused start needs `--allow-outage`, also after a first deployment that was interrupted and then stopped. A host with an earlier release is not counted as empty.
-- **Tests:** `TestApplyStartsAStoppedClusterOnRenamedDirectories`, `TestApplyResumesAFirstInstallationThatStartedNoNode`.
+- **Tests:** `TestApplyStartsAStoppedClusterOnRenamedDirectories`, `TestApplyStartsNoEmptyMajorityBesideARunningNode`, `TestApplyResumesAFirstInstallationThatStartedNoNode`.
+- **Open:** Until that file exists, hosts that are all empty look like a first installation. `TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade` is an expected failure.

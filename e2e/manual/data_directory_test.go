@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestApplyMovesOneDataDirectoryPerRun(t *testing.T) {
@@ -51,4 +53,23 @@ func TestDrainedAndStoppedNodeMayGetAnEmptyDirectory(t *testing.T) {
 	s.deployCluster()
 	s.runSection("Drain a node")
 	s.runScript("sed -i s,n1/data,n1/other, cluster.yaml; " + applyCommand)
+}
+
+func TestApplyStartsNoEmptyMajorityBesideARunningNode(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.controlNodes("stop", "n2 n3")
+	s.runScript("for node in n2 n3; do mv ../hosts/$node/data ../hosts/$node/other; done")
+	s.requireApplyRefusal("--dry-run", "n2, n3 would start with an empty data_directory")
+	s.runScript("mv ../hosts/n2/other ../hosts/n2/data; " + applyCommand + " --dry-run")
+}
+
+// An earlier release did not record that the cluster has started.
+func TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.controlNodes("stop", "n1 n2 n3")
+	s.runScript("rm log-keys/started; rm -r ../hosts/n[123]/data")
+	_, err := s.tryScript(applyCommand + " --dry-run")
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }

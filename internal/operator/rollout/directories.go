@@ -138,22 +138,26 @@ func (r *rollout) checkDirectoryMove(h *host) error {
 	return err
 }
 
-// checkEmptyStarts returns an error if a stopped cluster would start with more than f hosts that have no data.
-// It permits the repetition of a first installation that has started no node.
-func (r *rollout) checkEmptyStarts() error {
-	_, err := os.Stat(r.directory.StartedFile())
-	hasStarted := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.nextState.hasData() })
-	if r.cluster != nil || r.AllowsOutage || !hasStarted {
-		return nil
+// hasClusterStarted is false during a first installation, which must be repeatable.
+func (r *rollout) hasClusterStarted(ctx context.Context) bool {
+	if r.cluster != nil {
+		return len(r.cluster.ListStoredShards(ctx)) > 0
 	}
+	_, err := os.Stat(r.directory.StartedFile())
+	return !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.nextState.hasData() })
+}
+
+// checkEmptyStarts returns an error if members on more than f hosts would start without data.
+func (r *rollout) checkEmptyStarts(ctx context.Context) error {
 	empty := r.selectHosts(func(h *host) bool {
-		return h.nextState == directoryEmpty && h.installedConfig.HasRole(topology.RoleStorage)
+		mayBeMember := r.cluster == nil || r.getMember(h).HasRole(topology.RoleStorage)
+		return mayBeMember && r.needsStart(h) && h.nextState == directoryEmpty && h.installedConfig.HasRole(topology.RoleStorage)
 	})
 	var nodes []topology.Node
 	for _, h := range empty {
 		nodes = append(nodes, h.nextConfig.AsSeed().AsNode())
 	}
-	if len(empty) > 0 && topology.CountHosts(nodes) > empty[0].installedConfig.WriteSetSize/2 {
+	if len(empty) > 0 && topology.CountHosts(nodes) > empty[0].installedConfig.WriteSetSize/2 && !r.AllowsOutage && r.hasClusterStarted(ctx) {
 		return fmt.Errorf("%s would start with an empty data_directory, which can halt the shards; correct their paths or mount their volumes, or add --allow-outage", joinNames(empty))
 	}
 	return nil

@@ -22,7 +22,7 @@ func (r *rollout) checkNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.checkEmptyStarts(); err != nil {
+	if err := r.checkEmptyStarts(ctx); err != nil {
 		return err
 	}
 	// A host that earlier runs skipped has outdated seeds.
