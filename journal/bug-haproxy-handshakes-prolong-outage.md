@@ -18,5 +18,6 @@ HAProxy used both of its cores, and the client two of its four.
 **Failed attempt.** A lenient check of the backup servers lets HAProxy refuse at once in a stall. It changed little in five pairs of runs, and collapsed in a sixth.
 
 **Cost.** Beyond 1,000 new TLS connections a second, all clients' new connections wait, even if HAProxy has more cores. A burst of 1,000 in a failover is within the limit, by reading.
+The table predates [the limit for each address](bug-haproxy-connection-flood.md).
 
 **Test.** `TestHAProxyLimitsTheRateOfHandshakes` checks the limit. The recovery itself needs saturated cores, and has no test.

@@ -6,6 +6,8 @@
 
 **Cause.** `has_failed` read only `http_fail_rate`, which does not count a failed connection.
 
-**Fix.** A flow has also failed if less than half of its requests that have ended got a receipt. A burst of first attempts has none that has ended, so it still passes.
+**Fix.** A flow has also failed if its requests that ended without a 4xx exceed twice its receipts by more than 16. A burst of first attempts has none that has ended, so it still passes.
 
-**Test.** `TestHAProxyShedsLoadAfterConnectTimeout` was an expected failure.
+**Failed attempt.** The first rule had no margin, and counted a 4xx. An independent tester showed that it refused half of a burst after one rejected chain, or when another thread tracked a request between two reads.
+
+**Tests.** `TestHAProxyShedsLoadAfterConnectTimeout` was an expected failure. It now has 17 timeouts instead of one. `TestHAProxyForwardsABurstAfterRejectedChains` covers the failed attempt.

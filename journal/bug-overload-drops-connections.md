@@ -18,6 +18,10 @@ The kernel sees only the address, so health checks, reads and other clients behi
 
 In the first and last rows, 17 and 37 health checks from the client's address failed before, and none now. At twice the capacity without retries, 36,599 attempts timed out before, and none now.
 
+The final build then alternated three times with the one before. At 3,000/s, it needed 18, 12 and 17 s instead of 14, 7 and 7. Timeouts fell from 15,000 or more in each run to none in two runs, and were 28,961 in the third.
+The node reset 1,627, 0 and 3,387 connections, against none before, probably at its connection limit. At 700/s on one core, it needed 27, 16 and 20 s instead of 19, 8 and 12.
+In `stress overload`, the worst second's p99 of precertificates was 484, 708 and 514 ms, against 164, 311 and 293.
+
 **Failed attempts.**
 
 - Removing the throttle. At 800/s on one core, the log had not recovered 32 s after the pause, and at 1,100/s it issued about a fifth of the offered rate. That is the worse bug.
@@ -26,7 +30,7 @@ In the first and last rows, 17 and 37 health checks from the client's address fa
 
 Behind the shipped HAProxy, the throttle did not help: near saturation, two runs without it recovered in 14 and 18 s, against over 32 and 30 s with it. Other pairs differed little.
 
-**Cost.** Recovery from a long stall takes 2 to 8 s longer. A trusted HTTP proxy that sheds nothing has no protection against a storm, as in f1036ee.
+**Cost.** Recovery from a long stall takes up to 10 s longer. A trusted HTTP proxy that sheds nothing has no protection against a storm, as in f1036ee.
 
 **Tests.** `TestSaturatedNodeAcceptsEveryConnection` was an expected failure. `TestOnlyALastingStormIsThrottled` is new.
 

@@ -12,6 +12,9 @@ late request, and lasted for the whole outage. A stall within a storm also no lo
 **Result.** Both cases reached 100 receipts/s within 20 s, in one run each, but neither was normal after 32 s. A third run, on a busy machine, issued almost nothing for 25 s:
 in most seconds no request was late, although the link dropped a third of its packets. A request is often lost whole, and then arrives whole.
 
+In three alternating pairs with the pause of 20 s, the former build issued nothing, and the new one reached 267 to 458 receipts/s after 15 to 30 s. At 50 Mbit/s and 800/s, the later start of the throttle
+lengthened recovery from 18, 14 and 14 s to 20, 23 and 26 s. These runs predate [a restriction of the rule](bug-late-uploads-throttle-proxy.md).
+
 **Failed attempts.** Three late requests in 50 ms as the trigger, without a minimum duration: no gain. One in 1,000 for 5 s: no clear gain.
 
 **A fix needs** a direct measure of the link, such as the loss between the nodes. HAProxy on the clients' side avoids the problem: 300/s were normal after 13 to 17 s in four runs.

@@ -11,6 +11,9 @@ Once the accept queue has been half full in each of 3 seconds, [the throttle](co
 **Result.** One address opened 3,000 connections a second for 20 s, to a node that shared one core of a busy machine. Of another address's 100 new connections, 97, 99 and 98 took over 900 ms before.
 Now 18 and 21 did, nearly all in the first 4 s.
 
+In three alternating pairs, `stress combined --rate 300` lost 0.04 to 0.17 s of issuance before, and nothing in two runs now. **In the third, a node exited.** Its log was not kept.
+The likely cause is that scenario's cap of 1 GiB, at which [nodes have exited before](handshake-admission.md#pacing-delays-a-ca-behind-a-flood-of-connections); whether the slots make that more likely is unknown.
+
 **Failed attempts.**
 
 - Slots instead of the pacing, newest first or by peer. After a pause of 15 s at 700/s on one core, neither recovered in 32 s. The pacing took 7 s, with and without slots.

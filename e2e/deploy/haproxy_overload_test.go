@@ -35,6 +35,9 @@ func countForwardedRequests(t *testing.T, configEdits []string, sendEarlierReque
 		if request.URL.Query().Has("refuse") {
 			response.WriteHeader(http.StatusServiceUnavailable)
 		}
+		if request.URL.Query().Has("reject") {
+			response.WriteHeader(http.StatusBadRequest)
+		}
 		if request.URL.Query().Has("silent") {
 			<-t.Context().Done()
 		}
@@ -99,9 +102,20 @@ func TestHAProxyShedsLoadAfterConnectTimeout(t *testing.T) {
 		option, option + "    server unreachable " + listenWithFullBacklog(t) + " weight 0\n    use-server unreachable if { query -m str unreachable }\n",
 	}
 	forwardedCount := countForwardedRequests(t, edits, func(url string) {
-		require.Equal(t, "unavailable: no node is reachable\n", fetchText(t, http.MethodPost, url+"?unreachable", "{}"))
+		responses := parallel.Map(burstSize, make([]struct{}, smallFlowCount+1), func(int, struct{}) string {
+			return fetchText(t, http.MethodPost, url+"?unreachable", "{}")
+		})
+		require.Equal(t, slices.Repeat([]string{"unavailable: no node is reachable\n"}, len(responses)), responses)
 	})
 	require.Equal(t, smallFlowCount, forwardedCount)
+}
+
+func TestHAProxyForwardsABurstAfterRejectedChains(t *testing.T) {
+	require.Equal(t, burstSize, countForwardedRequests(t, []string{"gt 500", "gt 0"}, func(url string) {
+		for range 2 * smallFlowCount {
+			require.Empty(t, fetchText(t, http.MethodPost, url+"?reject", "{}"))
+		}
+	}))
 }
 
 func TestHAProxyLeavesPrioritiesToTheNodes(t *testing.T) {

@@ -65,21 +65,23 @@ func (d *stormDetector) advancePeriod(now time.Time) {
 	}
 }
 
-// recordRefusal reports whether the peer's attempts fill the node's link.
-func (d *stormDetector) recordRefusal(now time.Time, client Client, isLate bool) bool {
-	peer := d.latePeers[client]
-	if peer == nil && !isLate {
-		return false
-	}
+// recordLateRequest counts no refusal, since a client can send late requests to an idle node.
+func (d *stormDetector) recordLateRequest(client Client) {
 	if d.latePeers == nil {
 		d.latePeers = map[Client]*latePeer{}
 	}
+	if d.latePeers[client] == nil {
+		d.latePeers[client] = &latePeer{}
+	}
+	d.latePeers[client].lateCount++
+}
+
+// recordRefusal reports whether the peer's attempts fill the node's link.
+func (d *stormDetector) recordRefusal(now time.Time, client Client) bool {
+	peer := d.latePeers[client]
 	if peer == nil {
-		peer = &latePeer{}
-		d.latePeers[client] = peer
+		return false
 	}
-	if peer.refusalCount++; isLate {
-		peer.lateCount++
-	}
+	peer.refusalCount++
 	return peer.linkStorm.isActive(now)
 }

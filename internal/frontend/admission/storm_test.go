@@ -74,6 +74,7 @@ func TestLateRequestsOfOnePeerThrottleNoOtherInAnOutage(t *testing.T) {
 		require.Zero(t, f.countThrottledSeconds(60, func() {
 			f.refuseRequests(newPeer(1), false, ShedInOutage, 500)
 			f.refuseRequests(newPeer(2), false, ArrivedLate, 500)
+			f.refuseRequests(newPeer(2), false, ShedInOutage, 500)
 		}))
 	})
 }
@@ -102,4 +103,14 @@ func TestOnlyTheAddressThatKeepsTheAcceptQueueLongIsThrottled(t *testing.T) {
 			}))
 		})
 	}
+}
+
+func TestLateRequestsThrottleNeitherAHealthyNodeNorAProxy(t *testing.T) {
+	runThrottleTest(t, func(t *testing.T, f *throttleFixture) {
+		require.Zero(t, f.sendResponses(60, rates{ArrivedLate: 2000}))
+		require.Zero(t, f.countThrottledSeconds(60, func() {
+			f.refuseRequests(newPeer(1), true, ArrivedLate, 2000)
+			f.refuseRequests(newPeer(1), true, ShedInOutage, 2000)
+		}))
+	})
 }

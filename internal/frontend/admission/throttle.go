@@ -70,7 +70,13 @@ func (t *Throttle) RecordResponse(peer Client, isProxy bool, shedding Shedding) 
 		t.storms.period.receiptCount++
 		return false
 	}
-	fillsLink := t.storms.recordRefusal(now, peer, shedding == ArrivedLate)
+	if shedding == ArrivedLate {
+		if !isProxy { // Any one of a proxy's clients can send late requests.
+			t.storms.recordLateRequest(peer)
+		}
+		return false
+	}
+	fillsLink := shedding != ShedByPriority && t.storms.recordRefusal(now, peer)
 	if shedding == ShedAtSaturation {
 		t.saturationTime = now
 	}

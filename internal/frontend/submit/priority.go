@@ -77,7 +77,7 @@ func (s *submission) classifyShedding(err error) admission.Shedding {
 		return admission.Served
 	case kind == refusal.RequestTimeout:
 		return admission.ArrivedLate
-	case isRetryable(err) || kind == refusal.Canceled:
+	case isRetryable(err):
 		return admission.ShedInOutage
 	case kind != refusal.QueueDelay && kind != refusal.MemoryLimit && kind != refusal.ClientLimit:
 		return admission.NotShed

@@ -1,0 +1,13 @@
+# One address took all of HAProxy's handshakes (fixed; open for several addresses)
+
+**Found by** an independent tester of [the limit on handshakes](bug-haproxy-handshakes-prolong-outage.md). Beside 3,000 empty connections a second, 55 of a CA's 100 submissions were late. No release had the limit.
+
+**Cause.** `maxsslrate` is global, and counts every accepted connection.
+
+**Fix.** An address may open 2,000 connections in 3 s. HAProxy closes further ones at once, and does not count them. The tester's case then had no late submission.
+
+**Cost.** After a stall, a CA that exceeds that rate gets closed connections instead of timeouts.
+
+**Test.** `TestHAProxyLimitsTheConnectionsOfEachAddress`.
+
+**Open.** Two addresses can still take the whole rate. The limit stays, because without it an ordinary stall did not end. `TestHAProxyServesAClientBesideAFloodFromSeveralAddresses` is an expected failure.
