@@ -27,6 +27,8 @@ It now advances from the first sequencer with a mirror on.
 
 **Remaining cases.** A snapshot from the first 10 s of the mirror's outage equals a power cut with a healthy, slow mirror. Those 10 s begin again after a gap of 4 s,
 so a shard that never commits for 10 s is unprotected. A sequencer of an earlier release drops the requirement from its heads.
+A `recover` for an absent member also overrides a lagging mirror, while `status` names only that member. That is the [known fork](bug-indistinguishable-histories.md) of
+`recover` beside a rolled-back member, and the runbook says so.
 
 **Cost.** A power cut needs an operator if the mirror had failed over 10 s earlier, or if its bucket was restored, emptied or replaced meanwhile. The manual had
 promised that such a cluster resumes when the mirror returns. Each head grows by 16 bytes.

@@ -19,6 +19,9 @@ one node 6 s before the others, which then saw a later head. A head from over 4 
 The check also ignored a conflicting generation record if the read of the mirror's
 `checkpoint` failed. It now reads only the record.
 
+That tester also suspected that a batch which was only in memory at the suspension is committed without the check, and the simulation confirmed it. Its commit now waits too
+(`TestBatchInMemoryAtASuspensionWaitsForTheMirror`). A swap that had already started needs no check, because its batch is on the disks that any copy has.
+
 **Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore
 has seen no suspension, and signs if the mirror is silent; the members would have to report theirs, which was not built. No real hypervisor was tested.
 

@@ -276,6 +276,26 @@ func TestNodeThatWasSuspendedFirstWaitsForTheMirrorToo(t *testing.T) {
 	}
 }
 
+// No disk has the batch at the suspension, so a copy of the disks continues without it.
+func TestBatchInMemoryAtASuspensionWaitsForTheMirror(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		w := startMirroredSchedule(t)
+		sequencer := w.findSequencer()
+		held := w.holdMessages(func(m message) bool { return m.request.GetAppend() != nil })
+		sequencer.submitNew()
+		w.expect(w.runUntil(time.Minute, func() bool { return len(*held) > 0 }), "an append")
+		w.mirror.isDown = isDown
+		w.mirror.Generation.Number++
+		signed := w.checker.lastSigned
+		for _, h := range w.hosts {
+			h.clockOffset = time.Minute // A restore that advances no monotonic clock ends no request.
+		}
+		w.releaseMessages(held)
+		w.runFor(10 * time.Second)
+		w.expect(w.checker.lastSigned == signed, "no signature")
+	}
+}
+
 func TestRestartedSequencerNodeNeedsNoMirror(t *testing.T) {
 	w := startSequencerPair(t)
 	w.mirror.isDown = true

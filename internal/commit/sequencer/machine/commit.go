@@ -150,6 +150,9 @@ func (t *term) commitDurableBatches() {
 	}
 	for _, b := range slices.Backward(t.batches[t.publishedCount:]) {
 		if b.head.IsAfter(last.Head) && t.isDurable(b.head) && t.claimGeneration(b.head.Generation) {
+			if t.wasSuspendedAt(b.head) && !t.advanceGapCheck(t.head) {
+				return // The batch may have been only in memory, so another history may lack it.
+			}
 			swap := &pendingSwap{record: protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head), startTime: t.env.Now()}
 			t.swaps = append(t.swaps, swap)
 			t.swapRecord(swap)
