@@ -6,7 +6,7 @@
 
 **Fix.** An address may open 2,000 connections in 3 s. HAProxy closes further ones at once, and does not count them. The tester's case then had no late submission.
 
-**Cost.** After a stall, a CA that exceeds that rate gets closed connections instead of timeouts.
+**Cost.** After a stall, a CA that exceeds that rate gets closed connections instead of timeouts. In one pair of runs at 600/s, with HAProxy on the nodes' core, recovery took 8 s with this limit and 20 s without.
 
 **Test.** `TestHAProxyLimitsTheConnectionsOfEachAddress`.
 

@@ -3,6 +3,7 @@ package public
 import (
 	"crypto/tls"
 	"net"
+	"net/http"
 	"runtime"
 	"slices"
 
@@ -13,15 +14,20 @@ import (
 
 const processorsPerHandshake = 4
 
-// limitHandshakes returns a copy of config whose handshakes compute on at most a quarter of the
-// processors, for each peer in turn. It is for *socket connections.
-func limitHandshakes(config *tls.Config) *tls.Config {
-	queue := admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake), readTimeout)
+func newHandshakeQueue() *admission.Queue {
+	return admission.NewQueue(max(1, runtime.GOMAXPROCS(0)/processorsPerHandshake), readTimeout)
+}
+
+// limitHandshakes returns a copy of config whose handshakes compute only in a slot of queue,
+// for each client in turn. It is for *socket connections.
+func limitHandshakes(config *tls.Config, queue *admission.Queue) *tls.Config {
 	limited := config.Clone()
 	// From here to its next write, a handshake only computes, so a slow client holds no slot.
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		client := getSocket(hello.Conn)
-		if err := queue.Acquire(client.clientContext, 0, client.peer); err != nil {
+		// Unlike peer, remoteAddress follows a PROXY protocol header.
+		source := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: client.remoteAddress})
+		if err := queue.Acquire(client.clientContext, 0, source); err != nil {
 			return nil, err
 		}
 		if client.handshakeQueue.Store(queue); client.isDisconnected() {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/acme"
 
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -68,4 +69,26 @@ func TestHandshakeThatWaitsForAnACMEChallengeHoldsNoSlot(t *testing.T) {
 		return nil, context.Canceled
 	}}, acme.ALPNProto)
 	require.Eventually(t, func() bool { return waitingCount.Load() > handshakeLimit }, time.Minute, time.Millisecond)
+}
+
+func TestClientsOfOneTCPProxyGetHandshakesInTurn(t *testing.T) {
+	proxy := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}}))
+	defer proxy.Close()
+	queue := admission.NewQueue(0, time.Hour)
+	config := limitHandshakes(&tls.Config{}, queue)
+	addresses, admitted := []string{"192.0.2.1:1", "192.0.2.1:2", "192.0.2.1:3", "192.0.2.2:1"}, make(chan string, 4)
+	for index, address := range addresses {
+		client := newSocket(testutil.Must(net.DialTCP("tcp", nil, proxy.Addr().(*net.TCPAddr))))
+		defer client.Close()
+		client.remoteAddress = address // A PROXY protocol header does this.
+		go func() {
+			_, _ = config.GetConfigForClient(&tls.ClientHelloInfo{Conn: client}) // It fails only once the test has ended.
+			admitted <- address
+		}()
+		require.Eventually(t, func() bool { return queue.CountWaiters() == index+1 }, time.Minute, time.Millisecond)
+	}
+	for _, expected := range []string{addresses[0], addresses[3], addresses[1], addresses[2]} {
+		queue.Release()
+		require.Equal(t, expected, <-admitted)
+	}
 }

@@ -105,7 +105,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 		if s.paced, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
 			return err
 		}
-		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig), s.Clients})
+		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig, newHandshakeQueue()), s.Clients})
 	}
 	return s.http1.Serve(listener{tcp, nil, s.Clients})
 }
