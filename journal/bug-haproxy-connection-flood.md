@@ -4,9 +4,12 @@
 
 **Cause.** `maxsslrate` is global, and counts every accepted connection.
 
-**Fix.** An address may open 2,000 connections in 3 s. HAProxy closes further ones at once, and does not count them. The tester's case then had no late submission.
+**Fix.** An address may open 4,000 connections in 6 s. HAProxy closes further ones at once, and does not count them. The tester's case then had no late submission.
 
-**Cost.** After a stall, a CA that exceeds that rate gets closed connections instead of timeouts. In one pair of runs at 600/s, with HAProxy on the nodes' core, recovery took 8 s with this limit and 20 s without.
+**Failed attempt.** With 2,000 in 3 s, the tester lost a third of one CA's batch of 3,000 new connections.
+
+**Cost.** A flood has the whole rate for its first 4 s. A NAT or TCP balancer in front of HAProxy counts as one address.
+After a stall, a CA that exceeds that rate gets closed connections instead of timeouts. In one pair of runs at 600/s, with HAProxy on the nodes' core, recovery took 8 s with the first limit and 20 s without.
 
 **Test.** `TestHAProxyLimitsTheConnectionsOfEachAddress`.
 

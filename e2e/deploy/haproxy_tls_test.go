@@ -48,7 +48,7 @@ func TestHAProxyLimitsTheRateOfHandshakes(t *testing.T) {
 
 func TestHAProxyLimitsTheConnectionsOfEachAddress(t *testing.T) {
 	t.Parallel()
-	url := startEditedHAProxy(t, strings.NewReplacer("sc1_gpc0_rate ge 2000", "sc1_gpc0_rate ge 3", "(3s)", "(1h)", "expire 10s", "expire 1h"), func(http.ResponseWriter, *http.Request) {})
+	url := startEditedHAProxy(t, strings.NewReplacer("sc1_gpc0_rate ge 4000", "sc1_gpc0_rate ge 3", "(6s)", "(1h)", "expire 10s", "expire 1h"), func(http.ResponseWriter, *http.Request) {})
 	client := http.Client{Timeout: harness.RecoveryTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	for index := range 6 {
 		response, err := client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/shard/tile/0/000", nil)))
@@ -90,4 +90,13 @@ func TestHAProxyServesAClientBesideAFloodFromSeveralAddresses(t *testing.T) {
 		defer connection.Close()
 	}
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestHAProxyAcceptsOneSecondOfPeakLoadOnNewConnections(t *testing.T) {
+	t.Parallel()
+	const connectionCount = 3000
+	url := startEditedHAProxy(t, strings.NewReplacer("(6s)", "(1h)", "    use_backend writes", "    http-request return status 200\n    use_backend writes"))
+	for range connectionCount {
+		require.Empty(t, fetchText(t, http.MethodGet, url, ""))
+	}
 }
