@@ -22,6 +22,9 @@ The check also ignored a conflicting generation record if the read of the mirror
 That tester also suspected that a batch which was only in memory at the suspension is committed without the check, and the simulation confirmed it. Its commit now waits too
 (`TestBatchInMemoryAtASuspensionWaitsForTheMirror`). A swap that had already started needs no check, because its batch is on the disks that any copy has.
 
+An independent tester of those fixes showed that fork on real processes, and a regression: a clock that was briefly a day fast left its node "suspended" for a day, so a later outage
+of the mirror and the lock needed `recover`. The end of a suspension now follows a clock that steps back (a case of `TestSilentMirrorStopsNoNodeThatKeptRunning`).
+
 **Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore
 has seen no suspension, and signs if the mirror is silent; the members would have to report theirs, which was not built. No real hypervisor was tested.
 

@@ -64,6 +64,18 @@ func TestApplyStartsNoEmptyMajorityBesideARunningNode(t *testing.T) {
 	s.runScript("mv ../hosts/n2/other ../hosts/n2/data; " + applyCommand + " --dry-run")
 }
 
+// The running node stores no shard, as in an interrupted first installation.
+func TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.controlNodes("stop", "n1 n2 n3")
+	s.runScript("rm -r ../hosts/n[123]/data")
+	s.controlNodes("start", "n1")
+	s.runScript("until (tilelog status || true) | grep -E '^n1 +recovering'; do sleep 0.2; done")
+	_, err := s.tryScript(applyCommand + " --dry-run")
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
+
 // An earlier release did not record that the cluster has started.
 func TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade(t *testing.T) {
 	s := newSite(t)

@@ -234,6 +234,19 @@ func TestSilentMirrorStopsNoNodeThatKeptRunning(t *testing.T) {
 			w.schedule(time.Second, func() { sequencer.pausedUntil = w.elapsed + 6*time.Second })
 			w.blockLockFor(10 * time.Second)
 		},
+		"partition after corrected clocks": func(w *world) {
+			for _, h := range w.hosts {
+				h.clockOffset = 24 * time.Hour
+				w.runFor(2 * time.Second)
+				h.clockOffset = 0
+				w.runFor(10 * time.Second)
+			}
+			for _, isBlocked := range []bool{true, false} {
+				w.setPartition(isBlocked, w.hosts[0], w.hosts[1:]...)
+				w.setPartition(isBlocked, w.hosts[1], w.hosts[2])
+				w.runFor(7 * time.Second)
+			}
+		},
 		"outage of the lock after separate suspensions": func(w *world) {
 			for _, h := range w.hosts {
 				w.suspendHosts(6*time.Second, h)

@@ -80,6 +80,8 @@ type Machine struct {
 	isResigning bool
 	// lastClockReading belongs to detectSuspension.
 	lastClockReading clockReading
+	// resumeTime is the wall time at which the last suspension ended, or zero. It is never in the future.
+	resumeTime time.Time
 }
 
 // New starts a machine as a standby for every shard.

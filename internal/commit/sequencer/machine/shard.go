@@ -41,7 +41,7 @@ type shard struct {
 	queuedIssuerBytes int
 
 	clock agreedClock
-	// maxSuspendedHeadTime bounds the heads at which the shard may have stopped during this process's last suspension, or is zero.
+	// maxSuspendedHeadTime bounds the heads that the shard had when this process's last suspension began, or is zero.
 	maxSuspendedHeadTime time.Time
 
 	plan plan

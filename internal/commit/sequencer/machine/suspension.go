@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -23,11 +22,11 @@ func (m *Machine) detectSuspension() {
 	now := m.readClocks()
 	if !m.lastClockReading.monotonicTime.IsZero() && now.hasGapAfter(m.lastClockReading) {
 		for _, s := range m.shards {
-			// The second bound covers members that were suspended later than this node.
-			s.maxSuspendedHeadTime = slices.MaxFunc([]time.Time{
-				s.latestHead.Timestamp.Time().Add(protocol.MaxCommitGap), now.wallTime.Add(-protocol.MaxCommitGap),
-			}, time.Time.Compare)
+			s.maxSuspendedHeadTime = s.latestHead.Timestamp.Time().Add(protocol.MaxCommitGap)
 		}
+		m.resumeTime = now.wallTime
+	} else if m.resumeTime.After(now.wallTime) {
+		m.resumeTime = now.wallTime // The clock was fast, and has been corrected.
 	}
 	m.lastClockReading = now
 }
@@ -36,5 +35,7 @@ func (m *Machine) detectSuspension() {
 // process and the members may then have been restored with their memory to the time of head.
 func (s *shard) wasSuspendedAt(head protocol.Head) bool {
 	s.machine.detectSuspension()
-	return !head.Timestamp.Time().After(s.maxSuspendedHeadTime)
+	// The second bound covers members that were suspended later than this node.
+	headTime := head.Timestamp.Time()
+	return !headTime.After(s.maxSuspendedHeadTime) || !headTime.After(s.machine.resumeTime.Add(-protocol.MaxCommitGap))
 }
