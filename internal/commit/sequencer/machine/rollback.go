@@ -56,7 +56,9 @@ func (t *term) checkColdStart(reports protocol.Reports, adopted protocol.Head, i
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
 		hasLostTail := (!report.Head.Exists() || reports.IsRolledBack(member)) && !slices.Contains(adopted.JoiningMembers, member)
-		return reports.Contains(member) && (isNew || !report.Suspect && !hasLostTail)
+		// The lock may have been restored to the creation, so only an operator starts a new shard on copied disks.
+		isExempt := isNew && (!report.Suspect || t.cause == CauseCreation || t.isRecoveringByOperator())
+		return reports.Contains(member) && (isExempt || !report.Suspect && !hasLostTail)
 	}
 	if !adopted.Membership.IntersectsEveryMajority(isIntact) {
 		return newRollbackError(reports, adopted, "a majority of the write set has a copied, damaged, rolled back, empty or missing data directory")
