@@ -7,3 +7,5 @@
 - **Elsewhere:** The node that handles the call already withdrew the roots before it wrote the tombstone.
 - **Cost:** None.
 - **Test:** `TestRemovalEndsWithTheTombstone`.
+- **A flaky form of the test** watched the lock throughout the command. In one CI run the watch ended early, and without an error, which etcd's client drops if nobody reads it within 250 ms.
+  Why it ended is unknown; the stopped node may have served it. The test now reads the catalog at the tombstone's revision.

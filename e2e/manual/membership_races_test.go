@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,22 +53,19 @@ func TestRemovalEndsWithTheTombstone(t *testing.T) {
 	ctx, connection := s.deployWithSpareNode()
 	s.controlNodes("stop", "n4")
 	etcd, catalogKey := connection.Lock.Etcd(), fmt.Sprintf("/segments/%x/n4", connection.Logs[0].ID[:])
-	events := etcd.Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
-	<-events
-	_, err := etcd.Put(ctx, catalogKey, "")
-	require.NoError(t, err)
+	// The lock may be replacing the stopped member, so each call is retried.
+	runOperation := func(operation clientv3.Op) (response clientv3.OpResponse) {
+		s.waitUntil(func() (err error) {
+			response, err = etcd.Do(ctx, operation)
+			return err
+		})
+		return response
+	}
+	runOperation(clientv3.OpPut(catalogKey, ""))
 	s.runScript("tilelog node remove n4")
 
-	isCatalogDeleted := false
-	for response := range events {
-		require.NoError(t, response.Err())
-		for _, event := range response.Events {
-			isCatalogDeleted = isCatalogDeleted || string(event.Kv.Key) == catalogKey && event.Type == clientv3.EventTypeDelete
-			if string(event.Kv.Key) == "/nodes/n4" && strings.Contains(string(event.Kv.Value), `"removed":true`) {
-				require.True(t, isCatalogDeleted, "the tombstone precedes the deletion of the catalog record")
-				return
-			}
-		}
-	}
-	t.Fatal("the watch ended without a tombstone")
+	tombstone := runOperation(clientv3.OpGet("/nodes/n4")).Get().Kvs[0]
+	require.Contains(t, string(tombstone.Value), `"removed":true`)
+	// The lock retains the tombstone's revision for at least 10 s.
+	require.Empty(t, runOperation(clientv3.OpGet(catalogKey, clientv3.WithRev(tombstone.ModRevision))).Get().Kvs)
 }
