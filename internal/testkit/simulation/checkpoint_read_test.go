@@ -11,6 +11,7 @@ import (
 
 // A answers a read before the write set changes. B misses the change, and answers with the successor's checkpoint.
 func TestReadThatSpansWriteSetChangeIsNotFollowedByOlderCheckpoint(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 5)
 	reader, formerHead := w.hosts[4], a.getReplica().Head()
 	var delayedQueries []message

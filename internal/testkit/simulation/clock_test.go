@@ -33,6 +33,7 @@ func restartPairWithClockOffsets(t *testing.T, firstOffset, secondOffset time.Du
 }
 
 func TestColdStartOfPairWithOneFastClockHasCurrentTimestamps(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][2]time.Duration{{time.Hour, 0}, {0, time.Hour}} {
 		w, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
 		require.Less(t, timestampError, 2*time.Second)
@@ -42,6 +43,7 @@ func TestColdStartOfPairWithOneFastClockHasCurrentTimestamps(t *testing.T) {
 
 // The slow clock is behind the last head, which proves it wrong.
 func TestColdStartOfPairIgnoresClockBehindTheLog(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][2]time.Duration{{-time.Hour, 0}, {0, -time.Hour}} {
 		w, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
 		require.Less(t, timestampError, 2*time.Second)
@@ -51,6 +53,7 @@ func TestColdStartOfPairIgnoresClockBehindTheLog(t *testing.T) {
 
 // A clock that is slow by less than the outage resembles a correct one beside a fast one, and a fast majority resembles a longer outage.
 func TestColdStartWithUndetectableClockErrors(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][2]time.Duration{{-30 * time.Second, 0}, {time.Hour, time.Hour}} {
 		_, timestampError := restartPairWithClockOffsets(t, offsets[0], offsets[1])
 		testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, timestampError, 2*time.Second) })
@@ -59,6 +62,7 @@ func TestColdStartWithUndetectableClockErrors(t *testing.T) {
 
 // A is the only sequencer node, and is paused while the answers to its polls are in transit.
 func TestPollAnswersDelayedByPauseBackdateNoBatch(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.nodes[1].Roles, w.nodes[2].Roles = []topology.Role{topology.RoleStorage}, []topology.Role{topology.RoleStorage}
 	a.responseDelay = 20 * time.Millisecond

@@ -35,6 +35,7 @@ func (w *world) pauseAllHosts() {
 
 // The mirror stands for the history that followed a snapshot of every host's memory.
 func TestRestoreWithMemorySignsNothingIfAClockAdvances(t *testing.T) {
+	t.Parallel()
 	for name, restoreHosts := range map[string]func(*world){
 		"both clocks": (*world).pauseAllHosts,
 		"without the sequencer": func(w *world) {
@@ -62,6 +63,7 @@ func TestRestoreWithMemorySignsNothingIfAClockAdvances(t *testing.T) {
 }
 
 func TestPausedClusterResumesWithCurrentMirror(t *testing.T) {
+	t.Parallel()
 	w := startMirroredSchedule(t)
 	w.runFor(30 * time.Second)
 	for range 2 {
@@ -71,6 +73,7 @@ func TestPausedClusterResumesWithCurrentMirror(t *testing.T) {
 }
 
 func TestPausedSequencerHaltsNothingBehindItsSuccessor(t *testing.T) {
+	t.Parallel()
 	w := startMirroredSchedule(t)
 	readCount := w.mirror.readCount
 	w.findSequencer().pausedUntil = w.elapsed + 8*time.Second
@@ -82,6 +85,7 @@ func TestPausedSequencerHaltsNothingBehindItsSuccessor(t *testing.T) {
 }
 
 func TestGapDuringInterruptedClaimHaltsNothing(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	claimCount := 0
 	w.mirror = &mirror{interceptClaim: func(execute func()) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestHeadsReportAFreezeOnlyAfterItsCommit(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	a.process.machine.Freeze(shardName, func(error) {})
 	w.expect(w.runUntil(time.Minute, func() bool { return b.getReplica().Head().Lifecycle == protocol.Frozen }), "a frozen head")

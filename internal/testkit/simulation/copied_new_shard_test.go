@@ -12,6 +12,7 @@ import (
 
 // The intact member has missed every entry, so only the copy markers distinguish this from an interrupted creation.
 func TestMajorityAndLockRestoredToTheCreationSignNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3)
 	closeAfterTest(t, w)
 	w.createShard()
@@ -28,6 +29,7 @@ func TestMajorityAndLockRestoredToTheCreationSignNothing(t *testing.T) {
 }
 
 func TestOperatorCompletesACreationOnCopiedDirectories(t *testing.T) {
+	t.Parallel()
 	for step, isComplete := 0, false; !isComplete && !t.Failed(); step++ {
 		w := newWorld(1, 3, 3)
 		closeAfterTest(t, w)

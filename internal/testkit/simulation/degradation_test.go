@@ -10,6 +10,7 @@ import (
 )
 
 func TestBrokenLinkDoesNotShrinkWriteSet(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	w.setPartition(true, a, c)
 	w.runFor(time.Minute)
@@ -19,6 +20,7 @@ func TestBrokenLinkDoesNotShrinkWriteSet(t *testing.T) {
 }
 
 func TestMemberWithStalledDiskIsReplaced(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 4)
 	w.holdMessages(func(m message) bool {
 		return m.to == c && (m.request.GetAppend() != nil || m.request.GetFence() != nil)
@@ -30,6 +32,7 @@ func TestMemberWithStalledDiskIsReplaced(t *testing.T) {
 }
 
 func TestSequencerWithCorruptBatchStartsNewEpoch(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.network.intercept = func(m message) bool {
 		if entries := m.request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 {
@@ -42,6 +45,7 @@ func TestSequencerWithCorruptBatchStartsNewEpoch(t *testing.T) {
 }
 
 func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 6)
 	w.lock.value = nil
 	for _, h := range []*host{a, b, c} {
@@ -56,6 +60,7 @@ func TestCreateRefusesWhileWriteSetMayBeSilent(t *testing.T) {
 }
 
 func TestSequencerThatAcceptsNoConnectionsIsReplaced(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.holdMessages(func(m message) bool { return m.to == a && m.from != a })
 	w.runFor(3 * time.Second)
@@ -63,6 +68,7 @@ func TestSequencerThatAcceptsNoConnectionsIsReplaced(t *testing.T) {
 }
 
 func TestReturnOfDownMemberCausesNoHandover(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, member := w.hosts[0], w.hosts[4]
 	member.crash()
@@ -78,6 +84,7 @@ func TestReturnOfDownMemberCausesNoHandover(t *testing.T) {
 }
 
 func TestCreateProceedsWhileOneHostIsSilent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 5, 3)
 	defer w.close()
 	w.nodes[4].Host = w.nodes[3].Host

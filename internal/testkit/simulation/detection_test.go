@@ -31,6 +31,7 @@ func (h *host) blockInboundTraffic() {
 // A sequencer that receives nothing sends one more heartbeat, which may follow the standby's first
 // unanswered poll. The limit is the sum of one poll and silenceTimeout, with 30 ms for the takeover.
 func TestLastHeartbeatOfSequencerThatOnlySendsDelaysNoTakeover(t *testing.T) {
+	t.Parallel()
 	forEachPollPhase(t, func(w *world) {
 		sequencer := w.hosts[0]
 		sequencer.blockInboundTraffic()
@@ -40,6 +41,7 @@ func TestLastHeartbeatOfSequencerThatOnlySendsDelaysNoTakeover(t *testing.T) {
 }
 
 func TestShortPausesCauseNoTakeoverAtAnyPollPhase(t *testing.T) {
+	t.Parallel()
 	forEachPollPhase(t, func(w *world) {
 		epoch := w.hosts[0].getStatus().Epoch
 		for range 10 {
@@ -51,6 +53,7 @@ func TestShortPausesCauseNoTakeoverAtAnyPollPhase(t *testing.T) {
 }
 
 func TestStandbyReadsLockBeforeDetection(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 50 * time.Millisecond
 	forEachPollPhase(t, func(w *world) {
 		successor := w.hosts[1]
@@ -68,6 +71,7 @@ func TestStandbyReadsLockBeforeDetection(t *testing.T) {
 
 // The second standby must not attempt a takeover that the first one's fence supersedes, because that delays its next attempt.
 func TestSecondStandbySeesEarlyFenceInEveryMessageOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		w := newWorld(seed, 3, 3)
 		w.createShard()
@@ -82,6 +86,7 @@ func TestSecondStandbySeesEarlyFenceInEveryMessageOrder(t *testing.T) {
 }
 
 func TestStandbysPollEachOtherRarelyUntilSequencerIsSilent(t *testing.T) {
+	t.Parallel()
 	forEachPollPhase(t, func(w *world) {
 		pollCount := 0
 		w.network.intercept = func(m message) bool {

@@ -32,6 +32,7 @@ func (w *world) replaceRecordBeforeClaim(successor *host, replacement []byte) {
 // The calls are the read, the claim beside the append, a swap and a publication. The keys, which
 // are read from the local member, take a fifth here.
 func TestRoundTripsFromElectionToReceipt(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 50 * time.Millisecond
 	w, _, successor, _ := startSchedule(t, 3)
 	successor.responseDelay = roundTrip
@@ -42,6 +43,7 @@ func TestRoundTripsFromElectionToReceipt(t *testing.T) {
 }
 
 func TestEarlyFenceOvertakesConcurrentClaim(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := startSchedule(t, 3)
 	w.pauseLeader()
 	record := w.getRecord()
@@ -51,6 +53,7 @@ func TestEarlyFenceOvertakesConcurrentClaim(t *testing.T) {
 }
 
 func TestEarlyFenceAcceptsLateCommitOfPredecessor(t *testing.T) {
+	t.Parallel()
 	w, _, b, _ := startSchedule(t, 3)
 	w.pauseLeader()
 	latest := w.lock.value
@@ -60,6 +63,7 @@ func TestEarlyFenceAcceptsLateCommitOfPredecessor(t *testing.T) {
 }
 
 func TestEarlyFenceObeysRecord(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*protocol.LockRecord){
 		"fork":                func(record *protocol.LockRecord) { record.ForkReason = "the mirror holds a fork" },
 		"required checkpoint": func(record *protocol.LockRecord) { record.RequiredHead.Size, record.RequiredHead.Timestamp = 1000, 1 },
@@ -90,6 +94,7 @@ func TestEarlyFenceObeysRecord(t *testing.T) {
 
 // The limit is the detection of a silent node, heartbeatTimeout after the fence, and one poll.
 func TestSuccessorWithoutLockIsReplacedAfterItsEarlyFence(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	b.isLockBlocked = true
 	w.pause(time.Minute, a)

@@ -25,6 +25,7 @@ func (h *host) removeMirror(revision protocol.Revision) {
 }
 
 func TestOneFileWithoutMirrorSignsNothingAfterRollback(t *testing.T) {
+	t.Parallel()
 	for index := range 3 {
 		for _, revision := range []protocol.Revision{1, 2, 3} {
 			w, _, _, _ := startSchedule(t, 3)
@@ -38,6 +39,7 @@ func TestOneFileWithoutMirrorSignsNothingAfterRollback(t *testing.T) {
 }
 
 func TestColdStartWithOneFileWithoutMirrorClaimsGeneration(t *testing.T) {
+	t.Parallel()
 	for index := range 3 {
 		w, _, _, _ := startSchedule(t, 3)
 		w.configureMirror(w.hosts[index], 1)
@@ -46,6 +48,7 @@ func TestColdStartWithOneFileWithoutMirrorClaimsGeneration(t *testing.T) {
 }
 
 func TestMajorityOfFilesDeclinesSilentMirror(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	w.configureMirror(a, 3)
 	w.mirror.isDown = true
@@ -56,6 +59,7 @@ func TestMajorityOfFilesDeclinesSilentMirror(t *testing.T) {
 }
 
 func TestOneFileWithoutMirrorCreatesNoShard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3)
 	defer w.close()
 	a := w.hosts[0]
@@ -69,6 +73,7 @@ func TestOneFileWithoutMirrorCreatesNoShard(t *testing.T) {
 }
 
 func TestDrainedSequencerNodeDoesNotDelayColdStart(t *testing.T) {
+	t.Parallel()
 	w := startWorldWithRoles(t, 6, "ABC", "DEF")
 	w.nodes[2].Draining = true
 	w.restartAllHosts()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestHaltedShardSignsNothing(t *testing.T) {
+	t.Parallel()
 	const reason = "the mirror holds a fork"
 	s := startImport(1)
 	s.expect(s.runCutover(s.hosts[0]) == nil && s.obtainReceipts(1, 5*time.Second), "a serving shard")

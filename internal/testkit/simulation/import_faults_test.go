@@ -13,6 +13,7 @@ import (
 )
 
 func TestPinnedImportWaitsForMirror(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	defer s.close()
 	s.imported.IsPinned, s.imported.SignedNote = true, testutil.Must(getSigner().SignCheckpoint(s.imported.Head)).Note
@@ -73,6 +74,7 @@ func TestCutoverReplacesLostMember(t *testing.T) {
 }
 
 func TestReplacedMemberCannotCommitItsImportedHead(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	a, c := s.hosts[0], s.hosts[2]
 	isCrashed := false
@@ -99,6 +101,7 @@ func TestReplacedMemberCannotCommitItsImportedHead(t *testing.T) {
 }
 
 func TestCutoverSurvivesMemberLostAfterFirstHead(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	defer s.close()
 	s.startCutover(s.hosts[0], func(error) {})
@@ -109,6 +112,7 @@ func TestCutoverSurvivesMemberLostAfterFirstHead(t *testing.T) {
 }
 
 func TestSlowChunkDoesNotRestartStaging(t *testing.T) {
+	t.Parallel()
 	s, result := startImport(1), errors.New("no result")
 	held := s.holdMessages(func(m message) bool {
 		return m.to == s.hosts[2] && len(m.request.GetAppend().GetChunk().GetEntries()) > 0

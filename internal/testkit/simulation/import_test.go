@@ -78,6 +78,7 @@ func (s *importSource) requireNoViolation(t *testing.T, step int) {
 }
 
 func TestImportSurvivesFaultAtEachStep(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*importSource){
 		"sequencer restarts":       func(s *importSource) { s.hosts[0].restart() },
 		"sequencer loses its disk": func(s *importSource) { s.hosts[0].rollBack(vfs.NewCrashableMem()) },
@@ -116,6 +117,7 @@ func TestImportSurvivesFaultAtEachStep(t *testing.T) {
 }
 
 func TestReservedShardSignsNothing(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	for _, h := range s.hosts {
 		h.restart()
@@ -129,6 +131,7 @@ func TestReservedShardSignsNothing(t *testing.T) {
 }
 
 func TestInvalidImportSignsNothing(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*importSource){
 		"missing entry":          func(s *importSource) { s.chunks = s.chunks[:len(s.chunks)-1] },
 		"wrong segment root":     func(s *importSource) { s.chunks[0].Base.SegmentRoots[0]++ },
@@ -154,6 +157,7 @@ func TestInvalidImportSignsNothing(t *testing.T) {
 }
 
 func TestFrozenImportSignsOnlySourceTree(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	s.imported.IsFrozen = true
 	s.expect(s.runCutover(s.hosts[0]) == nil, "a completed import")
@@ -164,6 +168,7 @@ func TestFrozenImportSignsOnlySourceTree(t *testing.T) {
 }
 
 func TestImportDryRunChecksPreconditions(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*importSource){
 		"no fault":               nil,
 		"unregistered key":       func(s *importSource) { s.evidenceError = errors.New("status 404") },

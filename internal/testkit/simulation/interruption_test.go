@@ -23,6 +23,7 @@ func (w *world) expectReady(h *host) {
 }
 
 func TestGenerationOnOneDiskIsNotClaimed(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{}
 	w.holdMessages(func(m message) bool { return m.to != a && m.request.GetAppend() != nil })
@@ -38,6 +39,7 @@ func TestGenerationOnOneDiskIsNotClaimed(t *testing.T) {
 
 // The mirror executes a claim from before a power cut only after the next cold start has read its record.
 func TestDelayedClaimOfGenerationOnOneDiskHaltsNothing(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	var executeDelayedClaim func()
 	w.mirror = &mirror{interceptClaim: func(execute func()) { executeDelayedClaim = execute }}
@@ -56,6 +58,7 @@ func TestDelayedClaimOfGenerationOnOneDiskHaltsNothing(t *testing.T) {
 
 // A copy of the disks may hold the interrupted generation too, so no other node may sign with it.
 func TestTakeoverOfInterruptedColdStartSignsWithNewGeneration(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{}
 	w.restartAllHosts()
@@ -66,6 +69,7 @@ func TestTakeoverOfInterruptedColdStartSignsWithNewGeneration(t *testing.T) {
 }
 
 func TestRepeatedlyInterruptedColdStarts(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *operationSeedCount/2, func(seed uint64) *world {
 		size := 3 + 2*int(seed%2)
 		w := newWorld(seed, size, size)
@@ -96,6 +100,7 @@ func TestRepeatedlyInterruptedColdStarts(t *testing.T) {
 
 // Each former member is restored at a random step of the change, not after it.
 func TestRollingRestoreDuringWriteSetChange(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *operationSeedCount/5, func(seed uint64) *world {
 		w := newWorld(seed, 6, 3)
 		defer w.close()
@@ -133,6 +138,7 @@ func TestRollingRestoreDuringWriteSetChange(t *testing.T) {
 
 // C keeps running with the first write set's head, and so stays trusted.
 func TestIsolatedFormerMemberFormsNoQuorumWithRestoredOnes(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 6)
 	w.watchesReadiness = true
 	o := &operator{world: w}
@@ -162,6 +168,7 @@ func TestIsolatedFormerMemberFormsNoQuorumWithRestoredOnes(t *testing.T) {
 
 // A change of the roots raises the revision without a restart, so running nodes differ in it.
 func TestEqualSettingsOfDifferentRevisionsFormMajority(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	freezeTime := ct.NewTimestamp(w.now().Add(3 * time.Second))
@@ -173,6 +180,7 @@ func TestEqualSettingsOfDifferentRevisionsFormMajority(t *testing.T) {
 }
 
 func TestTwoEquallyWrongClocksOfFiveNeverFreezeTheShard(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	configureHosts(protocol.Settings{WriteSetSize: 5, FreezeTime: ct.NewTimestamp(w.now().Add(time.Hour))}, w.hosts...)
 	w.runFor(2 * time.Second)
@@ -192,6 +200,7 @@ func TestTwoEquallyWrongClocksOfFiveNeverFreezeTheShard(t *testing.T) {
 }
 
 func TestPinnedShardSignsNothingUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *operationSeedCount/5, func(seed uint64) *world {
 		s := startImport(seed)
 		defer s.close()
@@ -219,6 +228,7 @@ func TestPinnedShardSignsNothingUnderRandomFaults(t *testing.T) {
 }
 
 func TestCreatorsOwnFileCannotShrinkTheFirstWriteSet(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3)
 	defer w.close()
 	configureHosts(protocol.Settings{WriteSetSize: 1}, w.hosts[0])
@@ -234,6 +244,7 @@ func TestCreatorsOwnFileCannotShrinkTheFirstWriteSet(t *testing.T) {
 
 // The sequencer changes the record more often than a distant standby can read and swap it.
 func TestBusySequencerDoesNotStarveDistantClaim(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	b.responseDelay, c.responseDelay = 70*time.Millisecond, 70*time.Millisecond
 	for step := range 500 {

@@ -13,6 +13,7 @@ import (
 
 // See journal/bug-silent-hosts-block-creation.md.
 func TestShardIsCreatedWhileThreeOfTwentyHostsAreDown(t *testing.T) {
+	t.Parallel()
 	createShard := func(downCount int) error {
 		w := newWorld(1, 20, 5)
 		closeAfterTest(t, w)
@@ -52,6 +53,7 @@ func (w *world) measureLongestWriteGap(duration time.Duration) (longestGap time.
 
 // See journal/bug-lock-cut-slow-failover.md.
 func TestWritesResumeInTimeAfterOnlyTheSequencerLosesTheLock(t *testing.T) {
+	t.Parallel()
 	var longestGap time.Duration
 	for pollPhase := time.Duration(0); pollPhase < 200*time.Millisecond; pollPhase += 25 * time.Millisecond {
 		w := startWorld(t, 3, 3)
@@ -67,6 +69,7 @@ func TestWritesResumeInTimeAfterOnlyTheSequencerLosesTheLock(t *testing.T) {
 
 // Every host pauses equally often, so no successor is better. See journal/bug-starved-sequencer-replaced.md.
 func TestEquallyStarvedHostsCauseNoTakeover(t *testing.T) {
+	t.Parallel()
 	causesTakeover := func(pauseDuration time.Duration) bool {
 		w := startWorld(t, 3, 3)
 		epoch := w.getLockRecord().Epoch

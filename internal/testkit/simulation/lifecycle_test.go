@@ -9,6 +9,7 @@ import (
 )
 
 func TestShardFreezesAtConfiguredTimeDespiteOneWrongClock(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	configureHosts(protocol.Settings{WriteSetSize: 3, FreezeTime: ct.NewTimestamp(w.now().Add(20 * time.Second))}, w.hosts...)
 	a.clockOffset = 365 * 24 * time.Hour
@@ -23,6 +24,7 @@ func TestShardFreezesAtConfiguredTimeDespiteOneWrongClock(t *testing.T) {
 }
 
 func TestRetirementNeedsFreezeAndIsPermanent(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	freezeShard := func(done func(error)) { w.findSequencer().process.machine.Freeze(shardName, done) }
 	retireShard := func(done func(error)) { w.findSequencer().process.machine.Retire(shardName, done) }
@@ -36,6 +38,7 @@ func TestRetirementNeedsFreezeAndIsPermanent(t *testing.T) {
 
 // The queue outlives a term, so a pending freeze must not be confirmed by a term that does not freeze.
 func TestFreezeThatSpansAChangeOfTermIsNotConfirmedFalsely(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	w.runFor(time.Minute)

@@ -53,6 +53,7 @@ func (w *world) cutPowerFor(duration time.Duration) {
 }
 
 func TestColdStartAheadOfTheMirrorWaitsForRecover(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*world){
 		"outage of the mirror": func(w *world) {
 			w.mirror.isDown = true
@@ -134,6 +135,7 @@ func (w *world) blockLockFor(duration time.Duration) {
 }
 
 func TestColdStartWithHealthyMirrorNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*world){
 		"power cut": func(*world) {},
 		"second power cut before the first record": func(w *world) {
@@ -172,6 +174,7 @@ func TestColdStartWithHealthyMirrorNeedsNoOperator(t *testing.T) {
 }
 
 func TestColdStartWithFirstMirrorNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.runFor(30 * time.Second)
 	w.mirror = &mirror{}
@@ -180,6 +183,7 @@ func TestColdStartWithFirstMirrorNeedsNoOperator(t *testing.T) {
 }
 
 func TestRunningMembersNeedNoCurrentMirror(t *testing.T) {
+	t.Parallel()
 	w := startMirroredSchedule(t)
 	w.mirror.isRecordBlocked = true
 	oldRecord := w.lock.value
@@ -195,6 +199,7 @@ func TestRunningMembersNeedNoCurrentMirror(t *testing.T) {
 }
 
 func TestSuspendedClusterWaitsForMirrorOrRecover(t *testing.T) {
+	t.Parallel()
 	for name, endWait := range map[string]func(*world){
 		"mirror":  func(w *world) { w.mirror.isDown = false },
 		"recover": (*world).runRecoverWithRetries,
@@ -215,6 +220,7 @@ func TestSuspendedClusterWaitsForMirrorOrRecover(t *testing.T) {
 }
 
 func TestSuspendedClusterAheadOfTheMirrorWaitsForRecover(t *testing.T) {
+	t.Parallel()
 	w := startMirroredSchedule(t)
 	w.mirror.isRecordBlocked = true
 	w.runFor(30 * time.Second)
@@ -225,6 +231,7 @@ func TestSuspendedClusterAheadOfTheMirrorWaitsForRecover(t *testing.T) {
 }
 
 func TestSilentMirrorStopsNoNodeThatKeptRunning(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*world){
 		"outage of the lock":  func(w *world) { w.blockLockFor(time.Minute) },
 		"suspended sequencer": func(w *world) { w.suspendHosts(time.Minute, w.findSequencer()) },
@@ -266,6 +273,7 @@ func TestSilentMirrorStopsNoNodeThatKeptRunning(t *testing.T) {
 }
 
 func TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning(t *testing.T) {
+	t.Parallel()
 	for runningIndex := range 3 {
 		for _, isDown := range []bool{false, true} {
 			w := startScheduleWithoutRecords(t)
@@ -279,6 +287,7 @@ func TestSuspendedNodesLeaveTheTakeoverToOneThatKeptRunning(t *testing.T) {
 }
 
 func TestNodeThatWasSuspendedFirstWaitsForTheMirrorToo(t *testing.T) {
+	t.Parallel()
 	for index := range 3 {
 		w := startMirroredSchedule(t)
 		w.hosts[index].pausedUntil = w.elapsed + 6*time.Second + time.Minute
@@ -291,6 +300,7 @@ func TestNodeThatWasSuspendedFirstWaitsForTheMirrorToo(t *testing.T) {
 
 // No disk has the batch at the suspension, so a copy of the disks continues without it.
 func TestBatchInMemoryAtASuspensionWaitsForTheMirror(t *testing.T) {
+	t.Parallel()
 	for _, isDown := range []bool{false, true} {
 		w := startMirroredSchedule(t)
 		sequencer := w.findSequencer()
@@ -310,6 +320,7 @@ func TestBatchInMemoryAtASuspensionWaitsForTheMirror(t *testing.T) {
 }
 
 func TestRestartedSequencerNodeNeedsNoMirror(t *testing.T) {
+	t.Parallel()
 	w := startSequencerPair(t)
 	w.mirror.isDown = true
 	w.hosts[0].crash()
@@ -340,6 +351,7 @@ func startSequencerPair(t *testing.T) *world {
 }
 
 func TestOneOfTwoFilesDoesNotDeclineTheMirror(t *testing.T) {
+	t.Parallel()
 	w := startSequencerPair(t)
 	w.hosts[0].removeMirror(3)
 	w.restartAllHosts()
@@ -351,6 +363,7 @@ func TestOneOfTwoFilesDoesNotDeclineTheMirror(t *testing.T) {
 }
 
 func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
+	t.Parallel()
 	w := startSequencerPair(t)
 	w.restartAllHosts()
 	w.hosts[1].crash()
@@ -359,6 +372,7 @@ func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
 
 // A's mirror is current for these disks, but so is an abandoned one for disks that were rolled back.
 func TestOneFileWithAFormerEndpointStartsNoShard(t *testing.T) {
+	t.Parallel()
 	w := startSequencerPair(t)
 	w.hosts[0].evidenceSources = machine.EvidenceSources{Revision: 1, Names: []string{"mirror", "mirror endpoint former"}}
 	w.hosts[1].evidenceSources = machine.EvidenceSources{Revision: 2, Names: []string{"mirror", "mirror endpoint current"}}
@@ -368,6 +382,7 @@ func TestOneFileWithAFormerEndpointStartsNoShard(t *testing.T) {
 }
 
 func TestRollbackOfAllDisksIntoMirrorOutageSignsNothing(t *testing.T) {
+	t.Parallel()
 	for _, unrecordedDuration := range []time.Duration{12 * time.Second, time.Minute} {
 		w, restoreBackup := prepareUnrecordedRollback(t, unrecordedDuration)
 		restoreBackup()
@@ -382,6 +397,7 @@ func startScheduleWithoutRecords(t *testing.T) *world {
 }
 
 func TestCopyFromMirrorOutageSignsNothingBesideItsOriginal(t *testing.T) {
+	t.Parallel()
 	original := startScheduleWithoutRecords(t)
 	original.runFor(time.Minute)
 	copied := original.startBlockLevelCopy(t)

@@ -80,6 +80,7 @@ func (w *world) restartAllHosts() {
 
 // No fault may leave the mirror with a generation that the shard has forgotten.
 func TestColdStartSurvivesFaultAtEachStepOfItsClaim(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(w *world, sequencer *host, oldRecord []byte){
 		"sequencer restarts": func(_ *world, sequencer *host, _ []byte) { sequencer.restart() },
 		"power cut with an empty disk and a restored lock": func(w *world, sequencer *host, oldRecord []byte) {
@@ -113,6 +114,7 @@ func TestColdStartSurvivesFaultAtEachStepOfItsClaim(t *testing.T) {
 }
 
 func TestLostClaimSignsNothingAfterFailoversAndRestarts(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{}
 	w.restartAllHosts()
@@ -126,6 +128,7 @@ func TestLostClaimSignsNothingAfterFailoversAndRestarts(t *testing.T) {
 }
 
 func TestOnlyAColdStartWaitsForTheMirror(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{isDown: true}
 	w.restartAllHosts()
@@ -142,6 +145,7 @@ func TestOnlyAColdStartWaitsForTheMirror(t *testing.T) {
 }
 
 func TestPinnedImportRefusesASourceBehindTheMirror(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	s.imported.IsPinned, s.imported.Head, s.chunks = true, s.checker.lastSigned, s.chunks[:3]
 	s.mirror = &mirror{MirrorEvidence: machine.MirrorEvidence{Generation: protocol.Generation{Number: 7}}}

@@ -20,6 +20,7 @@ func startWorldWithMissingShard(t *testing.T) (w *world, a, c *host) {
 }
 
 func TestShardThatMemberLacksSurvivesRestartOfAnother(t *testing.T) {
+	t.Parallel()
 	w, a, c := startWorldWithMissingShard(t)
 	c.restart()
 	w.runFor(100 * time.Millisecond)
@@ -29,6 +30,7 @@ func TestShardThatMemberLacksSurvivesRestartOfAnother(t *testing.T) {
 }
 
 func TestShardIsNotHandedToNodeThatLacksIt(t *testing.T) {
+	t.Parallel()
 	w, a, _ := startWorldWithMissingShard(t)
 	a.process.machine.Resign()
 	w.runFor(300 * time.Millisecond)

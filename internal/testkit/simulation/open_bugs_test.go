@@ -24,6 +24,7 @@ func (w *world) expectKnownFork(t *testing.T, startShard func()) {
 }
 
 func TestRecoverWithAbsentAndRolledBackMembers(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	snapshot, record := b.snapshotDisk(), w.lock.value
@@ -53,6 +54,7 @@ func prepareUnrecordedRollback(t *testing.T, unrecordedDuration time.Duration) (
 }
 
 func TestRollbackOfAllDisksIntoUnrecordedTime(t *testing.T) {
+	t.Parallel()
 	for name, unrecordedDuration := range map[string]time.Duration{"last second": 0, "start of a mirror outage": 8 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			w, restoreBackup := prepareUnrecordedRollback(t, unrecordedDuration)
@@ -75,6 +77,7 @@ func (w *world) startBlockLevelCopy(t *testing.T) *world {
 }
 
 func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
+	t.Parallel()
 	for name, startOriginal := range map[string]func(*testing.T) *world{
 		"start of a mirror outage": startScheduleWithoutRecords,
 		"only witnesses":           func(t *testing.T) *world { return startWorld(t, 3, 3) },
@@ -93,6 +96,7 @@ func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
 }
 
 func TestUndetectedRestoreWithMemory(t *testing.T) {
+	t.Parallel()
 	for name, restoreHosts := range map[string]func(*world){
 		"no clock advances": func(*world) {},
 		"silent mirror and restarted sequencer nodes": func(w *world) {
@@ -113,6 +117,7 @@ func TestUndetectedRestoreWithMemory(t *testing.T) {
 }
 
 func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*world){
 		"absent member": func(w *world) {
 			w.restartAllHosts()
@@ -158,6 +163,7 @@ func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
 
 // See journal/bug-one-node-without-mirror-forks.md.
 func TestOneOfTwoFilesDoesNotDeclineAWitness(t *testing.T) {
+	t.Parallel()
 	w := startWorldWithRoles(t, 5, "AB", "CDE")
 	w.hosts[1].evidenceSources.Names = []string{"witness"}
 	w.restartAllHosts()

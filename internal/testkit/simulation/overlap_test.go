@@ -21,6 +21,7 @@ func (w *world) failHost(h *host) {
 
 // B claims an epoch and goes silent as the lock's leader, so the others learn of that epoch only after an election.
 func TestEpochOfSilentSuccessorDelaysTakeoverByOnePoll(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	w.pause(time.Minute, w.hosts[0])
 	held := w.holdMessages(func(m message) bool { return m.from == w.hosts[1] && m.request.GetFence() != nil })
@@ -71,6 +72,7 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 // the submission overlaps the first swap. A tail that a member lacks adds one read, after which
 // both appends share a round and one swap commits them.
 func TestRoundTripsFromDetectionToReceipt(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 50 * time.Millisecond
 	const expectedCount = 7
 	for _, isTailUnequal := range []bool{false, true} {

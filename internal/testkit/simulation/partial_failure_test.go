@@ -53,6 +53,7 @@ func (w *world) expectSuccessorWithin(timeout time.Duration, previous *host) {
 func isWrite(m message) bool { return m.request.GetAppend() != nil || m.request.GetFence() != nil }
 
 func TestSequencerWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
+	t.Parallel()
 	const jumboFrameBytes = 9000
 	w, a, _, _ := startSchedule(t, 3)
 	w.holdMessages(func(m message) bool {
@@ -69,6 +70,7 @@ func TestSequencerWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 }
 
 func TestStallOfAllDisksChangesNoRole(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 4)
 	epoch, held := a.getStatus().Epoch, w.holdMessages(isWrite)
 	a.submitNew()
@@ -97,6 +99,7 @@ func TestSequencerThatAcceptsNoConnectionsIsReplacedWithAnyRoles(t *testing.T) {
 }
 
 func TestTwoSequencersWithBrokenLinkRarelyReplaceEachOther(t *testing.T) {
+	t.Parallel()
 	w := startWorldWithRoles(t, 5, "AB", "CDE")
 	w.setPartition(true, w.hosts[0], w.hosts[1])
 	w.runFor(time.Minute)
@@ -126,6 +129,7 @@ func TestMemberThatAcceptsNoConnectionsLeavesWriteSet(t *testing.T) {
 }
 
 func TestMemberWithStalledDiskIsReplacedBySlowSpare(t *testing.T) {
+	t.Parallel()
 	w, _, _, c := startSchedule(t, 4)
 	w.network.intercept = func(m message) bool {
 		if m.to == w.hosts[3] && isWrite(m) {
@@ -149,6 +153,7 @@ func TestWriteSetShrinksWithoutMemberWithStalledDisk(t *testing.T) {
 }
 
 func TestStoppingSequencerSkipsFailedStandbyOutsideWriteSet(t *testing.T) {
+	t.Parallel()
 	w := startWorldWithRoles(t, 6, "ABC", "DEF")
 	w.hosts[1].crash()
 	w.runFor(3 * time.Second)
@@ -157,6 +162,7 @@ func TestStoppingSequencerSkipsFailedStandbyOutsideWriteSet(t *testing.T) {
 }
 
 func TestRestartedMemberGetsReceiptsBeforeRenewal(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	a, caller := w.hosts[0], w.hosts[1]
 	w.hosts[4].crash() // The renewal then waits for further members.
@@ -168,6 +174,7 @@ func TestRestartedMemberGetsReceiptsBeforeRenewal(t *testing.T) {
 }
 
 func TestSequencerWithGrowingPausesIsReplaced(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	for pause := 200 * time.Millisecond; pause <= 650*time.Millisecond; pause += 25 * time.Millisecond {
 		w.pause(pause, a)

@@ -10,6 +10,7 @@ import (
 
 // One spare cannot replace both members, so the new write set keeps a failed one.
 func TestSpareReplacesOneOfTwoFailedMembers(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 6, 5)
 	for _, h := range w.hosts[3:5] {
 		h.crash()
@@ -22,6 +23,7 @@ func TestSpareReplacesOneOfTwoFailedMembers(t *testing.T) {
 }
 
 func TestWriteSetGrowsBesideFailedMember(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 3)
 	w.hosts[2].crash()
 	w.hosts[2].setState(topology.StateDown)

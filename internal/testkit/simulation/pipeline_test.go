@@ -7,6 +7,7 @@ import (
 )
 
 func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func([]message) []message{
 		"in order":   func(held []message) []message { return held },
 		"reversed":   func(held []message) []message { slices.Reverse(held); return held },
@@ -35,6 +36,7 @@ func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
 
 // A commit takes three round trips, so distance alone must neither fill the pipeline nor make the rounds less frequent.
 func TestDistanceDelaysNoRound(t *testing.T) {
+	t.Parallel()
 	const roundTrip, submissionCount = 100 * time.Millisecond, 4
 	w, a, b, c := startSchedule(t, 3)
 	for _, h := range []*host{a, b, c} {
@@ -54,6 +56,7 @@ func TestDistanceDelaysNoRound(t *testing.T) {
 }
 
 func TestCallerCompletesThePublicationOnlyIfThatMakesAMajority(t *testing.T) {
+	t.Parallel()
 	for memberCount, expectsReceipt := range map[int]bool{3: true, 5: false} {
 		w := startWorld(t, memberCount, memberCount)
 		sequencer, caller := w.hosts[0], w.hosts[1]

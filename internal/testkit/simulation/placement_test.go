@@ -98,6 +98,7 @@ func (w *world) moveShard(index int, successor *host) error {
 }
 
 func TestShardsFailOverTogetherAndStay(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 8)
 	w.hosts[0].crash()
 	w.hosts[1].crash()
@@ -109,6 +110,7 @@ func TestShardsFailOverTogetherAndStay(t *testing.T) {
 }
 
 func TestScatteredShardsJoinEachOther(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 4)
 	for _, signer := range w.signers[2:] {
 		w.hosts[1].process.machine.TakeOver(signer.Name, w.hosts[0].getStatus().Epoch, false, func(error) {})
@@ -122,6 +124,7 @@ func TestScatteredShardsJoinEachOther(t *testing.T) {
 }
 
 func TestPinnedShardsStayUntilFailover(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 3)
 	for index := range 2 {
 		w.expect(w.moveShard(index, w.hosts[3]) == nil, "the move to succeed")
@@ -136,6 +139,7 @@ func TestPinnedShardsStayUntilFailover(t *testing.T) {
 }
 
 func TestSlowNodeHandsShardsToOneThatIsNotSlow(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 3)
 	w.hosts[1].process.machine.MarkSlow()
 	w.nodes[2].Draining = true
@@ -147,6 +151,7 @@ func TestSlowNodeHandsShardsToOneThatIsNotSlow(t *testing.T) {
 }
 
 func TestStarvedSequencerIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, starveHost := range map[string]func(*host){
 		"handles each response after 1 s": func(h *host) { h.responseDelay = time.Second },
 		"runs for 10 ms in every 600 ms": func(h *host) {
@@ -168,6 +173,7 @@ func TestStarvedSequencerIsReplaced(t *testing.T) {
 }
 
 func TestDelayThatAllNodesShareCausesNoTakeover(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 2)
 	clear(w.takeoverTimes)
 	for step := range 200 {
@@ -184,6 +190,7 @@ func TestDelayThatAllNodesShareCausesNoTakeover(t *testing.T) {
 }
 
 func TestStoppingNodeHandsOverArrivingShard(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 1)
 	b := w.hosts[1]
 	b.startTakeover()
@@ -192,6 +199,7 @@ func TestStoppingNodeHandsOverArrivingShard(t *testing.T) {
 }
 
 func TestPlacementConvergesAfterRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/1000; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := startShardedWorld(t, 6)
@@ -220,6 +228,7 @@ func TestPlacementConvergesAfterRandomFaults(t *testing.T) {
 }
 
 func TestSequencerWithWrongClockHandsOverOnce(t *testing.T) {
+	t.Parallel()
 	for _, offsets := range [][2]time.Duration{{time.Hour, 0}, {-time.Minute, 0}, {year, year}, {-year, -year}, {year, -year}} {
 		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
 			w := startShardedWorld(t, 1)
@@ -236,6 +245,7 @@ func TestSequencerWithWrongClockHandsOverOnce(t *testing.T) {
 }
 
 func TestSmallOrBriefClockErrorMovesNothing(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 1)
 	w.hosts[0].clockOffset = year
 	w.expectNoHandover(time.Second)
@@ -244,6 +254,7 @@ func TestSmallOrBriefClockErrorMovesNothing(t *testing.T) {
 }
 
 func TestWrongClockIsFoundAmongThreeSurvivors(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 1)
 	w.hosts[3].crash()
 	w.hosts[4].crash()
@@ -255,6 +266,7 @@ func TestWrongClockIsFoundAmongThreeSurvivors(t *testing.T) {
 }
 
 func TestNodeWithWrongClockTakesOverLast(t *testing.T) {
+	t.Parallel()
 	w := startShardedWorld(t, 1)
 	w.hosts[1].clockOffset = year
 	w.runFor(2 * time.Second)

@@ -10,6 +10,7 @@ import (
 // B adopts an uncommitted entry, and C's epoch replaces that entry on B's member before the member
 // answers the prefetch. B's takeover then restarts on a rolled-back lock, and adopts the entry again.
 func TestRestartedTakeoverDiscardsKeysOfReplacedTail(t *testing.T) {
+	t.Parallel()
 	const serial = 1000
 	w := startWorld(t, 5, 5)
 	a, b, c, d, e := w.hosts[0], w.hosts[1], w.hosts[2], w.hosts[3], w.hosts[4]

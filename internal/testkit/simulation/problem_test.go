@@ -12,6 +12,7 @@ func (h *host) expectNoProblem() {
 }
 
 func TestProblemOfSequencerEndsWithoutRenewal(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	w.pause(5*time.Second, b)
 	w.runFor(2 * time.Second)
@@ -24,6 +25,7 @@ func TestProblemOfSequencerEndsWithoutRenewal(t *testing.T) {
 }
 
 func TestProblemEndsWhenNodeIsNoStandby(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 6)
 	last := w.hosts[5]
 	a.crash()
@@ -39,6 +41,7 @@ func TestProblemEndsWhenNodeIsNoStandby(t *testing.T) {
 }
 
 func TestRecoverOfUncreatedShardLeavesNoProblem(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3)
 	closeAfterTest(t, w)
 	w.runFor(time.Second)

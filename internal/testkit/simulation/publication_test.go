@@ -20,6 +20,7 @@ func (h *host) readCheckpointFrom(head protocol.Head) {
 
 // The former members receive no publication after the first joint one, and B also no joint head.
 func TestReaderOfFormerWriteSetCoversSuccessorReceipts(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 6)
 	d, e, reader := w.hosts[3], w.hosts[4], w.hosts[5]
 	formerHead := a.getReplica().Head()
@@ -48,6 +49,7 @@ func TestReaderOfFormerWriteSetCoversSuccessorReceipts(t *testing.T) {
 // Each member's appends and publications are delayed independently, and every caller may complete a
 // publication. Each receipt starts reads that know only the first write set, or only the latest one.
 func TestReadsCoverReceiptsDuringWriteSetChange(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *operationSeedCount/5, func(seed uint64) *world {
 		w := newWorld(seed, 6, 3)
 		defer w.close()
@@ -118,6 +120,7 @@ func TestDelegatedPublicationSurvivesRestartAtEachStep(t *testing.T) {
 
 // The import waits for every member and then for the mirror, whose claims may arrive after a power cut.
 func TestImportWithDelayedClaimsSurvivesPowerCut(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *operationSeedCount/5, func(seed uint64) *world {
 		s := startImport(seed)
 		defer s.close()

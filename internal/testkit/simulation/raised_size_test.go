@@ -30,6 +30,7 @@ func restoreFormerSmallerWriteSet(t *testing.T) *world {
 }
 
 func TestFormerSmallerWriteSetWaitsForOtherStorageNodes(t *testing.T) {
+	t.Parallel()
 	w := restoreFormerSmallerWriteSet(t)
 	for _, h := range w.hosts[:3] {
 		h.start()
@@ -42,6 +43,7 @@ func TestFormerSmallerWriteSetWaitsForOtherStorageNodes(t *testing.T) {
 }
 
 func TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor(t *testing.T) {
+	t.Parallel()
 	w := restoreFormerSmallerWriteSet(t)
 	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:2]...)
 	w.restartAllHosts()
@@ -49,6 +51,7 @@ func TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor(t *testing.T) {
 }
 
 func TestOneNewerFileKeepsFormerSmallerWriteSetWaiting(t *testing.T) {
+	t.Parallel()
 	w := restoreFormerSmallerWriteSet(t)
 	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:2]...)
 	for _, h := range w.hosts[:3] {
@@ -62,6 +65,7 @@ func TestOneNewerFileKeepsFormerSmallerWriteSetWaiting(t *testing.T) {
 }
 
 func TestOneFileWithLargerSizeDelaysNoColdStartOfAllNodes(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	configureHosts(protocol.Settings{Revision: 2, WriteSetSize: 5}, a)
 	w.restartAllHosts()
@@ -70,6 +74,7 @@ func TestOneFileWithLargerSizeDelaysNoColdStartOfAllNodes(t *testing.T) {
 
 // C has missed the rollout, so the three hosts are exactly as after a power cut before it.
 func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
+	t.Parallel()
 	w := restoreFormerSmallerWriteSet(t)
 	configureHosts(protocol.Settings{WriteSetSize: 3}, w.hosts[:3]...)
 	for _, h := range w.hosts[:3] {
@@ -83,6 +88,7 @@ func TestFormerSmallerWriteSetWithRestoredFilesStartsAlone(t *testing.T) {
 
 // Polls have shown the successor, but the former set answers the fence first.
 func TestFormerSmallerWriteSetWaitsForSlowFenceOfItsSuccessor(t *testing.T) {
+	t.Parallel()
 	w := restoreFormerSmallerWriteSet(t)
 	held := w.holdMessages(func(m message) bool { return m.request.GetFence() != nil && m.to.name > "C" })
 	// C is a member of the set that these files select, so it is fenced too.

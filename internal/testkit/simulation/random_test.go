@@ -101,6 +101,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64) *world) {
 }
 
 func TestSeedReplaysIdentically(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		first, second := runSeed(seed), runSeed(seed)
 		if first.elapsed != second.elapsed || first.checker.lastSigned != second.checker.lastSigned || first.random.Uint64() != second.random.Uint64() {
@@ -111,6 +112,7 @@ func TestSeedReplaysIdentically(t *testing.T) {
 
 // These seeds lie outside the default range, and each once found a fault.
 func TestRegressionSeeds(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{124703, 457645, 559402} {
 		if w := runSeed(seed); w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)

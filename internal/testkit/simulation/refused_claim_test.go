@@ -8,6 +8,7 @@ import (
 )
 
 func TestFailingClaimStaysInTheStatusUntilACommit(t *testing.T) {
+	t.Parallel()
 	for name, isSilent := range map[string]bool{"refused": false, "unanswered": true} {
 		t.Run(name, func(t *testing.T) {
 			w, _, _, _ := startSchedule(t, 3)

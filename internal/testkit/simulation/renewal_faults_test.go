@@ -45,6 +45,7 @@ func (w *world) runUntilRenewalStep() {
 }
 
 func TestRandomFaultsAfterClaimsUnderLoad(t *testing.T) {
+	t.Parallel()
 	const duration = 4 * time.Second
 	runLoadedSeeds(t, duration, func(w *world) {
 		i := newInjector(w)
@@ -75,6 +76,7 @@ func TestRandomFaultsAfterClaimsUnderLoad(t *testing.T) {
 }
 
 func TestHaltDuringRenewalEndsBothTerms(t *testing.T) {
+	t.Parallel()
 	runLoadedSeeds(t, time.Second, func(w *world) {
 		w.runUntilRenewalStep()
 		sequencer := w.hosts[0].process
@@ -85,6 +87,7 @@ func TestHaltDuringRenewalEndsBothTerms(t *testing.T) {
 }
 
 func TestFreezeSurvivesRenewal(t *testing.T) {
+	t.Parallel()
 	frozenCount := 0
 	runLoadedSeeds(t, time.Second, func(w *world) {
 		w.runUntilRenewalStep()
@@ -118,6 +121,7 @@ func startRenewalWithPendingSwap(t *testing.T) (w *world, sequencer *host) {
 }
 
 func TestPredecessorCommitsAfterFences(t *testing.T) {
+	t.Parallel()
 	w, sequencer := startRenewalWithPendingSwap(t)
 	epoch, receiptCount := w.getRecord().Epoch, w.checker.receiptCount
 	sequencer.submit(w.checker.serialCount, 0)
@@ -128,6 +132,7 @@ func TestPredecessorCommitsAfterFences(t *testing.T) {
 }
 
 func TestFailedSwapOfPredecessorEndsBothTerms(t *testing.T) {
+	t.Parallel()
 	w, sequencer := startRenewalWithPendingSwap(t)
 	signed, receiptCount := w.checker.lastSigned, w.checker.receiptCount
 	sequencer.submit(w.checker.serialCount, 0)
@@ -140,6 +145,7 @@ func TestFailedSwapOfPredecessorEndsBothTerms(t *testing.T) {
 
 // The swap that stores the operator's checkpoint competes with the predecessor's commits.
 func TestRenewalUnderLoadStoresCheckpointThatHaltsIt(t *testing.T) {
+	t.Parallel()
 	runLoadedSeeds(t, time.Second, func(w *world) {
 		required := w.checker.lastSigned
 		required.Size, required.Timestamp = 1_000_000, required.Timestamp+1

@@ -20,6 +20,7 @@ func (h *host) submitFor(duration time.Duration) {
 
 // Only the last append of an epoch and the two fences precede the first append of the next one.
 func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 50 * time.Millisecond
 	w := startWorld(t, 5, 5)
 	sequencer := w.hosts[0]
@@ -45,6 +46,7 @@ func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
 }
 
 func TestRenewalWaitsUpToThreeSecondsForSlowCommits(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, epoch := w.hosts[0], w.getRecord().Epoch
 	sequencer.responseDelay = 130 * time.Millisecond
@@ -59,6 +61,7 @@ func TestRenewalWaitsUpToThreeSecondsForSlowCommits(t *testing.T) {
 }
 
 func TestMembersThatStartTogetherShareRenewal(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	w.hosts[3].crash()
 	w.hosts[4].crash()
@@ -72,6 +75,7 @@ func TestMembersThatStartTogetherShareRenewal(t *testing.T) {
 
 // Polls of 200 ms do not mean that the majority needs the returned members.
 func TestLongCatchUpFollowsSlowFirstCommit(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, member := w.hosts[0], w.hosts[4]
 	member.crash()
@@ -88,6 +92,7 @@ func TestLongCatchUpFollowsSlowFirstCommit(t *testing.T) {
 }
 
 func TestSlowCommitsHalveRateOfCatchUp(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 130 * time.Millisecond
 	w := startWorld(t, 5, 5)
 	sequencer, member := w.hosts[0], w.hosts[4]
@@ -117,6 +122,7 @@ func TestSlowCommitsHalveRateOfCatchUp(t *testing.T) {
 }
 
 func TestShardsCatchUpConcurrentlyOnlyWhileChunksAreFast(t *testing.T) {
+	t.Parallel()
 	for chunkDuration, expectedCount := range map[time.Duration]int{50 * time.Millisecond: 4, 400 * time.Millisecond: 1} {
 		t.Run(chunkDuration.String(), func(t *testing.T) {
 			w := startShardedWorld(t, 7)
@@ -150,6 +156,7 @@ func TestShardsCatchUpConcurrentlyOnlyWhileChunksAreFast(t *testing.T) {
 }
 
 func TestResignationDuringRenewalHandsOver(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, epoch := w.hosts[0], w.getRecord().Epoch
 	w.hosts[4].restart()
@@ -160,6 +167,7 @@ func TestResignationDuringRenewalHandsOver(t *testing.T) {
 
 // Any node fails, or the returned member restarts again, at a random step of a renewal.
 func TestFailureDuringRenewal(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/30; seed++ {
 		w := newWorld(seed, 5, 5)
 		w.createShard()

@@ -9,6 +9,7 @@ import (
 
 // An operator's checkpoint that halts a renewal must also bind the standbys.
 func TestRenewalStoresCheckpointThatHaltsIt(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	required := w.checker.lastSigned
 	required.Size, required.Timestamp = required.Size+1000, required.Timestamp+1

@@ -11,6 +11,7 @@ import (
 
 // Such a snapshot has no record of the shard. See journal/bug-lock-restore-stops-newer-shard.md.
 func TestShardResumesAfterLockIsRestoredFromBeforeItsCreation(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.lock.value = nil
 	hasResumed := w.obtainReceipts(1, 30*time.Second)

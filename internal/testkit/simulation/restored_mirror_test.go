@@ -10,6 +10,7 @@ import (
 
 // The members count as recovered once they have stored a cold start's first head, whatever becomes of its claim.
 func TestFailedClaimFromRestoredMirrorSignsNothing(t *testing.T) {
+	t.Parallel()
 	for name, failClaim := range map[string]func(*mirror){
 		"refused":      func(m *mirror) { m.Generation = protocol.Generation{Number: 2} },
 		"write outage": func(m *mirror) { m.interceptClaim = func(func()) {} },

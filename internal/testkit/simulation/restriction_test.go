@@ -14,6 +14,7 @@ import (
 )
 
 func TestRestrictionOutlastsLockRollbackAndEachDisk(t *testing.T) {
+	t.Parallel()
 	for name, restrictShard := range map[string]func(*world, *host){
 		"fork": func(w *world, h *host) {
 			w.expect(w.runCommand(func(done func(error)) { h.process.machine.Halt(shardName, "a fork", done) }) == nil, "an accepted halt")
@@ -41,6 +42,7 @@ func TestRestrictionOutlastsLockRollbackAndEachDisk(t *testing.T) {
 }
 
 func TestRestrictionWithInvalidMACHaltsNothing(t *testing.T) {
+	t.Parallel()
 	w, _, b, _ := startSchedule(t, 3)
 	encoded := protocol.EncodeRestriction(getSigner(), protocol.Restriction{ForkReason: "a fork"})
 	encoded[len(encoded)-1] ^= 1

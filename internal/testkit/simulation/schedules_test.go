@@ -90,6 +90,7 @@ func (h *host) rollBack(snapshot *vfs.MemFS) {
 }
 
 func TestSchedule01RestoredAndLaggingMembersAreNoQuorum(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	snapshot, record := b.snapshotDisk(), w.lock.value
 	w.setPartition(true, c, a, b)
@@ -105,6 +106,7 @@ func TestSchedule01RestoredAndLaggingMembersAreNoQuorum(t *testing.T) {
 }
 
 func TestSchedule02PausedSequencerMeetsRolledBackMemberAndLock(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 4)
 	first := w.hosts[3]
 	first.startTakeover()
@@ -122,6 +124,7 @@ func TestSchedule02PausedSequencerMeetsRolledBackMemberAndLock(t *testing.T) {
 }
 
 func TestSchedule03RetransmittedBatchDoesNotRecoverMember(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	held := w.holdMessages(func(m message) bool { return m.to == b && m.request.GetAppend() != nil })
 	w.expectReceipts(2)
@@ -135,6 +138,7 @@ func TestSchedule03RetransmittedBatchDoesNotRecoverMember(t *testing.T) {
 }
 
 func TestSchedule04RetryWaitsForPublicationOfAdoptedTail(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	a.isLockBlocked = true
 	a.submit(1000, 0)
@@ -152,6 +156,7 @@ func TestSchedule04RetryWaitsForPublicationOfAdoptedTail(t *testing.T) {
 }
 
 func TestSchedule05PartlyPublishedCheckpointDoesNotRegress(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	w.holdMessages(func(m message) bool { return m.to != a && m.request.GetPublish() != nil })
 	a.submitNew()
@@ -163,6 +168,7 @@ func TestSchedule05PartlyPublishedCheckpointDoesNotRegress(t *testing.T) {
 }
 
 func TestSchedule06UncommittedTileIsNeverServed(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	// The first entry commits, and the others accumulate into one batch meanwhile.
 	w.holdMessages(func(m message) bool {
@@ -187,6 +193,7 @@ func TestSchedule06UncommittedTileIsNeverServed(t *testing.T) {
 }
 
 func TestSchedule08RepeatedEpochCounterIsRefused(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	w.setPartition(true, c, a, b)
 	record, counter := w.lock.value, a.getStatus().Epoch.Counter
@@ -209,6 +216,7 @@ func TestSchedule08RepeatedEpochCounterIsRefused(t *testing.T) {
 }
 
 func TestSchedule09CloneFormsNoSecondQuorum(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	clone := w.addClone(b)
 	a.usesClones, a.staleLock = true, &lock{value: w.lock.value}
@@ -225,6 +233,7 @@ func TestSchedule09CloneFormsNoSecondQuorum(t *testing.T) {
 
 // The clone recovers legitimately, so the original's claim to be recovered is stale.
 func TestSupersededOriginalFormsNoQuorumWithLaggingMember(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	w.setPartition(true, b, a, c)
 	w.holdMessages(func(m message) bool { return m.from == a && m.to == c && m.request.GetAppend() != nil })
@@ -240,6 +249,7 @@ func TestSupersededOriginalFormsNoQuorumWithLaggingMember(t *testing.T) {
 // B promises C's epoch and rolls back, and A recovers it in a lower epoch before C's
 // fence reaches a second member.
 func TestPromiseLostDuringFenceDoesNotCount(t *testing.T) {
+	t.Parallel()
 	t.Run("C knows the new boot", func(t *testing.T) { runLostPromiseSchedule(t, true) })
 	t.Run("only the second fence reveals it", func(t *testing.T) { runLostPromiseSchedule(t, false) })
 }
@@ -280,6 +290,7 @@ func runLostPromiseSchedule(t *testing.T, deliversBindings bool) {
 }
 
 func TestSchedule10ForgedTailIsIgnored(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	forged, frontier := c.getReplica().Head(), w.checker.frontier
 	frontier.Append(0, ct.Hash{1})
@@ -299,6 +310,7 @@ func TestSchedule10ForgedTailIsIgnored(t *testing.T) {
 }
 
 func TestSchedule11TwoMembersRestartBesideRunningSequencer(t *testing.T) {
+	t.Parallel()
 	w, _, b, c := startSchedule(t, 3)
 	b.restart()
 	c.restart()
@@ -306,6 +318,7 @@ func TestSchedule11TwoMembersRestartBesideRunningSequencer(t *testing.T) {
 }
 
 func TestSchedule14RestartDoesNotWaitForDeadMember(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	w.runFor(time.Minute)
@@ -317,6 +330,7 @@ func TestSchedule14RestartDoesNotWaitForDeadMember(t *testing.T) {
 }
 
 func TestSchedule15ClockOneYearOff(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{year, -year} {
 		w, a, _, _ := startSchedule(t, 3)
 		a.clockOffset = offset
@@ -326,6 +340,7 @@ func TestSchedule15ClockOneYearOff(t *testing.T) {
 }
 
 func TestSchedule16OneStableSequencer(t *testing.T) {
+	t.Parallel()
 	for _, isLockBlocked := range []bool{false, true} {
 		w, a, b, _ := startSchedule(t, 3)
 		a.isLockBlocked = isLockBlocked
@@ -338,6 +353,7 @@ func TestSchedule16OneStableSequencer(t *testing.T) {
 }
 
 func TestSchedule17SequencerDiesAtEachStepOfWriteSetChange(t *testing.T) {
+	t.Parallel()
 	for step, hasCrashed := 1, true; hasCrashed; step++ {
 		w, _, _, _ := startSchedule(t, 6)
 		oldRecord, remaining := w.lock.value, step
@@ -365,6 +381,7 @@ func TestSchedule17SequencerDiesAtEachStepOfWriteSetChange(t *testing.T) {
 }
 
 func TestSchedule19AllDirectoriesRestored(t *testing.T) {
+	t.Parallel()
 	for _, isFileCopy := range []bool{true, false} {
 		w, a, _, _ := startSchedule(t, 3)
 		record, checkpoint := w.lock.value, a.getReplica().Checkpoint()
@@ -389,6 +406,7 @@ func TestSchedule19AllDirectoriesRestored(t *testing.T) {
 }
 
 func TestRecoverAfterLockIsWiped(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.lock.value = nil
 	w.expectNoSignature()
@@ -400,6 +418,7 @@ func TestRecoverAfterLockIsWiped(t *testing.T) {
 }
 
 func TestRecoverAfterMemberIsLostDuringColdStart(t *testing.T) {
+	t.Parallel()
 	for _, wasCopied := range []bool{false, true} {
 		w, a, b, c := startSchedule(t, 3)
 		c.crash()
@@ -416,6 +435,7 @@ func TestRecoverAfterMemberIsLostDuringColdStart(t *testing.T) {
 }
 
 func TestFrozenShardStaysFrozenAcrossTakeover(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.expect(w.runCommand(func(done func(error)) { a.process.machine.Freeze(shardName, done) }) == nil, "freeze to succeed")
 	a.crash()
@@ -423,6 +443,7 @@ func TestFrozenShardStaysFrozenAcrossTakeover(t *testing.T) {
 }
 
 func TestTakeoverCostAndQueueAreBounded(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	w.expectReceipts(300)
 	byteCount := 0
@@ -440,6 +461,7 @@ func TestTakeoverCostAndQueueAreBounded(t *testing.T) {
 }
 
 func TestEmptyMemberCatchesUpUnderContinuousLoad(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	w.expectReceipts(10)
 	// Each call to C lasts longer than a commit, but carries three entries.

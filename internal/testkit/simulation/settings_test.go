@@ -15,6 +15,7 @@ func configureHosts(settings protocol.Settings, hosts ...*host) {
 }
 
 func TestSequencersOwnFileCannotFreezeTheShard(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	configureHosts(protocol.Settings{Revision: 9, WriteSetSize: 3, FreezeTime: 1}, a)
 	w.runFor(3 * time.Second)
@@ -22,6 +23,7 @@ func TestSequencersOwnFileCannotFreezeTheShard(t *testing.T) {
 }
 
 func TestRestoredFilesDoNotRevertSettings(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	configureHosts(protocol.Settings{Revision: 2, WriteSetSize: 3}, w.hosts...)
 	w.runFor(3 * time.Second)
@@ -32,6 +34,7 @@ func TestRestoredFilesDoNotRevertSettings(t *testing.T) {
 }
 
 func TestAgreedTimeOutlastsTheSequencer(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		w, a, b, _ := startSchedule(t, 3)
 		b.clockOffset = offset
@@ -44,6 +47,7 @@ func TestAgreedTimeOutlastsTheSequencer(t *testing.T) {
 }
 
 func TestColdStartWithoutClockAgreement(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	configureHosts(protocol.Settings{WriteSetSize: 3, FreezeTime: ct.NewTimestamp(w.now().Add(time.Hour))}, w.hosts...)
 	a.clockOffset, b.clockOffset = 24*time.Hour, 48*time.Hour

@@ -10,6 +10,7 @@ import (
 
 // A claim is a read and a write, each of which takes almost the 2 s that a cold start allows for an answer.
 func TestColdStartCompletesTwoSlowClaims(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{interceptClaim: func(func()) {}}
 	w.restartAllHosts()
@@ -19,6 +20,7 @@ func TestColdStartCompletesTwoSlowClaims(t *testing.T) {
 }
 
 func TestCurrentWitnessReplacesSilentOneBesideLaggingMirror(t *testing.T) {
+	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.evidence = w.checker.lastSigned
 	w.runFor(12 * time.Second)

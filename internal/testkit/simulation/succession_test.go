@@ -27,6 +27,7 @@ func (w *world) expectWriteSet(members ...topology.NodeName) {
 }
 
 func TestRecoverGivesPairNoSuccessorWithoutBothMembers(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	w.expectWriteSet("A", "B")
@@ -42,6 +43,7 @@ func TestRecoverGivesPairNoSuccessorWithoutBothMembers(t *testing.T) {
 
 // Earlier releases' recover stored such a write set.
 func TestStoredWriteSetOfOneMemberGrows(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	b.crash()
 	c.crash()
@@ -59,6 +61,7 @@ func TestStoredWriteSetOfOneMemberGrows(t *testing.T) {
 }
 
 func TestRestoredFormerMembersKnowOfTheSuccessor(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 5)
 	w.watchesReadiness = true
 	o := &operator{world: w}
@@ -82,6 +85,7 @@ func TestRestoredFormerMembersKnowOfTheSuccessor(t *testing.T) {
 }
 
 func TestEmptyMemberIsNotReadyWhileTheLockHasNoRecord(t *testing.T) {
+	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.watchesReadiness, w.lock.value = true, nil
 	a.rollBack(vfs.NewCrashableMem())
@@ -89,6 +93,7 @@ func TestEmptyMemberIsNotReadyWhileTheLockHasNoRecord(t *testing.T) {
 }
 
 func TestMemberThatMissedTheFirstHeadIsNotStale(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 3, 3)
 	defer w.close()
 	a, c := w.hosts[0], w.hosts[2]
@@ -103,6 +108,7 @@ func TestMemberThatMissedTheFirstHeadIsNotStale(t *testing.T) {
 
 // D is restored as it catches up, and is ready outside the write set. It then joins without a further head.
 func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
+	t.Parallel()
 	for variant, restoreDisk := range map[string]func(d *host, earlier *vfs.MemFS){
 		"empty":       func(d *host, _ *vfs.MemFS) { d.restoreDisk(vfs.NewCrashableMem()) },
 		"rolled back": (*host).restoreDisk,
@@ -135,6 +141,7 @@ func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
 
 // C would have only the promise of the cutover's epoch, which proves nothing once the lock returns to that record.
 func TestImportSignsNothingWhileOneMemberLacksItsFirstHead(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	signed := s.checker.lastSigned
 	s.holdMessages(func(m message) bool { return m.to == s.hosts[2] && len(m.request.GetAppend().GetHead()) > 0 })
@@ -147,6 +154,7 @@ func TestImportSignsNothingWhileOneMemberLacksItsFirstHead(t *testing.T) {
 
 // B acknowledges the first head and is emptied. No member then has a head, so B is ready.
 func TestImportCountsNoAcknowledgementOfEmptiedMember(t *testing.T) {
+	t.Parallel()
 	s := startImport(1)
 	b, signed := s.hosts[1], s.checker.lastSigned
 	held := s.holdMessages(func(m message) bool { return m.to != b && len(m.request.GetAppend().GetHead()) > 0 })
@@ -165,6 +173,7 @@ func TestImportCountsNoAcknowledgementOfEmptiedMember(t *testing.T) {
 
 // The last batches that name both sets are never published to B, which the pair needs.
 func TestSuccessorPublishesJointBatchesWithoutTheFormerMajority(t *testing.T) {
+	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	c.crash()
 	w.expectWriteSet("A", "B")

@@ -7,6 +7,7 @@ import (
 )
 
 func TestCreateRefusesWhileFilesOfOverFHostsLackTheShard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 6, 3, newOtherSigners(2)...)
 	closeAfterTest(t, w)
 	for _, h := range w.hosts[3:] {

@@ -19,12 +19,14 @@ func (w *world) expectTakeoverWithin(timeout time.Duration) {
 }
 
 func TestSilentSequencerIsReplacedBeforeHeartbeatTimeout(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	w.pause(time.Minute, w.hosts[0])
 	w.expectTakeoverWithin(550 * time.Millisecond)
 }
 
 func TestShortPausesCauseNoTakeover(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	epoch := w.hosts[0].getStatus().Epoch
 	for range 50 {
@@ -37,12 +39,14 @@ func TestShortPausesCauseNoTakeover(t *testing.T) {
 }
 
 func TestSilentStandbyDelaysNoTakeover(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	w.pause(time.Minute, w.hosts[:2]...)
 	w.expectTakeoverWithin(550 * time.Millisecond)
 }
 
 func TestSequencerKeepsShardThroughLockElection(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, epoch := w.hosts[0], w.hosts[0].getStatus().Epoch
 	for duration := 500 * time.Millisecond; duration < 5*time.Second; duration += 37 * time.Millisecond {
@@ -55,6 +59,7 @@ func TestSequencerKeepsShardThroughLockElection(t *testing.T) {
 
 // The limit is the sum of lockStallTimeout, heartbeatTimeout and one poll, with 50 ms for the takeover.
 func TestSequencerThatAloneLosesLockIsReplacedWithoutDelay(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	w.hosts[0].isLockBlocked = true
 	w.hosts[0].submitNew()
@@ -62,6 +67,7 @@ func TestSequencerThatAloneLosesLockIsReplacedWithoutDelay(t *testing.T) {
 }
 
 func TestFailedSequencerIsReplacedAsLockElectionEnds(t *testing.T) {
+	t.Parallel()
 	for _, isSilent := range []bool{true, false} {
 		w := startWorld(t, 5, 5)
 		w.lock.leaderlessUntil = w.elapsed + time.Second
@@ -76,6 +82,7 @@ func TestFailedSequencerIsReplacedAsLockElectionEnds(t *testing.T) {
 
 // C learns of B's epoch while a majority still reports the missing heartbeats of A.
 func TestSlowTakeoverIsNotSuperseded(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	b, c := w.hosts[1], w.hosts[2]
 	w.pause(time.Minute, w.hosts[0])
@@ -88,6 +95,7 @@ func TestSlowTakeoverIsNotSuperseded(t *testing.T) {
 }
 
 func TestMemberReturnRefusesNoSubmissionAndReadsNoKeys(t *testing.T) {
+	t.Parallel()
 	w := startWorld(t, 5, 5)
 	sequencer, member := w.hosts[0], w.hosts[4]
 	w.network.intercept = func(m message) bool {
@@ -108,6 +116,7 @@ func TestMemberReturnRefusesNoSubmissionAndReadsNoKeys(t *testing.T) {
 
 // The window of the renewed term holds a key whose entry reached no member.
 func TestRenewalDiscardsWindowOfLostBatch(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	epoch := a.getStatus().Epoch
 	w.holdMessages(func(m message) bool { return m.request.GetAppend().GetEpoch().GetCounter() == uint64(epoch.Counter) })
@@ -120,6 +129,7 @@ func TestRenewalDiscardsWindowOfLostBatch(t *testing.T) {
 }
 
 func TestTakeoverAnswersProbeAndAsksOneMemberAtATimeForKeys(t *testing.T) {
+	t.Parallel()
 	w, a, b, _ := startSchedule(t, 3)
 	a.crash()
 	held := w.holdMessages(func(m message) bool { return m.request.GetReadKeys() != nil })
@@ -133,6 +143,7 @@ func TestTakeoverAnswersProbeAndAsksOneMemberAtATimeForKeys(t *testing.T) {
 }
 
 func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
+	t.Parallel()
 	for _, isSilent := range []bool{true, false} {
 		w := startWorld(t, 5, 5)
 		faultTarget, late := w.hosts[2], w.hosts[4]
@@ -152,6 +163,7 @@ func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 }
 
 func TestCatchUpFollowsFirstCommitAndReadsLocalMember(t *testing.T) {
+	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	readCount := 0
 	w.network.intercept = func(m message) bool {
