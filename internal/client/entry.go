@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
@@ -17,6 +18,8 @@ type Entry struct {
 	Chain [][]byte
 }
 
+var errNoIndex = errors.New("no index")
+
 // openTree returns the log's current tree, which must have an entry at index.
 func (l Log) openTree(ctx context.Context, source staticlog.Source, index ct.LeafIndex) (ct.Checkpoint, *staticlog.Tree, error) {
 	checkpoint, err := source.ReadCheckpoint(ctx, l.Log)
@@ -24,7 +27,7 @@ func (l Log) openTree(ctx context.Context, source staticlog.Source, index ct.Lea
 		return checkpoint, nil, err
 	}
 	if ct.TreeSize(index) >= checkpoint.Size {
-		return checkpoint, nil, fmt.Errorf("shard %s has no index %d: its tree size is %d", l.Name, index, checkpoint.Size)
+		return checkpoint, nil, fmt.Errorf("shard %s has %w %d: its tree size is %d", l.Name, errNoIndex, index, checkpoint.Size)
 	}
 	// A hash tile that had to be recomputed proves as much as an intact one.
 	tree, err := staticlog.OpenTree(ctx, source, checkpoint.TreeHead, func(*staticlog.ObjectError) {})
@@ -33,6 +36,12 @@ func (l Log) openTree(ctx context.Context, source staticlog.Source, index ct.Lea
 
 // ReadEntry returns the verified entry at index.
 func (l Log) ReadEntry(ctx context.Context, index ct.LeafIndex) (Entry, error) {
+	return runWithFailover(ctx, l, func(err error) bool { return errors.Is(err, errNoIndex) }, func(ctx context.Context, log Log) (Entry, error) {
+		return log.readEntryAtOneAddress(ctx, index)
+	})
+}
+
+func (l Log) readEntryAtOneAddress(ctx context.Context, index ct.LeafIndex) (Entry, error) {
 	source, err := staticlog.Open(l.MonitoringURL)
 	if err != nil {
 		return Entry{}, err

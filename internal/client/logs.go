@@ -35,6 +35,8 @@ type Log struct {
 	isStatusAssumed bool
 	// SubmissionURL and MonitoringURL end in a slash.
 	SubmissionURL, MonitoringURL string
+	// nodeURLs are the tilelog nodes to which requests fail over.
+	nodeURLs []string
 }
 
 // ViaNode returns the log as the tilelog node at nodeURL serves it.
@@ -177,6 +179,7 @@ func (s CatalogSource) FindLog(ctx context.Context, selectLog func(Catalog) (Log
 		}
 		return err == nil, catalog.transientError
 	})
+	log.nodeURLs = s.NodeURLs
 	return log, lastError
 }
 

@@ -66,7 +66,27 @@ type Receipt struct {
 
 // Submit retries transient failures until ctx ends. It returns the verified receipt
 // and the leaf that it promises; see WaitForInclusion.
-func (l Log) Submit(ctx context.Context, submission *Submission) (receipt Receipt, leaf ct.Leaf, err error) {
+func (l Log) Submit(ctx context.Context, submission *Submission) (Receipt, ct.Leaf, error) {
+	type logged struct {
+		receipt Receipt
+		leaf    ct.Leaf
+	}
+	result, err := runWithFailover(ctx, l, isFinalSubmissionError, func(ctx context.Context, log Log) (result logged, err error) {
+		result.receipt, result.leaf, err = log.submitToOneAddress(ctx, submission)
+		return result, err
+	})
+	return result.receipt, result.leaf, err
+}
+
+// isFinalSubmissionError reports whether err is the log's rejection or invalid SCT, as opposed to the failure of one address.
+func isFinalSubmissionError(err error) bool {
+	if refused, isRefused := errors.AsType[*statusError](err); isRefused {
+		return refused.code == http.StatusBadRequest || refused.code == http.StatusForbidden
+	}
+	return !isPermanentFailure(err)
+}
+
+func (l Log) submitToOneAddress(ctx context.Context, submission *Submission) (receipt Receipt, leaf ct.Leaf, err error) {
 	var candidates []ct.Leaf
 	for _, encoding := range append([][]byte{submission.entry.Certificate}, submission.otherEncodings...) {
 		entry := submission.entry
@@ -124,7 +144,15 @@ func (l Log) verifyReceipt(receipt Receipt, leaf ct.Leaf) error {
 }
 
 // WaitForInclusion returns a checkpoint that provably has leaf at its index.
-func (l Log) WaitForInclusion(ctx context.Context, leaf ct.Leaf) (checkpoint ct.Checkpoint, err error) {
+func (l Log) WaitForInclusion(ctx context.Context, leaf ct.Leaf) (ct.Checkpoint, error) {
+	return runWithFailover(ctx, l, func(err error) bool { return errors.Is(err, errViolatedReceipt) }, func(ctx context.Context, log Log) (ct.Checkpoint, error) {
+		return log.waitForInclusionAtOneAddress(ctx, leaf)
+	})
+}
+
+var errViolatedReceipt = errors.New("the log violates its SCT")
+
+func (l Log) waitForInclusionAtOneAddress(ctx context.Context, leaf ct.Leaf) (checkpoint ct.Checkpoint, err error) {
 	source, err := staticlog.Open(l.MonitoringURL)
 	if err != nil {
 		return checkpoint, err
@@ -136,7 +164,7 @@ func (l Log) WaitForInclusion(ctx context.Context, leaf ct.Leaf) (checkpoint ct.
 		}
 		hash, err := tree.ReadHash(ctx, 0, uint64(leaf.Index()))
 		if err == nil && hash != leaf.Hash() {
-			return true, fmt.Errorf("the log violates its SCT: this checkpoint has another entry at index %d:\n%s", leaf.Index(), checkpoint.Note)
+			return true, fmt.Errorf("%w: this checkpoint has another entry at index %d:\n%s", errViolatedReceipt, leaf.Index(), checkpoint.Note)
 		}
 		return false, err
 	})
