@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
 	"sort"
@@ -103,6 +104,9 @@ func (s *scanner) scanSubmission(event *Event, from source) error {
 	if event.isFreezeError() {
 		if s.firstFreezeError == nil || event.End < s.firstFreezeError.End {
 			s.firstFreezeError = new(*event)
+		}
+		if !invalid && len(event.Key) == sha256.Size {
+			return s.tree.frozenKeys.addItem(s.tree.getKeyPartition(event.Key), refusedKey{event.Key, from})
 		}
 	} else if event.IsFinalError() && (!invalid || event.Status/100 != 4) {
 		s.tree.addViolation(RuleFinalError, from, "%s submission has status %d: %q", ClassNames[event.Class], event.Status, event.Detail)

@@ -47,12 +47,18 @@ type treeChecker struct {
 	recentClaims *lru.Cache[[sha256.Size]byte, struct{}]
 	claims       *spill[claim]      // partitioned by tile index
 	keys         *spill[indexedKey] // partitioned by key
+	frozenKeys   *spill[refusedKey] // refused with shard_frozen, and partitioned by key
 	issuers      sync.Map           // the set of fingerprints already checked
 }
 
 type indexedKey struct {
 	Key   []byte
 	Index int64
+}
+
+type refusedKey struct {
+	Key    []byte
+	Source source
 }
 
 func newTreeChecker(log Log, client *http.Client, directory string, result *Result) (*treeChecker, error) {
@@ -69,9 +75,10 @@ func newTreeChecker(log Log, client *http.Client, directory string, result *Resu
 	prefix := filepath.Join(directory, hex.EncodeToString(logID))
 	return &treeChecker{
 		log: log, logID: logID, verifier: verifier, result: result, recentClaims: recentClaims,
-		fetcher: &fetcher{client: client, endpoints: log.Endpoints, result: result, skipUntil: make([]atomic.Int64, len(log.Endpoints))},
-		claims:  newSpill[claim](prefix + "-claims"),
-		keys:    newSpill[indexedKey](prefix + "-keys"),
+		fetcher:    &fetcher{client: client, endpoints: log.Endpoints, result: result, skipUntil: make([]atomic.Int64, len(log.Endpoints))},
+		claims:     newSpill[claim](prefix + "-claims"),
+		keys:       newSpill[indexedKey](prefix + "-keys"),
+		frozenKeys: newSpill[refusedKey](prefix + "-frozen-keys"),
 	}, err
 }
 
@@ -261,11 +268,16 @@ func (checker *treeChecker) checkEntry(ctx context.Context, index int64, entry *
 		}
 	}
 	key := Digest(entry.signed)
-	return checker.keys.addItem(int64(binary.BigEndian.Uint32(key))%checker.countKeyPartitions(), indexedKey{key, index})
+	return checker.keys.addItem(checker.getKeyPartition(key), indexedKey{key, index})
+}
+
+func (checker *treeChecker) getKeyPartition(key []byte) int64 {
+	return int64(binary.BigEndian.Uint32(key)) % checker.countKeyPartitions()
 }
 
 func (checker *treeChecker) countKeyPartitions() int64 { return checker.size/keysPerPartition + 1 }
 
+// checkUniqueKeys also requires that the tree has none of frozenKeys.
 func (checker *treeChecker) checkUniqueKeys() error {
 	indexes := make(map[[sha256.Size]byte]int64)
 	for partition := range checker.countKeyPartitions() {
@@ -277,6 +289,13 @@ func (checker *treeChecker) checkUniqueKeys() error {
 			}
 			indexes[key] = item.Index
 		})
+		if err == nil {
+			err = checker.frozenKeys.drainPartition(partition, func(item *refusedKey) {
+				if index, isLogged := indexes[[sha256.Size]byte(item.Key)]; isLogged {
+					checker.addViolation(RuleFreeze, item.Source, "the submission of entry %d has status 403 shard_frozen, expected its receipt", index)
+				}
+			})
+		}
 		if err != nil {
 			return err
 		}

@@ -72,6 +72,7 @@ func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
 	for _, tree := range v.trees {
 		tree.claims.close()
 		tree.keys.close()
+		tree.frozenKeys.close()
 	}
 	return result, errors.Join(err, os.RemoveAll(directory))
 }
