@@ -73,7 +73,7 @@ func NewHandler(options Options) *Handler {
 		refusals:   options.Refusals,
 		shards:     map[ct.ShardName]*ct.Log{},
 		namesTiles: cache.NewBytes[namesKey](namesCacheBytes),
-		prober:     options.Tiles.NewProber(func(ct.ShardName, ct.Checkpoint) error { return nil }),
+		prober:     options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tilelog_read_responses_total", Help: "Successful responses of the monitoring API.",
 		}, []string{"endpoint"}),

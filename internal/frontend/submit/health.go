@@ -9,7 +9,6 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
-	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 const (
@@ -55,12 +54,10 @@ func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) err
 }
 
 // checkProbedProgress also accepts a shard that commits without changing its pinned checkpoint.
-func (h *Handler) checkProbedProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
+func (h *Handler) checkProbedProgress(ctx context.Context, name ct.ShardName, checkpoint ct.Checkpoint) error {
 	if h.checkProgress(name, checkpoint) == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), tiles.ProbeTimeout)
-	defer cancel()
 	if description, err := h.describeShard(ctx, name); err == nil && description.Head.IsPinned() {
 		checkpoint.Timestamp = description.GetCommitTimestamp()
 	}

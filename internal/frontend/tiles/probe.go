@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// ProbeTimeout bounds a health check.
-	ProbeTimeout = 750 * time.Millisecond
+	// ProbeTimeout bounds all steps of a health check, whose response must be sent within 750 ms.
+	ProbeTimeout = 700 * time.Millisecond
 	// probeHedgeDelay is how long the shard that passed last is probed alone.
 	probeHedgeDelay = 25 * time.Millisecond
 )
@@ -19,13 +19,13 @@ const (
 // Prober implements health checks that one halted shard does not fail.
 type Prober struct {
 	reader          *Reader
-	checkCheckpoint func(ct.ShardName, ct.Checkpoint) error
+	checkCheckpoint func(context.Context, ct.ShardName, ct.Checkpoint) error
 	lastHealthy     atomic.Pointer[shardState]
 }
 
 // NewProber returns a Prober for which a shard is healthy if a majority returns
 // its checkpoint and checkCheckpoint accepts it.
-func (r *Reader) NewProber(checkCheckpoint func(ct.ShardName, ct.Checkpoint) error) *Prober {
+func (r *Reader) NewProber(checkCheckpoint func(context.Context, ct.ShardName, ct.Checkpoint) error) *Prober {
 	return &Prober{reader: r, checkCheckpoint: checkCheckpoint}
 }
 
@@ -58,7 +58,7 @@ func (p *Prober) probeShard(ctx context.Context, shard *shardState) error {
 	if err != nil {
 		return err
 	}
-	if err := p.checkCheckpoint(shard.log.Name, checkpoint); err != nil {
+	if err := p.checkCheckpoint(ctx, shard.log.Name, checkpoint); err != nil {
 		return err
 	}
 	p.lastHealthy.Store(shard)
