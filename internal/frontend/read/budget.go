@@ -18,10 +18,13 @@ const (
 	// Each class has its own slots, so that downloads of old tiles cannot delay reads of new ones.
 	recentSlots = 64
 	bulkSlots   = 16
-	// maxBulkPause guarantees bulkSlots/maxBulkPause = 1,333 tiles/s under any
-	// load, less fetch time. 40 monitors at 4,500 entries/s need 703.
+	// maxBulkPause guarantees bulkSlots/maxBulkPause = 1,333 tiles/s under CPU
+	// contention, less fetch time. 40 monitors at 4,500 entries/s need 703.
 	maxBulkPause       = 12 * time.Millisecond
 	maxConversionPause = 50 * time.Millisecond
+	// Late receipts may mean a full link. They slow bulk reads down to congestedBytesPerSecond,
+	// which is 400 data tiles of 200 KB, and leaves a third of 1 Gbit/s free.
+	congestedBytesPerSecond = 80_000_000
 	// pauseFactor converts the Go scheduler's delay into a slot's pause.
 	pauseFactor = 16
 	minPause    = time.Millisecond
@@ -69,9 +72,11 @@ type budget struct {
 	// memoryWaiterCount makes idle downloads release their memory.
 	memoryWaiterCount atomic.Int64
 	// maxPause is 0 for the class that is never slowed.
-	maxPause   time.Duration
-	bandwidth  *rate.Limiter
-	congestion *admission.Congestion
+	maxPause time.Duration
+	// pausePerByte gives a long response a limit above maxPause while receipts are late.
+	pausePerByte time.Duration
+	bandwidth    *rate.Limiter
+	congestion   *admission.Congestion
 }
 
 // budgets are separate, so that no class delays another.
@@ -93,8 +98,10 @@ func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) budget
 		}
 	}
 	processorSlots := max(1, runtime.GOMAXPROCS(0)/4)
+	bulk := newBudget(bulkSlots, maxBulkPause)
+	bulk.pausePerByte = bulkSlots * time.Second / congestedBytesPerSecond
 	return budgets{
-		recent: newBudget(recentSlots, 0), bulk: newBudget(bulkSlots, maxBulkPause),
+		recent: newBudget(recentSlots, 0), bulk: bulk,
 		conversion: newBudget(processorSlots, maxConversionPause), large: newBudget(processorSlots, maxConversionPause),
 	}
 }
@@ -138,5 +145,7 @@ func (b *budget) computePause(length int) time.Duration {
 	start := time.Now()
 	bandwidthPause := b.bandwidth.ReserveN(start, min(length, bandwidthBurstBytes)).DelayFrom(start)
 	runtime.Gosched()
-	return max(bandwidthPause, min(b.maxPause, max(pauseFactor*time.Since(start), b.congestion.GetExcessLatency())))
+	processorPause := min(b.maxPause, pauseFactor*time.Since(start))
+	congestionPause := min(max(b.maxPause, time.Duration(length)*b.pausePerByte), b.congestion.GetExcessLatency())
+	return max(bandwidthPause, processorPause, congestionPause)
 }

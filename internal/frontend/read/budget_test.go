@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // See journal/bug-monitors-fill-link.md.
@@ -42,5 +42,6 @@ func TestBulkReadsLeaveAGigabitLinkFreeWhileReceiptsAreLate(t *testing.T) {
 	}
 	require.Less(t, countBytesInOneSecond(linkBytesPerSecond/2), int64(linkBytesPerSecond))
 	byteCount := countBytesInOneSecond(0)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, byteCount, int64(linkBytesPerSecond)) })
+	require.Less(t, byteCount, int64(linkBytesPerSecond))
+	require.GreaterOrEqual(t, 2*byteCount/tileBytes, int64(monitorCount*4500/ct.TileWidth), "two nodes serve 4,500 entries/s to each monitor")
 }
