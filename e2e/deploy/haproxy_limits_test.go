@@ -1,0 +1,64 @@
+package deploy
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func TestHAProxyWaitsForTheRestOfALargeSubmission(t *testing.T) {
+	t.Parallel()
+	const bodyBytes, firstPartBytes = 20_000, 17_000
+	isForwarded := make(chan struct{}, 1)
+	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 600ms", "timeout server 50ms", "1800ms", "1m", "timeout connect 600ms", "timeout connect 1m"),
+		func(_ http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				isForwarded <- struct{}{}
+				_, _ = io.Copy(io.Discard, request.Body)
+			}
+		})
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		_, _ = writer.Write(make([]byte, firstPartBytes))
+		select {
+		case <-isForwarded:
+		case <-t.Context().Done():
+		}
+		time.Sleep(500 * time.Millisecond)
+		_, _ = writer.Write(make([]byte, bodyBytes-firstPartBytes))
+	}()
+	request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/shard/ct/v1/add-chain", reader))
+	request.ContentLength = bodyBytes
+	response, err := (&http.Client{Timeout: harness.RecoveryTimeout}).Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func TestHAProxyReservesHandshakesForAddressesWithFewConnections(t *testing.T) {
+	t.Parallel()
+	const totalLimit, reservedCount, attemptCount = 12, 3, 8
+	url := startEditedHAProxy(t, strings.NewReplacer("sc2_gpc0_rate ge 5400", "sc2_gpc0_rate ge 12", "sc1_gpc0_rate ge 100", "sc1_gpc0_rate ge 3",
+		"(6s)", "(1h)", "expire 10s", "expire 1h", "    use_backend writes", "    http-request return status 200\n    use_backend writes"))
+	for index, expectedCount := range []int{attemptCount, totalLimit - attemptCount, reservedCount, reservedCount} {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, byte(2 + index)}}}
+		client := http.Client{Timeout: harness.RecoveryTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+		responseCount := 0
+		for range attemptCount {
+			if response, err := client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))); err == nil {
+				require.NoError(t, response.Body.Close())
+				responseCount++
+			}
+		}
+		require.Equal(t, expectedCount, responseCount, "address %d", index)
+	}
+}
