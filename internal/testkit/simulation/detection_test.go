@@ -10,7 +10,6 @@ func forEachPollPhase(t *testing.T, check func(*world)) {
 	if testing.Short() {
 		t.Skip("simulates over 4 minutes, on one goroutine")
 	}
-	t.Parallel()
 	for seed := range uint64(20) {
 		w := newShardedWorld(seed, 1)
 		w.runFor(time.Duration(seed) * 5 * time.Millisecond)

@@ -45,7 +45,6 @@ func startShardedWorld(t *testing.T, shardCount int) *world {
 	if testing.Short() {
 		t.Skip("simulates up to 2 minutes, on one goroutine")
 	}
-	t.Parallel()
 	w := newShardedWorld(1, shardCount)
 	t.Cleanup(func() {
 		w.checker.checkProgress()
