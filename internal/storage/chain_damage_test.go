@@ -69,21 +69,27 @@ func (r damagingReplica) ReadTilePage(tile ct.Tile, offset, pageBytes int, commi
 	return r.Replica.ReadTilePage(tile, offset, pageBytes, committed)
 }
 
+// Each read verifies the previous page, so the last page needs a separate check.
 func TestChainThatIsDamagedDuringSealingIsNotStored(t *testing.T) {
 	t.Parallel()
-	cluster, tile := newTestCluster(t, 3), getID(0).GetDataTile(0)
-	expected := testutil.Must(testContent.ReadTile(tile))
-	var damaged atomic.Pointer[[]byte]
-	damaged.Store(new(damageChain(t, expected)))
-	cluster.configure = func(options *storage.Options) {
-		replica := damagingReplica{options.GetReplica(testShard), tile, &damaged}
-		options.GetReplica = func(ct.ShardName) storage.Replica { return replica }
-	}
-	cluster.startAll()
-	cluster.publish(ct.SegmentSize)
-	cluster.waitForCopies(0, 3)
-	require.Nil(t, damaged.Load())
-	for _, node := range cluster.nodes {
-		checkTile(t, node.store, tile)
+	for name, position := range map[string]int{"first tile": 0, "last tile": ct.TileWidth - 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, tile := newTestCluster(t, 3), getID(0).GetDataTile(position)
+			expected := testutil.Must(testContent.ReadTile(tile))
+			var damaged atomic.Pointer[[]byte]
+			damaged.Store(new(damageChain(t, expected)))
+			cluster.configure = func(options *storage.Options) {
+				replica := damagingReplica{options.GetReplica(testShard), tile, &damaged}
+				options.GetReplica = func(ct.ShardName) storage.Replica { return replica }
+			}
+			cluster.startAll()
+			cluster.publish(ct.SegmentSize)
+			cluster.waitForCopies(0, 3)
+			require.Nil(t, damaged.Load())
+			for _, node := range cluster.nodes {
+				checkTile(t, node.store, tile)
+			}
+		})
 	}
 }
