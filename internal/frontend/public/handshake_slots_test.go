@@ -52,13 +52,15 @@ func startHandshakes(t *testing.T, config *tls.Config, protocol string) (handsha
 }
 
 func TestHandshakesUseAQuarterOfTheProcessors(t *testing.T) {
+	t.Parallel()
 	f := newProtocolFixture(t, tlsHTTP1, nil)
 	certificate := f.server.TLSConfig.Certificates[0]
 	signer := &blockingSigner{Signer: certificate.PrivateKey.(crypto.Signer), released: t.Context().Done()}
 	certificate.PrivateKey = signer
 	handshakeLimit := startHandshakes(t, &tls.Config{Certificates: []tls.Certificate{certificate}}, tlsHTTP1)
 	f.waitUntil("a handshake reaches its signature", func() bool { return signer.callCount.Load() > 0 })
-	require.Never(t, func() bool { return signer.callCount.Load() > handshakeLimit }, 2*time.Second, time.Millisecond)
+	// The wait for a slot ends after readTimeout, and that handshake must not sign either.
+	require.Never(t, func() bool { return signer.callCount.Load() > handshakeLimit }, 4*readTimeout, time.Millisecond)
 }
 
 func TestHandshakeThatWaitsForAnACMEChallengeHoldsNoSlot(t *testing.T) {
