@@ -93,7 +93,7 @@ func TestQueueShedsOnlyTheBackloggedFlow(t *testing.T) {
 
 func TestMemoryLimits(t *testing.T) {
 	memory := NewMemory(1000)
-	a, b := memory.NewReservation(clientA), memory.NewReservation(clientB)
+	a, b, c := Reservation{memory: memory, bucket: 1}, Reservation{memory: memory, bucket: 2}, Reservation{memory: memory, bucket: 3}
 	for i, step := range []struct {
 		reservation        *Reservation
 		size, limitPercent int
@@ -101,14 +101,16 @@ func TestMemoryLimits(t *testing.T) {
 	}{
 		{&a, 750, 100, nil}, {&a, 1, 100, errMemory}, {&b, 176, 70, errMemory}, {&b, 200, 100, nil},
 		{&a, 1, 100, errClientMemory}, {&b, 31, 100, errMemory}, {&b, 30, 100, nil},
+		// A small client gets exactly the rest of the capacity.
+		{&c, 21, 100, errMemory}, {&c, 20, 100, nil},
 	} {
 		if err := step.reservation.Grow(step.size, step.limitPercent); !errors.Is(err, step.expected) {
 			t.Errorf("step %d: error is %v, expected %v", i, err, step.expected)
 		}
 	}
 	a.Release()
-	if used := memory.GetUsedBytes(); used != 230 {
-		t.Errorf("%d bytes are used, expected 230", used)
+	if used := memory.GetUsedBytes(); used != 250 {
+		t.Errorf("%d bytes are used, expected 250", used)
 	}
 }
 
