@@ -54,6 +54,7 @@ func TestSheddingDependsOnWhichShardsCommit(t *testing.T) {
 			}
 			require.Equal(t, admission.ArrivedLate, classifyRefusal(refusal.RequestTimeout, priorityPrecertificate))
 		}
+		require.Equal(t, admission.Served, new(submission).classifyShedding(nil), "without receipts, every overload counts as a storm")
 		requireNoThrottling()
 		commitEntry("other")
 		requireNoThrottling()
