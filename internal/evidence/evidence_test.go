@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -72,6 +73,30 @@ func TestLaggingSourceHidesNoOther(t *testing.T) {
 		require.ErrorContains(t, err, "mirror")
 		require.NotErrorIs(t, err, machine.ErrPartialEvidence)
 	})
+}
+
+// damagedCheckpointMirror has an intact generation record.
+type damagedCheckpointMirror struct {
+	mirrorShard
+	record machine.MirrorEvidence
+}
+
+func (m damagedCheckpointMirror) ReadEvidence(context.Context) (machine.MirrorEvidence, error) {
+	return m.record, errors.New("the checkpoint is damaged")
+}
+
+func (m damagedCheckpointMirror) ReadGenerationRecord(context.Context) (machine.MirrorEvidence, error) {
+	return m.record, nil
+}
+
+// The check after a commit gap treats an error as silence, so an error would hide a conflict.
+func TestFetchMirrorEvidenceIgnoresADamagedCheckpoint(t *testing.T) {
+	service, _ := newTestService(t)
+	expected := machine.MirrorEvidence{Generation: protocol.Generation{Number: 3}, Signed: ct.TreeHead{Size: 10}}
+	service.shards[tilestest.Shard].mirror = damagedCheckpointMirror{record: expected}
+	actual, err := service.FetchMirrorEvidence(t.Context(), tilestest.Shard)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestStalledSourceLagsAlone(t *testing.T) {
