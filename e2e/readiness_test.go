@@ -91,7 +91,7 @@ func TestReadyAfterRestoreOfAnOlderConfiguration(t *testing.T) {
 		}
 		for _, condition := range []string{"--serving=false", "--serving"} {
 			cluster.waitUntil(func() error {
-				_, err := cluster.runOperator(time.Minute, "node", "wait", "--timeout", "2s", condition, node.Name)
+				_, err := cluster.runOperator(time.Minute, "node", "wait", "--timeout", "3s", condition, node.Name)
 				require.Error(t, err)
 				if strings.Contains(err.Error(), reason) {
 					return nil
