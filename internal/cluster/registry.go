@@ -113,8 +113,7 @@ func New(options Options) (*Registry, error) {
 		return nil, err
 	}
 	for _, node := range known {
-		node.State = topology.StateRecovering // A cached state may be of any age.
-		r.table.applyRecord(node, false)
+		r.table.applyCachedRecord(node)
 	}
 	r.snapshot.Store(&snapshot{changed: make(chan struct{})})
 	r.publishSnapshot()

@@ -24,7 +24,9 @@ type row struct {
 	// registerBy is when a node that the lock has no record of becomes down.
 	// It is zero until the lock has been read.
 	registerBy time.Time
-	announced  announcement
+	// wasDown means that the cache file listed the node as down, so it gets no further time to register.
+	wasDown   bool
+	announced announcement
 	// needsRewrite means that the lock's record lacks an operator's decision that this one has.
 	needsRewrite bool
 }
@@ -34,7 +36,7 @@ func (r row) resolve(now time.Time) (topology.Node, BootID) {
 	node := r.Node
 	if r.revision == 0 && node.State != topology.StateDown {
 		node.State = topology.StateRecovering
-		if !r.registerBy.IsZero() && now.After(r.registerBy) {
+		if !r.registerBy.IsZero() && (r.wasDown || now.After(r.registerBy)) {
 			node.State = topology.StateDown
 		}
 	}
@@ -65,6 +67,16 @@ func (t table) applyRecord(next record, isWholeTable bool) {
 		updated.announced = previous.announced
 	}
 	t[next.Name] = updated
+}
+
+// applyCachedRecord adds a seed or a cached node. Its state may be of any age, so it counts only once the lock lacks a record.
+func (t table) applyCachedRecord(cached record) {
+	wasDown := cached.State == topology.StateDown
+	cached.State = topology.StateRecovering
+	t.applyRecord(cached, false)
+	updated := t[cached.Name]
+	updated.wasDown = wasDown
+	t[cached.Name] = updated
 }
 
 // invalidateRecords precedes a complete read of the lock. Nodes that it lacks stay
