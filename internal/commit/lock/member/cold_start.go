@@ -82,6 +82,8 @@ func (m *Member) foundCluster(ctx context.Context, views []peerView, majority in
 	m.stopInstance()
 	m.readRecords(records, "")
 	err := m.startInstance(ctx, func(*config.ServerConfig) error { return nil }, func(founder *instance) error {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
 		founder.foundingTime = time.Now()
 		// Raft ignores a campaign until it has applied the first configuration.
 		for !founder.hasLeader() && wait.Sleep(ctx, statusInterval) {

@@ -40,7 +40,8 @@ type instance struct {
 // startInstance starts etcd in a new directory, which prepare may write to first, and makes
 // it current once initialize succeeds. The older directories stay until then.
 func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerConfig) error, initialize func(*instance) error) error {
-	if err := errors.Join(descriptors.WaitUntilFree(ctx, startDescriptorCount), checkTLSFiles(m.options.TLS)); err != nil {
+	waitForDescriptors := func(ctx context.Context) error { return descriptors.WaitUntilFree(ctx, startDescriptorCount) }
+	if err := errors.Join(runWithStepTimeout(ctx, waitForDescriptors), checkTLSFiles(m.options.TLS)); err != nil {
 		return err
 	}
 	configuration, hook := m.newConfig(), &shortageHook{failureHook: m.options.Fail}
@@ -62,7 +63,7 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 	server.Start()
 	started := &instance{Server: server, raftNode: observer, raftPort: serveRaftPort(listener, server, m.options.Logger)}
 	if err = initialize(started); err == nil {
-		err = started.rewriteRecords(ctx)
+		err = runWithStepTimeout(ctx, started.rewriteRecords)
 	}
 	if err != nil {
 		started.stop()

@@ -34,6 +34,8 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 	m.stopInstance()
 	var admission *lockpb.JoinResponse
 	err := m.startInstance(ctx, func(configuration *config.ServerConfig) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
 		if admission, err = m.peers.newClient(leader).Join(ctx, &lockpb.JoinRequest{BootId: m.bootID, PeerUrl: m.getPeerURL().String()}); err != nil {
 			return err
 		}
@@ -46,7 +48,7 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 		// The cluster may have been founded without this disk.
 		records := recordSet{}
 		m.readRecords(records, learner.Server.Cfg.DataDir)
-		return learner.installRecords(ctx, records)
+		return runWithStepTimeout(ctx, func(ctx context.Context) error { return learner.installRecords(ctx, records) })
 	})
 	if err != nil {
 		if admission != nil {
@@ -61,6 +63,8 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 
 // awaitPromotion asks for promotion until the leader finds learner caught up.
 func (m *Member) awaitPromotion(ctx context.Context, learner *instance) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
+	defer cancel()
 	for lastLeaderTime := time.Now(); ctx.Err() == nil && time.Since(lastLeaderTime) < 2*leaderlessTimeout; time.Sleep(statusInterval) {
 		if !learner.hasLeader() {
 			continue

@@ -33,8 +33,10 @@ import (
 
 const (
 	stepInterval, servingStepInterval = 25 * time.Millisecond, 100 * time.Millisecond
-	// stepTimeout bounds one join or founding.
+	// stepTimeout bounds each wait of a join or founding separately, so that a slow start or disk discards no progress.
 	stepTimeout = 10 * time.Second
+	// promotionTimeout bounds a learner's catch-up for as long as it has a leader.
+	promotionTimeout = 3 * stepTimeout
 	// leaderlessTimeout exceeds several rounds of an election. A member then offers a cold start.
 	leaderlessTimeout = 1500 * time.Millisecond
 	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
@@ -126,8 +128,6 @@ func (m *Member) Run(ctx context.Context) error {
 func (m *Member) runStep(ctx context.Context) error {
 	names := lock.ListNodes(m.options.Nodes())
 	views := m.peers.refresh(ctx, slices.DeleteFunc(slices.Clone(names), func(name topology.NodeName) bool { return name == m.options.Name }), m.isPollDue)
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
 	m.lifecycleMutex.Lock()
 	defer m.lifecycleMutex.Unlock()
 
@@ -164,6 +164,8 @@ func (m *Member) runStep(ctx context.Context) error {
 	case current.isLeader():
 		m.maintainCluster(ctx, views, majority)
 	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	if err := current.reclaimSpace(ctx, storage.DefaultQuotaBytes); err != nil {
 		m.options.Logger.Warn("cannot reclaim the lock's space", "error", err)
 	}
@@ -171,6 +173,13 @@ func (m *Member) runStep(ctx context.Context) error {
 	m.yieldCount.Store(0)
 	m.joinDelay = 0
 	return nil
+}
+
+// runWithStepTimeout gives one wait of a join or founding its own stepTimeout.
+func runWithStepTimeout(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return run(ctx)
 }
 
 // computeMajority counts the lock nodes, except the drained ones that do not answer. Nodes
