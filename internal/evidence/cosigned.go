@@ -6,11 +6,14 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/evidence/evidencepb"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // CosignedPath is the path of the cosigned checkpoint below a monitoring prefix.
@@ -29,7 +32,7 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 func (s cosignatureServer) ReadCheckpoint(_ context.Context, request *evidencepb.ReadCheckpointRequest) (*evidencepb.ReadCheckpointResponse, error) {
 	response := new(evidencepb.ReadCheckpointResponse)
 	if state := s.shards[ct.ShardName(request.Shard)]; state != nil {
-		response.Note = state.collector.BuildNote()
+		response.Note, response.HasWitnesses = state.collector.BuildNote(), len(state.sizeReaders) > 0
 	}
 	return response, nil
 }
@@ -38,6 +41,8 @@ func (s cosignatureServer) ReadCheckpoint(_ context.Context, request *evidencepb
 type CosignedReader struct {
 	Pool      *peer.Pool
 	WriteSets *writeset.Client
+	// HasWitnesses describes this node's file, which may differ from the sequencer's.
+	HasWitnesses bool
 }
 
 // ReadNote returns the log's checkpoint with its witnesses' cosignatures.
@@ -48,11 +53,14 @@ func (r CosignedReader) ReadNote(ctx context.Context, log *ct.Log) ([]byte, erro
 	}
 	client := evidencepb.NewCosignaturesClient(r.Pool.Conn(description.Sequencer, peer.Read))
 	response, err := client.ReadCheckpoint(ctx, &evidencepb.ReadCheckpointRequest{Shard: string(log.Name)})
-	if err != nil {
+	switch {
+	case err != nil && status.Code(err) != codes.Unimplemented: // A node without outside evidence lacks the service.
 		return nil, fmt.Errorf("the sequencer does not answer: %w", err)
-	}
-	if len(response.Note) == 0 {
+	case len(response.GetNote()) > 0:
+		return response.Note, nil
+	case r.HasWitnesses || response.GetHasWitnesses():
 		return nil, errors.New("no witness has answered the current sequencer yet, or in the last 10 s")
+	default:
+		return nil, refusal.UnknownEndpoint.Errorf("shard %s has no witnesses", log.Name)
 	}
-	return response.Note, nil
 }

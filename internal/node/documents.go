@@ -25,7 +25,7 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
 		ReadState: c.readShardState,
 	}
-	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets}
+	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets, HasWitnesses: len(n.config.OutsideEvidence.Witnesses) > 0}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
 	for _, shard := range n.config.RetiredShards {
 		addRoute(string(shard.Name), metadata.LogPath, jsonType, func(context.Context) ([]byte, error) { return builder.BuildRetiredLog(shard) })
@@ -41,9 +41,10 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		addIndexPage("/"+string(log.Name)+"/", i, i+1)
 		routes["/"+string(log.Name)] = routes["/"+string(log.Name)+"/"]
 		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
-		if len(n.config.OutsideEvidence.Witnesses) > 0 {
-			addRoute(string(log.Name), evidence.CosignedPath, textType, func(ctx context.Context) ([]byte, error) { return cosigned.ReadNote(ctx, log) })
-		}
+		routes[path.Join("/", string(log.Name), evidence.CosignedPath)] = public.Document{
+			Endpoint: evidence.CosignedPath, ContentType: textType, IsUncached: true,
+			Build: func(ctx context.Context) ([]byte, error) { return cosigned.ReadNote(ctx, log) },
+		}.NewHandler(c.refusals)
 	}
 	return routes
 }

@@ -68,7 +68,9 @@ func (x *ReadCheckpointRequest) GetShard() string {
 type ReadCheckpointResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed note with cosignatures. Empty if the node has none.
-	Note          []byte `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
+	Note []byte `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
+	// The node's configuration file has a witness.
+	HasWitnesses  bool `protobuf:"varint,2,opt,name=has_witnesses,json=hasWitnesses,proto3" json:"has_witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,15 +112,23 @@ func (x *ReadCheckpointResponse) GetNote() []byte {
 	return nil
 }
 
+func (x *ReadCheckpointResponse) GetHasWitnesses() bool {
+	if x != nil {
+		return x.HasWitnesses
+	}
+	return false
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\n" +
 	"+internal/evidence/evidencepb/evidence.proto\x12\x13tilelog.evidence.v1\"-\n" +
 	"\x15ReadCheckpointRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\",\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"Q\n" +
 	"\x16ReadCheckpointResponse\x12\x12\n" +
-	"\x04note\x18\x01 \x01(\fR\x04note2y\n" +
+	"\x04note\x18\x01 \x01(\fR\x04note\x12#\n" +
+	"\rhas_witnesses\x18\x02 \x01(\bR\fhasWitnesses2y\n" +
 	"\fCosignatures\x12i\n" +
 	"\x0eReadCheckpoint\x12*.tilelog.evidence.v1.ReadCheckpointRequest\x1a+.tilelog.evidence.v1.ReadCheckpointResponseB;Z9navarretrust.example/tilelog/internal/evidence/evidencepbb\x06proto3"
 

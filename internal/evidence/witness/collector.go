@@ -25,6 +25,8 @@ type Collector struct {
 	newestTimestamp ct.Timestamp
 	// minTimestamp excludes the attempts that were pending at the last Clear.
 	minTimestamp ct.Timestamp
+	// servedTimestamp is that of the last result of BuildNote.
+	servedTimestamp ct.Timestamp
 }
 
 type cosignedCheckpoint struct {
@@ -64,7 +66,8 @@ func (c *Collector) Clear() {
 }
 
 // BuildNote returns the newest of the recent checkpoints that have the most
-// cosignatures, or nil.
+// cosignatures, or nil. While that one is older than its last result, it repeats the
+// last result, which a slow witness can then reach.
 func (c *Collector) BuildNote() []byte {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -74,6 +77,11 @@ func (c *Collector) BuildNote() []byte {
 	best := slices.MaxFunc(c.recent, func(a, b cosignedCheckpoint) int {
 		return cmp.Or(cmp.Compare(len(a.linesByWitness), len(b.linesByWitness)), cmp.Compare(a.Timestamp, b.Timestamp))
 	})
+	servedIndex := slices.IndexFunc(c.recent, func(other cosignedCheckpoint) bool { return other.Timestamp == c.servedTimestamp })
+	if servedIndex >= 0 && best.Timestamp < c.servedTimestamp {
+		best = c.recent[servedIndex]
+	}
+	c.servedTimestamp = best.Timestamp
 	signedNote := slices.Clone(best.Note)
 	for _, name := range slices.Sorted(maps.Keys(best.linesByWitness)) {
 		signedNote = append(signedNote, best.linesByWitness[name]...)

@@ -59,8 +59,8 @@ func TestCollectorPrefersMoreCosignaturesForALimitedTime(t *testing.T) {
 		text, witnessName, expected string
 	}{
 		{1000, "1", "b", "1b"},
-		{2000, "2", "b", "2b"},
 		{1000, "1", "a", "1ab"},
+		{2000, "2", "b", "1ab"},
 		{1000 + maxAge, "3", "b", "1ab"},
 		{1001 + maxAge, "4", "b", "4b"},
 	} {

@@ -21,7 +21,10 @@ const (
 type Document struct {
 	Endpoint    refusal.Endpoint
 	ContentType string
-	// Build runs a few times a second at most, whatever the request rate.
+	// IsUncached makes each response the result of a Build that began after the request arrived, so
+	// that no node answers with an older version than another has served. Concurrent requests share one.
+	IsUncached bool
+	// Build otherwise runs a few times a second at most, whatever the request rate.
 	Build func(context.Context) ([]byte, error)
 }
 
@@ -36,7 +39,11 @@ func (d Document) NewHandler(refusals *refusal.Writer) http.Handler {
 	build := func(result) (result, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), documentTimeout)
 		defer cancel()
+		startTime := time.Now()
 		body, err := d.Build(ctx)
+		if d.IsUncached {
+			return result{string(body), err, startTime}, nil
+		}
 		return result{string(body), err, time.Now().Add(documentLifetime)}, nil
 	}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
