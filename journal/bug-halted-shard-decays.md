@@ -15,8 +15,8 @@ once its own disk holds the halt, because no takeover that includes it can then 
 
 **Alternatives and other code.** A halt after a rollback still prevents `ready`, because the original disks can end it, and the operator must not restore further ones.
 
-**Remaining cases.** A halted shard serves no checkpoint after restarts: an old one could miss a receipt. Nothing copies its unsealed entries or its segment roots to an emptied member. By reading,
-once a majority of a forked shard's members has been emptied, no majority has those roots, and its segments are again not repaired.
+**Remaining cases.** A halted shard serves no checkpoint after restarts: an old one could miss a receipt. Nothing copies its unsealed entries or its segment roots to an emptied member. Once a majority of a halted shard's members has been emptied, no majority has those roots, and its segments are again not repaired.
+`TestHaltedShardKeepsItsSegmentRootsOnOneMember` shows the missing roots, and is an expected failure. A fix needs a proof that links one member's roots to the lock's root, which was not built.
 
 **Cost.** A failed read of a tile above level 1 takes one more round trip, or up to 1 s more.
 
