@@ -12,6 +12,8 @@ opposite behavior in them. The arguments are reasoned, not machine-checked. Each
 | A shard that is rebuilt from the mirror lacks its last receipts. | The cluster was lost before them. | Receipts that wait for the upload. | `TestLostClusterIsRebuiltReadOnlyFromTheMirror` |
 | Writes wait for an absent member, a silent or lagging mirror, a witness with a false size, or the other member of a pair. | The first row, a running copy, a real rollback, and a partition. | Accepting those forks. | `TestWritesResumeWithoutUnverifiableParty` |
 
+The first row's argument overlooked the memory of sequencer nodes that kept running, which [now counts](bug-observed-commit-ignored.md). In its test, every process has restarted.
+
 The third row first covered the whole outage. That was a choice, not an impossibility, and such a cold start [now waits](bug-cold-start-ahead-of-mirror-forks.md).
 
 A second review tried these ways around the other arguments, on paper.

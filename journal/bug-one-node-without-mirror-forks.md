@@ -17,8 +17,14 @@ only by commits. Creation and the dry run of an import had the same mistake, and
 from a running majority, and the mirror then lags.
 
 **Two later findings.** With two sequencer nodes and one down, the other's file still decided alone. It now needs the second file or `recover` if it has no mirror
-although the head shows that the shard has had one. Nothing in the head shows a witness, and always requiring both nodes would stop every such cold start, so
-`TestOneOfTwoFilesDoesNotDeclineAWitness` is an expected failure. `TestOneOfTwoFilesDoesNotDeclineTheMirror` covers the fix.
+although the head shows that the shard has had one. `TestOneOfTwoFilesDoesNotDeclineTheMirror` covers that fix.
+
+Nothing in the head shows a witness, so that file could still omit one. Storing the sources in the head was considered, and not built: disks that are rolled back to before the witness was added
+lack it too, as do those of `TestOneOfTwoFilesDoesNotDeclineAWitness`. A cold start or a creation now needs f+1 files, or those of all sequencer nodes if there are fewer. The former rule remains beside a running
+member, which rules out a rollback (`TestMemberOfAPairRestartsBesideOneOfTwoSequencerNodes`). That test of the witness and `TestOneOfTwoFilesCreatesNoShard` failed before.
+
+This costs availability with at most 2f sequencer nodes: if one of two stays down after a power cut, the shard needs `recover`, as for an absent member.
+`TestOneOfTwoSequencerNodesColdStartsWithTheMirror` passed before, and is now an expected failure. The remaining node cannot tell whether the silent one has a further witness.
 
 Two files of one revision with different endpoints for one bucket block each other until `apply` runs. A fix ignored the endpoints if the node's own mirror was
 [current](bug-cold-start-ahead-of-mirror-forks.md). It was undone: an independent tester of outside evidence moved the mirror to another service, rolled the disks back, and forked the log

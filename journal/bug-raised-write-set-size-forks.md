@@ -21,6 +21,8 @@ a power cut before the change. Waiting then would make every cold start depend o
 formed a quorum by their own head. A cold start's quorum now includes every follower whose poll has shown a later head.
 `TestFormerSmallerWriteSetWaitsForSlowFenceOfItsSuccessor` forked before.
 
+A further review found no other evidence on the three hosts, whose disks, files and lock all predate the change. A sequencer node that kept running [now prevents the fork](bug-observed-commit-ignored.md) if it answers in time.
+
 **Cost.** While one member's file has a larger size, a cold start with a silent storage node needs `recover`. Any cold start waits about 1 s for a storage node that neither answers nor refuses, and is not yet marked as down.
 
 **Tests.** `TestFormerSmallerWriteSetWaitsForOtherStorageNodes` and `TestFormerSmallerWriteSetWithRestoredFilesFindsItsSuccessor`.

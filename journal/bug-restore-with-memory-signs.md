@@ -25,8 +25,12 @@ That tester also suspected that a batch which was only in memory at the suspensi
 An independent tester of those fixes showed that fork on real processes, and a regression: a clock that was briefly a day fast left its node "suspended" for a day, so a later outage
 of the mirror and the lock needed `recover`. The end of a suspension now follows a clock that steps back (a case of `TestSilentMirrorStopsNoNodeThatKeptRunning`).
 
-**Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. A sequencer node that starts after the restore
-has seen no suspension, and signs if the mirror is silent; the members would have to report theirs, which was not built. No real hypervisor was tested.
+**Third fix.** A sequencer node that started after the restore had seen no suspension, and signed if the mirror was silent. Members now read their clocks every second, and report a suspension in their polls.
+A sequencer node keeps each member's first report, and acts as if it had been suspended if more than f members were. Later reports do not count, because a node that kept running shows that not every machine was restored.
+The age of the last heartbeat could not replace the timer: it is also high after an outage of all sequencer nodes, which must not need the mirror. All cases of
+`TestRestartedSequencerNodeWaitsForTheMirrorOfSuspendedMembers` signed before. It was tested only in the simulation, and members of earlier releases report nothing.
+
+**Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. No real hypervisor was tested.
 
 **Cost.** An interruption of over 4 s lasts one request to the mirror longer, and 2 s longer if the mirror is silent. If the sequencer nodes are suspended for over 4 s during
 an outage of the mirror, writes stop until an operator acts, or until the mirror returns if it was current.

@@ -36,6 +36,8 @@ type Report struct {
 	Checkpoint ct.Checkpoint
 	// ProposedSettings are those of the member's configuration file. Only a poll reports them.
 	ProposedSettings Settings
+	// WasSuspended means that the member's process was suspended, and Head has not advanced since. Only a poll reports it.
+	WasSuspended bool
 	// EncodedRestriction is the member's copy of the shard's Restriction. It is not yet verified.
 	EncodedRestriction []byte
 }
@@ -56,7 +58,7 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		Recovered: message.Recovered, Suspect: message.Suspect, Readable: message.Readable,
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
 		SuspicionCount: int(message.SuspicionCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
-		ProposedSettings: parseSettings(message.ProposedSettings), EncodedRestriction: message.Restriction,
+		ProposedSettings: parseSettings(message.ProposedSettings), EncodedRestriction: message.Restriction, WasSuspended: message.WasSuspended,
 	}, nil
 }
 

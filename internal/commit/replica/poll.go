@@ -21,6 +21,7 @@ type suspicion struct {
 // answerPoll records heartbeats and suspicions, and reports on each requested
 // shard. A shard that is not configured here gets an empty report.
 func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
+	suspensions := s.DetectSuspension()
 	for _, shard := range poll.Shards {
 		current, suspicionCount := state{}, 0
 		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
@@ -35,6 +36,7 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 		report := current.encodeProgress(s.options.MonotonicClock())
 		report.SuspicionCount, report.Restriction = uint32(suspicionCount), current.restriction
 		report.ProposedSettings = s.options.Settings[ct.ShardName(shard.Name)].Encode()
+		report.WasSuspended = suspensions.WasSuspendedAt(current.head, current.maxSuspendedHeadTime)
 		reports = append(reports, report)
 	}
 	return reports

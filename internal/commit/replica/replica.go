@@ -102,6 +102,8 @@ type state struct {
 	lastHeartbeat time.Time
 	// lastHeadEpochContact is the time of the last heartbeat or append in the epoch of head.
 	lastHeadEpochContact time.Time
+	// maxSuspendedHeadTime bounds the heads that the shard had when this process's last suspension began, or is zero.
+	maxSuspendedHeadTime time.Time
 }
 
 func (r *Replica) getState() state {

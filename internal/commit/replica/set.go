@@ -60,6 +60,9 @@ type Set struct {
 	// promiseChanges announces a new promised epoch of any shard.
 	promiseChanges wait.Broadcast
 
+	suspensionMutex sync.Mutex
+	suspensions     protocol.SuspensionDetector
+
 	compactionRequests chan struct{}
 	// snapshotFile is the journal file that the snapshots of all shards have reached.
 	snapshotFile atomic.Uint64

@@ -16,11 +16,12 @@ import (
 const verificationFileName = "verify"
 
 // Run reads and verifies the stored bytes that Open has skipped, and compacts the WAL
-// until ctx ends.
+// and detects suspensions until ctx ends.
 func (s *Set) Run(ctx context.Context) error {
-	var verification sync.WaitGroup
-	defer verification.Wait()
-	verification.Go(func() { s.verifyReplicas(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.verifyReplicas(ctx) })
+	tasks.Go(func() { s.watchSuspensions(ctx) })
 	for {
 		select {
 		case <-s.compactionRequests:

@@ -80,6 +80,7 @@ func (e environment) QueryNodeStatus(node topology.NodeName, timeout time.Durati
 			IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
 			EvidenceSources: parseEvidenceSources(status.GetEvidenceSources()),
 			Shards:          convertNames[ct.ShardName](status.GetShards()), UnreachableMembers: convertNames[topology.NodeName](status.GetUnreachableMembers()),
+			ObservedCommitSizes: convertSizes[ct.ShardName, ct.TreeSize](status.GetObservedCommitSizes()),
 		}, err
 	})
 }

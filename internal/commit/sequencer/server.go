@@ -69,6 +69,7 @@ func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusReq
 			UptimeNanoseconds: int64(own.Uptime), ShardCount: uint32(own.ShardCount), IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
 			EvidenceSources: &sequencerpb.EvidenceSources{Revision: uint64(own.EvidenceSources.Revision), Names: own.EvidenceSources.Names},
 			Shards:          convertNames[string](own.Shards), UnreachableMembers: convertNames[string](own.UnreachableMembers),
+			ObservedCommitSizes: convertSizes[string, uint64](own.ObservedCommitSizes),
 		}, nil)
 	})
 }
@@ -76,6 +77,14 @@ func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusReq
 func convertNames[To, From ~string](names []From) (converted []To) {
 	for _, name := range names {
 		converted = append(converted, To(name))
+	}
+	return converted
+}
+
+func convertSizes[ToName ~string, ToSize ~uint64, Name ~string, Size ~uint64](sizes map[Name]Size) map[ToName]ToSize {
+	converted := make(map[ToName]ToSize, len(sizes))
+	for name, size := range sizes {
+		converted[ToName(name)] = ToSize(size)
 	}
 	return converted
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 )
@@ -74,10 +75,46 @@ func TestOneFileWithoutMirrorCreatesNoShard(t *testing.T) {
 
 func TestDrainedSequencerNodeDoesNotDelayColdStart(t *testing.T) {
 	t.Parallel()
-	w := startWorldWithRoles(t, 6, "ABC", "DEF")
-	w.nodes[2].Draining = true
+	w := startWorldWithRoles(t, 5, "AB", "CDE")
+	w.nodes[1].Draining = true
 	w.restartAllHosts()
 	w.hosts[1].crash()
+	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
+}
+
+func TestOneOfTwoFilesDoesNotDeclineAWitness(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 5, "AB", "CDE")
+	w.hosts[1].evidenceSources.Names = []string{"witness"}
+	w.restartAllHosts()
+	w.hosts[1].crash()
+	w.expectNoSignature()
+	w.expect(strings.Contains(w.hosts[0].getStatus().Problem, "confirm the outside_evidence"), "the reason in the status")
+	w.hosts[1].start()
+	w.expectReceipts(3)
+}
+
+func TestOneOfTwoFilesCreatesNoShard(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, 4, 3)
+	closeAfterTest(t, w)
+	w.nodes[1].Roles, w.nodes[2].Roles = []topology.Role{topology.RoleStorage}, []topology.Role{topology.RoleStorage}
+	w.nodes[3].Roles = []topology.Role{topology.RoleSequencer}
+	w.hosts[3].crash()
+	w.runFor(10 * time.Millisecond)
+	err := w.runCommand(func(done func(error)) { w.hosts[0].process.machine.Create(shardName, done) })
+	w.expect(strings.Contains(fmt.Sprint(err), "confirm the outside_evidence") && w.lock.value == nil, "a refusal before any write")
+	w.nodes[3].Draining = true
+	w.createShard()
+	w.expectReceipts(3)
+}
+
+// A is the only sequencer node that runs, and B has kept its memory.
+func TestMemberOfAPairRestartsBesideOneOfTwoSequencerNodes(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 3, "AC", "ABC")
 	w.hosts[2].crash()
+	w.expectWriteSet("A", "B")
+	w.hosts[0].restart()
 	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
 }

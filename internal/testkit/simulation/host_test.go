@@ -36,6 +36,8 @@ type host struct {
 	// evidenceSources is what the file names. lacksMirror hides world.mirror from the host.
 	evidenceSources machine.EvidenceSources
 	lacksMirror     bool
+	// isMirrorBlocked makes this host's reads for a cold start time out.
+	isMirrorBlocked bool
 	// process is nil while the host is down.
 	process *process
 
@@ -118,10 +120,17 @@ func (h *host) start() {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},
 	})
+	p.watchSuspensions()
 	if w.watchesReadiness {
 		p.watchReadiness()
 	}
 	w.tracef("%s starts with %d entries", h.name, h.getReplica().Head().Size)
+}
+
+// watchSuspensions stands for the timer of replica.Set.Run.
+func (p *process) watchSuspensions() {
+	p.replicas.DetectSuspension()
+	p.After(replica.SuspensionCheckInterval, p.watchSuspensions)
 }
 
 func (h *host) crash() {

@@ -362,11 +362,13 @@ func TestOneOfTwoFilesDoesNotDeclineTheMirror(t *testing.T) {
 	w.expectReceipts(3)
 }
 
-func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
+func TestOneOfTwoSequencerNodesColdStartsAfterRecover(t *testing.T) {
 	t.Parallel()
 	w := startSequencerPair(t)
 	w.restartAllHosts()
 	w.hosts[1].crash()
+	w.expectNoSignature()
+	w.runRecoverWithRetries()
 	w.expect(w.obtainReceipts(1, 5*time.Second), "a receipt")
 }
 

@@ -32,7 +32,11 @@ func (w *world) delayClaims(limit time.Duration) {
 	w.mirror.interceptClaim = func(execute func()) { w.schedule(w.drawDuration(limit), execute) }
 }
 
-func (p *process) FetchEvidence(shard ct.ShardName, _ time.Duration, callback func(machine.Evidence, error)) {
+func (p *process) FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(machine.Evidence, error)) {
+	if p.isMirrorBlocked {
+		p.After(timeout, func() { callback(machine.Evidence{HasMirror: true}, errMirrorDown) })
+		return
+	}
 	p.After(time.Millisecond, func() {
 		m := p.world.mirror
 		evidence := machine.Evidence{Head: p.world.evidence, HasMirror: m != nil && shard == shardName && !p.lacksMirror}

@@ -95,25 +95,13 @@ func TestCopyBesideOriginalThatUpdatesNoMirror(t *testing.T) {
 	}
 }
 
+// No clock advances, so the restored processes equal the originals.
 func TestUndetectedRestoreWithMemory(t *testing.T) {
 	t.Parallel()
-	for name, restoreHosts := range map[string]func(*world){
-		"no clock advances": func(*world) {},
-		"silent mirror and restarted sequencer nodes": func(w *world) {
-			w.mirror.isDown = true
-			w.pauseAllHosts()
-			w.hosts[0].restart()
-			w.hosts[1].restart()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := startSequencerPair(t)
-			w.mirror.Signed.Size, w.mirror.Signed.Timestamp = w.mirror.Signed.Size+1, w.mirror.Signed.Timestamp+30_000
-			restoreHosts(w)
-			hasSigned := w.obtainReceipts(1, 20*time.Second)
-			testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
-		})
-	}
+	w := startSequencerPair(t)
+	w.mirror.Signed.Size, w.mirror.Signed.Timestamp = w.mirror.Signed.Size+1, w.mirror.Signed.Timestamp+30_000
+	hasSigned := w.obtainReceipts(1, 20*time.Second)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
 }
 
 func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
@@ -162,12 +150,11 @@ func TestWritesResumeWithoutUnverifiableParty(t *testing.T) {
 }
 
 // See journal/bug-one-node-without-mirror-forks.md.
-func TestOneOfTwoFilesDoesNotDeclineAWitness(t *testing.T) {
+func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
 	t.Parallel()
-	w := startWorldWithRoles(t, 5, "AB", "CDE")
-	w.hosts[1].evidenceSources.Names = []string{"witness"}
+	w := startSequencerPair(t)
 	w.restartAllHosts()
 	w.hosts[1].crash()
-	hasSigned := w.obtainReceipts(1, 5*time.Second)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, hasSigned) })
+	hasResumed := w.obtainReceipts(1, 5*time.Second)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasResumed) })
 }

@@ -1824,6 +1824,8 @@ type Report struct {
 	CommittedHead           []byte                 `protobuf:"bytes,11,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	// For poll: the settings in the member's configuration file.
 	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
+	// For poll: the member's process was suspended, and head has not advanced since.
+	WasSuspended bool `protobuf:"varint,22,opt,name=was_suspended,json=wasSuspended,proto3" json:"was_suspended,omitempty"`
 	// For poll, fence and query: the strictest value of store_restriction.
 	Restriction   []byte `protobuf:"bytes,21,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1942,6 +1944,13 @@ func (x *Report) GetProposedSettings() *Settings {
 		return x.ProposedSettings
 	}
 	return nil
+}
+
+func (x *Report) GetWasSuspended() bool {
+	if x != nil {
+		return x.WasSuspended
+	}
+	return false
 }
 
 func (x *Report) GetRestriction() []byte {
@@ -2157,7 +2166,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x129\n" +
-	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xc4\x04\n" +
+	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xe9\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -2173,7 +2182,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0fsuspicion_count\x18\n" +
 	" \x01(\rR\x0esuspicionCount\x12%\n" +
 	"\x0ecommitted_head\x18\v \x01(\fR\rcommittedHead\x12J\n" +
-	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\x12 \n" +
+	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\x12#\n" +
+	"\rwas_suspended\x18\x16 \x01(\bR\fwasSuspended\x12 \n" +
 	"\vrestriction\x18\x15 \x01(\fR\vrestriction*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x11\n" +

@@ -12,8 +12,8 @@ import (
 // been restored with its memory meanwhile, and would then sign without a cold start.
 type gapCheck struct {
 	// clockReading is that of the last batch or check.
-	clockReading
-	isPending bool
+	clockReading protocol.ClockReading
+	isPending    bool
 	// conflict is the mirror's answer. It proves a fork once fences shows that no later epoch of this cluster exists.
 	conflict error
 	fences   *fenceRound
@@ -39,7 +39,7 @@ func (t *term) advanceGapCheck(head protocol.Head) bool {
 		if gap.fences.pendingCount == 0 {
 			t.fail(fmt.Errorf("%w: %w", errSuperseded, gap.conflict))
 		}
-	case !t.machine.readClocks().hasGapAfter(gap.clockReading):
+	case !t.machine.readClocks().HasGapAfter(gap.clockReading):
 		t.resetCommitGap()
 		return true
 	default:
@@ -59,7 +59,7 @@ func (t *term) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err err
 		t.gap.conflict, t.gap.fences = conflict, t.startFenceRound(t.followers)
 	case !t.wasSuspendedAt(head) || t.isRecoveringByOperator():
 	case err != nil:
-		t.fail(newUnverifiedHistoryError(fmt.Errorf("node %s was suspended, and gets no answer: %w", t.machine.Name, err)))
+		t.fail(newUnverifiedHistoryError(fmt.Errorf("node %s or the write set was suspended, and the mirror gives no answer: %w", t.machine.Name, err)))
 	default:
 		t.fail(mirror.checkCurrent(head))
 	}

@@ -86,7 +86,9 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if adopted.IsPinned() {
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
-	if err := t.checkOwnEvidenceSources(adopted); err != nil {
+	t.needsOutsideEvidence = true
+	survey := t.surveyStandbys(adopted)
+	if err := t.checkSurveyedSources(survey, adopted, t.hasRunningMember(reports, adopted)); err != nil {
 		return err
 	}
 	evidence, err := t.fetchEvidence()
@@ -100,6 +102,11 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if conflict := errors.Join(evidence.checkGeneration(adopted), evidence.checkDirectories(reports)); conflict != nil {
 		return newRollbackError(reports, adopted, conflict.Error())
 	}
+	for _, node := range survey.nodes {
+		if err := checkObservedCommit(reports, adopted, node, survey.observedCommitSizes[node]); err != nil {
+			return err
+		}
+	}
 	if evidence.HasMirror && evidence.Mirror == nil {
 		return fmt.Errorf("waiting for the mirror, which alone can show that no copy of this cluster is running: %w", err)
 	}
@@ -110,11 +117,15 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if evidence.Mirror == nil {
 		return nil
 	}
-	hasRunningMember := adopted.Membership.IntersectsEveryMajority(reports.IsTrusted) && !t.wasSuspendedAt(adopted)
-	if err := evidence.Mirror.checkCurrent(adopted); err != nil && !hasRunningMember && !t.isRecoveringByOperator() {
+	if err := evidence.Mirror.checkCurrent(adopted); err != nil && !t.hasRunningMember(reports, adopted) && !t.isRecoveringByOperator() {
 		return err
 	}
 	return t.proposeGeneration(*evidence.Mirror, adopted)
+}
+
+// hasRunningMember reports whether every majority has a member whose memory rules out a rollback.
+func (t *term) hasRunningMember(reports protocol.Reports, adopted protocol.Head) bool {
+	return adopted.Membership.IntersectsEveryMajority(reports.IsTrusted) && !t.wasSuspendedAt(adopted)
 }
 
 func (t *term) isRecoveringByOperator() bool {

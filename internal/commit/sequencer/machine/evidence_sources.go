@@ -7,6 +7,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // EvidenceSources identifies the witnesses and the mirror in a sequencer node's configuration file.
@@ -22,6 +23,8 @@ type sourceSurvey struct {
 	nodes protocol.WriteSet
 	// answers has nil for a node whose release reports no sources.
 	answers map[topology.NodeName]*EvidenceSources
+	// observedCommitSizes has the shard's element of each answer's NodeStatus.ObservedCommitSizes.
+	observedCommitSizes map[topology.NodeName]ct.TreeSize
 }
 
 func (s sourceSurvey) hasAnswered(node topology.NodeName) bool {
@@ -57,39 +60,57 @@ func (s sourceSurvey) checkMissingSources() error {
 	return nil
 }
 
-// checkOwnEvidenceSources keeps this node's file from deciding alone which sources a cold start asks.
-func (t *term) checkOwnEvidenceSources(head protocol.Head) error {
+// surveyStandbys ends once f+1 nodes have answered and a majority has no further source.
+// An operator's recovery waits for every answer.
+func (t *term) surveyStandbys(head protocol.Head) sourceSurvey {
 	m := t.machine
 	standbys, _ := policy.ListStandbys(slices.DeleteFunc(slices.Clone(t.env.Nodes()), func(node topology.Node) bool { return node.Draining }))
 	survey := sourceSurvey{
 		own: m.EvidenceSources, nodes: protocol.WriteSet{m.Name}.Union(standbys),
-		answers: map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources}}
+		answers:             map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources},
+		observedCommitSizes: map[topology.NodeName]ct.TreeSize{m.Name: t.minTailSize},
+	}
 	others := slices.DeleteFunc(slices.Clone(survey.nodes), survey.hasAnswered)
 	pendingCount := len(others)
 	for _, node := range others {
 		t.env.QueryNodeStatus(node, m.extendTimeout(pollTimeout), func(status NodeStatus, err error) {
 			if pendingCount--; err == nil {
-				survey.answers[node] = status.EvidenceSources
+				survey.answers[node], survey.observedCommitSizes[node] = status.EvidenceSources, status.ObservedCommitSizes[t.signer.Name]
 			}
 			t.shard.advance()
 		})
 	}
 	t.waitUntil(2*pollTimeout, func() bool {
-		return pendingCount == 0 || survey.hasMajority(func(other EvidenceSources) bool { return len(survey.listMissingSources(other)) == 0 })
+		return pendingCount == 0 || t.cause != CauseOperatorRecovery && len(survey.answers) > len(head.Membership.Current)/2 &&
+			survey.hasMajority(func(other EvidenceSources) bool { return len(survey.listMissingSources(other)) == 0 })
 	})
+	return survey
+}
+
+// checkOwnEvidenceSources is checkSurveyedSources for a shard that no member has yet.
+func (t *term) checkOwnEvidenceSources(head protocol.Head) error {
+	return t.checkSurveyedSources(t.surveyStandbys(head), head, false)
+}
+
+// checkSurveyedSources keeps this node's file from deciding alone which sources a cold start asks.
+func (t *term) checkSurveyedSources(survey sourceSurvey, head protocol.Head, hasRunningMember bool) error {
+	m := t.machine
 	if err := survey.checkMissingSources(); err != nil {
 		return fmt.Errorf("node %s cannot start the shard, because its outside_evidence %w; run `tilelog apply`", m.Name, err)
 	}
-	// One of f+1 files is correct. With fewer than 2f+1 sequencer nodes, f of them may still be down,
-	// unless the head shows that the own file may have lost the mirror.
-	toleratedCount := len(head.Membership.Current) / 2
-	availableCount := len(survey.nodes) - toleratedCount
-	if !m.HasMirror && (head.MirrorRequirement.StartTimestamp != 0 || head.Generation.Number > 0) {
-		availableCount = len(survey.nodes)
+	// One of f+1 files is correct. Beside a running member, f sequencer nodes may be down even
+	// if fewer files remain, unless the head shows that the own file may have lost the mirror.
+	toleratedCount, availableCount := len(head.Membership.Current)/2, len(survey.nodes)
+	if hasRunningMember && (m.HasMirror || head.MirrorRequirement.StartTimestamp == 0 && head.Generation.Number == 0) {
+		availableCount -= toleratedCount
 	}
-	if t.cause != CauseOperatorRecovery && len(survey.answers) < min(toleratedCount+1, availableCount) {
-		return fmt.Errorf("waiting for the sequencer nodes %v to confirm the outside_evidence of node %s; if they are permanently lost, run `tilelog recover`",
-			slices.DeleteFunc(others, survey.hasAnswered), m.Name)
+	if t.cause == CauseOperatorRecovery || len(survey.answers) >= min(toleratedCount+1, availableCount) {
+		return t.err
 	}
-	return t.err
+	advice := "run `tilelog recover`"
+	if t.cause == CauseCreation {
+		advice = "run `tilelog node remove`"
+	}
+	return fmt.Errorf("waiting for the sequencer nodes %v to confirm the outside_evidence of node %s; if they are permanently lost, %s",
+		slices.DeleteFunc(slices.Clone(survey.nodes), survey.hasAnswered), m.Name, advice)
 }

@@ -78,10 +78,7 @@ type Machine struct {
 	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
 	isResigning bool
-	// lastClockReading belongs to detectSuspension.
-	lastClockReading clockReading
-	// resumeTime is the wall time at which the last suspension ended, or zero. It is never in the future.
-	resumeTime time.Time
+	suspensions protocol.SuspensionDetector
 }
 
 // New starts a machine as a standby for every shard.
@@ -91,6 +88,7 @@ func New(options Options) *Machine {
 		m.shards = append(m.shards, &shard{
 			machine: m, env: options.Environment, signer: signer,
 			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
+			memberSuspensions: map[topology.NodeName]time.Time{},
 		})
 	}
 	m.Environment.After(0, m.tick)

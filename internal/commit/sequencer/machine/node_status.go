@@ -18,7 +18,7 @@ const (
 	slowDuration = 15 * time.Second
 )
 
-// NodeStatus is what the standbys tell each other. Except for EvidenceSources, it affects placement only.
+// NodeStatus is what the standbys tell each other. Except for EvidenceSources and ObservedCommitSizes, it affects placement only.
 type NodeStatus struct {
 	Uptime time.Duration
 	// ShardCount is the number of shards that the node serves and that no operator has placed.
@@ -27,6 +27,8 @@ type NodeStatus struct {
 	HasWrongClock bool
 	// EvidenceSources is nil if the node's release reports none.
 	EvidenceSources *EvidenceSources
+	// ObservedCommitSizes has the greatest tree size of each shard that the process has seen committed.
+	ObservedCommitSizes map[ct.ShardName]ct.TreeSize
 	// Shards are those of the node's configuration.
 	Shards []ct.ShardName
 	// UnreachableMembers have failed the node's polls for policy.OutageTimeout.
@@ -66,7 +68,9 @@ func (m *Machine) MarkSlow() {
 func (m *Machine) ReportNodeStatus() NodeStatus {
 	now := m.Environment.Now()
 	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: now.Before(m.slowEndTime), HasWrongClock: m.hasWrongClock, EvidenceSources: &m.EvidenceSources}
+	status.ObservedCommitSizes = make(map[ct.ShardName]ct.TreeSize, len(m.shards))
 	for _, s := range m.shards {
+		status.ObservedCommitSizes[s.signer.Name] = s.observedCommitSize
 		if s.isLeading() && !s.term.isPinned {
 			status.ShardCount++
 		}

@@ -45,6 +45,9 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 	if !adopted.Membership.HasMajority(reports.IsTrusted) {
 		return t.checkColdStart(reports, adopted, isNew)
 	}
+	if err := checkObservedCommit(reports, adopted, t.machine.Name, t.minTailSize); err != nil {
+		return err
+	}
 	if adopted.Generation != t.record.Head.Generation || adopted.IsGenerationInterrupted {
 		return t.checkOutsideEvidence(reports, adopted) // This takeover completes a cold start.
 	}

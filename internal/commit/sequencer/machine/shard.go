@@ -26,6 +26,8 @@ type shard struct {
 	// ask and which counter to exceed; a takeover adopts only what a fence reports.
 	latestEpoch protocol.Epoch
 	latestHead  protocol.Head
+	// observedCommitSize is the greatest CommittedSize that latestHead has had.
+	observedCommitSize ct.TreeSize
 	// requiredMembers are those that the last failed fence needed, until a takeover succeeds.
 	requiredMembers protocol.WriteSet
 
@@ -43,6 +45,8 @@ type shard struct {
 	clock agreedClock
 	// maxSuspendedHeadTime bounds the heads that the shard had when this process's last suspension began, or is zero.
 	maxSuspendedHeadTime time.Time
+	// memberSuspensions has the same bound for each member's first report to this process.
+	memberSuspensions map[topology.NodeName]time.Time
 
 	plan plan
 	// stalls outlive a term, because the replacement of a member starts a new one.
@@ -91,6 +95,7 @@ func (s *shard) observe(epoch protocol.Epoch, head protocol.Head) {
 	if head.IsAfter(s.latestHead) && head.IsAuthentic(s.signer) {
 		s.latestHead = head
 	}
+	s.observedCommitSize = max(s.observedCommitSize, s.latestHead.CommittedSize)
 }
 
 // observeRecord authenticates a value of the lock. It fails if the shard has forked.

@@ -226,6 +226,10 @@ func (s *shard) recordFailure(t *term) {
 	if errors.Is(t.err, errUnverifiedHistory) && s.wasSuspendedAt(s.latestHead) {
 		// Two suspended standbys would otherwise alternate, and exclude one that has kept running.
 		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, len(s.plan.standbys)-2)) * (callTimeout + delay))
+	} else if count := s.plan.healthyStandbyCount; t.needsOutsideEvidence && !t.published.Exists() && !errors.Is(t.err, errSuperseded) {
+		// So would two whose file or connection to the mirror is at fault.
+		turnDuration := min(s.env.Now().Sub(t.startTime), claimTimeout) + delay + time.Duration(count)*standbyStagger
+		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, count-2)) * turnDuration)
 	}
 	if errors.Is(t.err, errSuperseded) {
 		s.logger.Info("standing by", "reason", t.err)

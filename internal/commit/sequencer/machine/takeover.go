@@ -214,6 +214,7 @@ func (t *term) swapEpoch(epoch protocol.Epoch) error {
 // A member could promise and then roll back while the others are still being asked,
 // so a second round shows that the whole quorum held the promise at once.
 func (t *term) fenceTwice() (protocol.Reports, error) {
+	t.minTailSize = t.observedCommitSize
 	first := t.startFenceRound(t.followers)
 	for {
 		reports, err := t.awaitQuorum(first)

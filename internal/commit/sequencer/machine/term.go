@@ -62,6 +62,10 @@ type term struct {
 	adopted   protocol.Head
 	claim     generationClaim
 	gap       gapCheck
+	// needsOutsideEvidence is set once the takeover has turned out to start or complete a cold start.
+	needsOutsideEvidence bool
+	// minTailSize is observedCommitSize from before the fences. A later value may be that of a later epoch.
+	minTailSize ct.TreeSize
 
 	// head is that of the newest batch; it exists once a tail is adopted. Each of
 	// head, record.Head, checkpoint and published is at least as new as the next.

@@ -492,16 +492,17 @@ func (*NodeStatusRequest) Descriptor() ([]byte, []int) {
 
 // See machine.NodeStatus.
 type NodeStatus struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds  int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	ShardCount         uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	IsSlow             bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HasWrongClock      bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
-	Shards             []string               `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	UnreachableMembers []string               `protobuf:"bytes,6,rep,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
-	EvidenceSources    *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds   int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	ShardCount          uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	IsSlow              bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock       bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	Shards              []string               `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	UnreachableMembers  []string               `protobuf:"bytes,6,rep,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
+	EvidenceSources     *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
+	ObservedCommitSizes map[string]uint64      `protobuf:"bytes,11,rep,name=observed_commit_sizes,json=observedCommitSizes,proto3" json:"observed_commit_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -579,6 +580,13 @@ func (x *NodeStatus) GetUnreachableMembers() []string {
 func (x *NodeStatus) GetEvidenceSources() *EvidenceSources {
 	if x != nil {
 		return x.EvidenceSources
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetObservedCommitSizes() map[string]uint64 {
+	if x != nil {
+		return x.ObservedCommitSizes
 	}
 	return nil
 }
@@ -954,7 +962,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\"\x13\n" +
-	"\x11NodeStatusRequest\"\xb8\x02\n" +
+	"\x11NodeStatusRequest\"\xef\x03\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x1f\n" +
@@ -965,7 +973,11 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\tR\x06shards\x12/\n" +
 	"\x13unreachable_members\x18\x06 \x03(\tR\x12unreachableMembers\x12P\n" +
 	"\x10evidence_sources\x18\n" +
-	" \x01(\v2%.tilelog.sequencer.v1.EvidenceSourcesR\x0fevidenceSources\"C\n" +
+	" \x01(\v2%.tilelog.sequencer.v1.EvidenceSourcesR\x0fevidenceSources\x12m\n" +
+	"\x15observed_commit_sizes\x18\v \x03(\v29.tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntryR\x13observedCommitSizes\x1aF\n" +
+	"\x18ObservedCommitSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"C\n" +
 	"\x0fEvidenceSources\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"\xd4\x01\n" +
@@ -993,7 +1005,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: tilelog.sequencer.v1.SubmitRequest
 	(*SubmitResponse)(nil),        // 1: tilelog.sequencer.v1.SubmitResponse
@@ -1008,33 +1020,35 @@ var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*Command_Recover)(nil),       // 10: tilelog.sequencer.v1.Command.Recover
 	(*Command_Freeze)(nil),        // 11: tilelog.sequencer.v1.Command.Freeze
 	(*Command_Retire)(nil),        // 12: tilelog.sequencer.v1.Command.Retire
-	(*protocolpb.Request)(nil),    // 13: tilelog.protocol.v1.Request
-	(*protocolpb.Epoch)(nil),      // 14: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil), // 15: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),      // 16: tilelog.protocol.v1.Chunk
+	nil,                           // 13: tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	(*protocolpb.Request)(nil),    // 14: tilelog.protocol.v1.Request
+	(*protocolpb.Epoch)(nil),      // 15: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil), // 16: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),      // 17: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	13, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
+	14, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
 	8,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
 	9,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
 	10, // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
 	11, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
 	12, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	14, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	15, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
 	6,  // 7: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
-	15, // 8: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	16, // 9: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2,  // 10: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	7,  // 11: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 12: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	3,  // 13: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 14: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 15: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 8: tilelog.sequencer.v1.NodeStatus.observed_commit_sizes:type_name -> tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	16, // 9: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	17, // 10: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	2,  // 11: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	7,  // 12: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 13: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 14: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 15: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 16: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() }
@@ -1060,7 +1074,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,18 @@
+# A takeover ignored commits that a running standby had seen
+
+**Found by** a developer's review of the [open forks](bug-indistinguishable-histories.md).
+
+**How it showed.** In the simulation, one member was absent, one lagged, and the third and the lock were rolled back. `recover` forked the shard even on a sequencer node that had
+kept running and had seen the lost commits. A cold start after a rollback of all three members and the lock did the same.
+
+**Cause.** The node used its latest head only to choose whom to ask, and to log a rollback of the lock.
+
+**Fix.** Each sequencer node keeps the greatest committed size of any authentic head. No takeover adopts a smaller tree than its node had seen before the fences. A cold start also
+compares the sizes of the standbys that answer its survey of the outside evidence, and `recover` waits up to 1 s for all of them.
+
+**Limits.** The size is only in memory, and trails the last commit by up to 2 s. It is not stored as a restriction, because it has no root and no signature. A pinned shard is exempt,
+because a rebuilt one may be smaller. Submit and read nodes are not asked; `recover --checkpoint` covers what they have served.
+
+**Cost.** A takeover that another one overtakes between its fence and its survey can report this refusal once, although nothing was lost.
+
+**Tests.** `TestRecoverRefusesATailBehindAnObservedCommit` and `TestColdStartRefusesATailBehindAnObservedCommit` forked before.
