@@ -282,6 +282,8 @@ func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 
 	shard := cluster.Target.Logs[0].Name
 	_, err = cluster.runOperator(time.Minute, "shard", "create", shard)
+	require.ErrorContains(t, err, "may have signed")
+	_, err = cluster.runOperator(time.Minute, "shard", "create", shard, "--confirm", shard)
 	require.ErrorContains(t, err, "outside evidence has a checkpoint of size 267")
 	_, err = cluster.runOperator(3*time.Minute, "import", "cutover", "--read-only", "--min-checkpoint-age=5s", shard, "s3://"+path.Join(mirror.Bucket, mirror.Prefix, shard),
 		"--s3-endpoint", mirror.Endpoint, "--s3-region", mirror.Region, "--s3-credentials-file", mirror.CredentialsFile)

@@ -8,5 +8,4 @@
 - **First attempt:** It required a host with data, so that a first installation can be repeated. Another independent tester renamed every directory, and all nodes started empty. It also skipped the check while one node was running.
 - **Cost and limits:** The file appears with the first `apply` of this release that reaches a node. The refused start needs `--allow-outage`, also after a first deployment that was interrupted and then stopped. A host with an earlier release is not counted as empty.
 - **Tests:** `TestApplyStartsAStoppedClusterOnRenamedDirectories`, `TestApplyStartsNoEmptyMajorityBesideARunningNode`, `TestApplyResumesAFirstInstallationThatStartedNoNode`.
-- **Open:** Until that file exists, hosts that are all empty look like a first installation. `TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade` is an expected failure.
-  So does an empty node that already runs, as a third tester found (`TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode`). A fix needs `shard create` to leave a record that `apply` reads; it was not tried.
+- **Later:** All-empty hosts still looked like a first installation after an upgrade, or beside a running empty node. That has [its own fix](bug-shard-created-twice.md).

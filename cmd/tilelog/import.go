@@ -103,7 +103,7 @@ func newImportCutoverCommand() *cobra.Command {
 	minCheckpointAge := flags.Duration("min-checkpoint-age", fence.DefaultMinCheckpointAge,
 		"with --read-only and no fence: must exceed the source's idle checkpoint interval plus any cache lifetime")
 	isDryRun := flags.Bool("dry-run", false, "copy and check, but do not fence the source; needs --load-balancer")
-	checkPublicSide := addPublicCheckFlags(command)
+	checkPublicSide, isConfirmed := addPublicCheckFlags(command), addUnusedKeyFlag(command)
 	command.MarkFlagsRequiredTogether("source-key", "source-address")
 	command.MarkFlagsMutuallyExclusive("sunlight-lock", "tesseract-directory", "source-key")
 	return runAsImporter(command, func(ctx context.Context, migration *importer.Importer) error {
@@ -135,6 +135,12 @@ func newImportCutoverCommand() *cobra.Command {
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}
+		// A pinned shard signs nothing.
+		if !cutover.IsPinned && !isConfirmed(migration.Log) {
+			if err := migration.Cluster.CheckImportIsFirst(ctx, migration.Log); err != nil {
+				return fmt.Errorf("import shard %s: %w", migration.Log.Name, err)
+			}
+		}
 		if err := checkPublicSide(ctx, migration, cutover); err != nil {
 			return err
 		}
@@ -147,6 +153,7 @@ func newImportCutoverCommand() *cobra.Command {
 		}
 		outcome, err := migration.CutOver(ctx, cutover)
 		if err == nil {
+			migration.Cluster.RecordCreation(command.ErrOrStderr(), migration.Log)
 			fmt.Fprintf(command.OutOrStdout(), "Shard %s took over at tree size %d (%d entries were unpublished) in %v. Send its traffic to the cluster now.\n",
 				migration.Log.Name, outcome.Final.Size, outcome.UnpublishedCount, outcome.Duration.Round(time.Millisecond))
 		}

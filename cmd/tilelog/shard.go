@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,16 +20,19 @@ func newShardCommand() *cobra.Command {
 }
 
 func newShardCreateCommand() *cobra.Command {
-	return runAsOperator(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "create SHARD...",
 		Short: "Create empty shards",
 		Long: `Create empty shards. Each must be in the configuration of every running node.
-A log ID that the lock or a storage node already knows is refused.`,
+A log ID that the lock or a storage node already knows is refused. So is a key
+that has signed before, according to the operator directory, or may have.`,
 		Args: cobra.MinimumNArgs(1),
-	}, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+	}
+	isConfirmed := addUnusedKeyFlag(command)
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		logs, errs := findLogs(connection, arguments)
 		for _, log := range logs {
-			if err := connection.CreateShard(command.Context(), command.ErrOrStderr(), log); err != nil {
+			if err := connection.CreateShard(command.Context(), command.ErrOrStderr(), log, isConfirmed(log)); err != nil {
 				errs = errors.Join(errs, fmt.Errorf("create shard %s: %w", log.Name, err))
 			} else {
 				fmt.Fprintf(command.OutOrStdout(), "Shard %s is created.\n", log.Name)
@@ -36,6 +40,11 @@ A log ID that the lock or a storage node already knows is refused.`,
 		}
 		return errs
 	})
+}
+
+func addUnusedKeyFlag(command *cobra.Command) (isConfirmed func(*ct.Log) bool) {
+	names := command.Flags().StringSlice("confirm", nil, "this `shard` has never existed in the cluster, although the operator directory cannot show that")
+	return func(log *ct.Log) bool { return slices.Contains(*names, string(log.Name)) }
 }
 
 func newShardListCommand() *cobra.Command {

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestApplyMovesOneDataDirectoryPerRun(t *testing.T) {
@@ -72,8 +70,7 @@ func TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode(t *testing.T) {
 	s.runScript("rm -r ../hosts/n[123]/data")
 	s.controlNodes("start", "n1")
 	s.runScript("until (tilelog status || true) | grep -E '^n1 +recovering'; do sleep 0.2; done")
-	_, err := s.tryScript(applyCommand + " --dry-run")
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	s.requireApplyRefusal("--dry-run", "n2, n3 would start with an empty data_directory")
 }
 
 // An earlier release did not record that the cluster has started.
@@ -81,7 +78,6 @@ func TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade(t *testing.T) {
 	s := newSite(t)
 	s.deployCluster()
 	s.controlNodes("stop", "n1 n2 n3")
-	s.runScript("rm log-keys/started; rm -r ../hosts/n[123]/data")
-	_, err := s.tryScript(applyCommand + " --dry-run")
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	s.runScript("rm -rf log-keys/started operator/unused-keys; rm -r ../hosts/n[123]/data")
+	s.requireApplyRefusal("--dry-run", "n1, n2, n3 would start with an empty data_directory")
 }

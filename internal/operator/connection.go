@@ -37,13 +37,14 @@ type Connection struct {
 	Segments  *storage.Store
 	Index     *dedup.Index
 
+	directory   string
 	stopRefresh context.CancelFunc
 }
 
 // Connect loads an operator directory and reads the membership table from a seed.
 // It does not need the lock. The table stays current until Close.
 func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
-	c := new(Connection)
+	c := &Connection{directory: directory}
 	if c.Config, c.Logs, err = config.LoadOperator(directory); err != nil {
 		return nil, fmt.Errorf("load operator directory: %w", err)
 	}

@@ -35,7 +35,7 @@ func (c *Connection) ListShards(ctx context.Context) ShardList {
 // describeShard waits out a takeover or a cold start.
 func (c *Connection) describeShard(ctx context.Context, progress io.Writer, log *ct.Log) (description writeset.Description, _ error) {
 	err := retryCommand(ctx, progress, func(ctx context.Context) (err error) {
-		description, err = c.WriteSets.Describe(ctx, log.Name)
+		description, err = c.describeWriteSet(ctx, progress, log)
 		return err
 	}, writeset.ErrNotCreated)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
@@ -50,7 +50,8 @@ func (c *Connection) describeShard(ctx context.Context, progress io.Writer, log 
 }
 
 // CreateShard creates an empty shard, and returns once it has a checkpoint.
-func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *ct.Log) error {
+// isConfirmed is the operator's statement that the shard has never existed.
+func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *ct.Log, isConfirmed bool) error {
 	if slices.Contains(c.Config.ImportedShards, log.Name) {
 		return errors.New("its key has signed another log, which an empty tree would fork; use `tilelog import`")
 	}
@@ -64,8 +65,14 @@ func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *c
 	} else if !errors.Is(err, writeset.ErrNotCreated) {
 		return err
 	}
+	if err := c.CheckKeyIsUnused(log); err != nil && !isConfirmed {
+		return err
+	}
 	// An attempt that failed may have taken effect.
 	err := retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Create(ctx, log.Name) }, sequencer.ErrAlreadyExists, sequencer.ErrHalted)
+	if err == nil {
+		c.RecordCreation(progress, log)
+	}
 	if err == nil || errors.Is(err, sequencer.ErrAlreadyExists) {
 		// A shard that an import has reserved is refused without being created.
 		if _, describeErr := c.describeShard(ctx, progress, log); err == nil || !errors.Is(describeErr, writeset.ErrNotCreated) {

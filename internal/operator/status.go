@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -116,7 +117,7 @@ func newShardStatus(shard config.Shard, log *ct.Log) ShardStatus {
 
 func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
 	return parallel.Map(maxConcurrentCalls, c.Logs, func(i int, log *ct.Log) ShardStatus {
-		description, err := c.WriteSets.Describe(ctx, log.Name)
+		description, err := c.describeWriteSet(ctx, io.Discard, log)
 		status := newShardStatus(c.Config.Shards[i], log)
 		status.WriteSet = description.WriteSet.Union(description.NextWriteSet)
 		switch {

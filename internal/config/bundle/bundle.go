@@ -4,7 +4,7 @@
 // The layout under the output directory is:
 //
 //	ca/          the cluster CA and its key
-//	operator/    operator.yaml, public keys and a certificate for administrative calls
+//	operator/    operator.yaml, public keys, unused-keys/ and a certificate for administrative calls
 //	operators/   the same for each named operator
 //	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.retired, shard-settings and started
 //	nodes/NAME/  config.yaml and every file that it names

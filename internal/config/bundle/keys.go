@@ -52,7 +52,11 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 	retiredShards := make([]config.RetiredShard, len(plan.RetiredShards))
 	for i, shard := range slices.Concat(plan.Shards, plan.RetiredShards) {
 		isRetired := i >= len(plan.Shards)
+		isNew := !isRetired && d.isNewKey(shard.Name)
 		err := d.prepareLogKey(&keys, shard, plan.AgeRecipients, !isRetired && !slices.Contains(plan.ImportedShards, shard.Name))
+		if err == nil && isNew {
+			err = d.markKeyUnused(keys.Logs[i].ID, plan.Operators)
+		}
 		if err == nil && isRetired {
 			retiredShards[i-len(plan.Shards)], err = d.describeRetiredShard(shard)
 		} else if err == nil {
@@ -62,7 +66,7 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 			return nil, fmt.Errorf("shard %s: %w", shard.Name, err)
 		}
 	}
-	return retiredShards, errors.Join(d.encryptLogKeys(plan.AgeRecipients), d.writeShardSettings(plan))
+	return retiredShards, errors.Join(d.encryptLogKeys(plan.AgeRecipients), d.writeShardSettings(plan), d.MergeUnusedKeys(plan.Operators))
 }
 
 func (d Directory) writeShardSettings(plan Plan) error {

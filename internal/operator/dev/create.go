@@ -34,9 +34,21 @@ func CreateShards(ctx context.Context, bundles bundle.Directory, name topology.N
 		pool.SetAddress(seed.Name, seed.Address)
 	}
 	client := sequencer.NewClient(sequencer.ClientOptions{Pool: pool, Nodes: node.SeedNodes, Shards: node.ShardNames()})
+	var keys config.Keys
+	for _, shard := range node.Shards {
+		shard.PrivateKeyFile = ""
+		if err := keys.AddShard(shard); err != nil {
+			return err
+		}
+	}
 	var group errgroup.Group
-	for _, shard := range node.ShardNames() {
-		group.Go(func() error { return createShard(ctx, client, shard) })
+	for _, log := range keys.Logs {
+		group.Go(func() error {
+			if err := createShard(ctx, client, log.Name); err != nil {
+				return err
+			}
+			return config.MarkKeyUsed(bundles.OperatorDirectory(), log.ID)
+		})
 	}
 	return group.Wait()
 }

@@ -140,6 +140,10 @@ func (r *rollout) checkDirectoryMove(h *host) error {
 
 // hasClusterStarted is false during a first installation, which must be repeatable.
 func (r *rollout) hasClusterStarted(ctx context.Context) bool {
+	if !r.directory.HasOnlyUnusedKeys() {
+		return true
+	}
+	// Another copy of the operator directory may have created the shards.
 	if r.cluster != nil {
 		return len(r.cluster.ListStoredShards(ctx)) > 0
 	}

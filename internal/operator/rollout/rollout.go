@@ -91,6 +91,12 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		r.refreshMembers(ctx)
 		r.inspectDirectories(ctx)
 	}
+	if r.cluster != nil {
+		r.cluster.RecordCreations(ctx, r.Output)
+		if err := r.directory.MergeUnusedKeys(plan.Operators); err != nil {
+			return false, err
+		}
+	}
 	replaced, err := r.checkRevisions()
 	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), ctx.Err()); err != nil {
 		return false, err
