@@ -1,6 +1,8 @@
 package manual
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +31,11 @@ func TestShardIsNotCreatedAgainAfterEveryDiskIsLost(t *testing.T) {
 	s.replaceLine("version: 1", "${0}operators: [on-call]\n")
 	s.replaceLine("name: 2027h2", "${0}  - {name: 2028h1}\n")
 	s.runScript(applyCommand + "; mkdir ../restored; cp -r cluster.yaml roots.pem tls ca log-keys revisions ../restored; cp -r operators/on-call ../creator; cp -r operator ../observer")
-	s.runScript("tilelog shard create --operator ../creator 2027h2; tilelog shard list --operator ../observer; " + applyCommand)
+	s.runScript("tilelog shard create --operator ../creator 2027h2")
+	// A command whose reads time out does not see the shard.
+	for directory, command := range map[string]string{"../observer": "tilelog shard list --operator ../observer", "operator": applyCommand} {
+		s.runScript(fmt.Sprintf(`while [ "$(ls %s/unused-keys 2> /dev/null | wc -l)" = 3 ]; do %s; done`, directory, command))
+	}
 	s.restartWithEmptyDirectories()
 
 	s.runScript("tilelog init ../restored/cluster.yaml")
@@ -56,4 +62,31 @@ func TestShardIsNotImportedAgainAfterEveryDiskIsLost(t *testing.T) {
 	s.runScript(applyCommand + "; " + cutover)
 	s.restartWithEmptyDirectories()
 	s.requireRefusal(cutover, usedKeyRefusal)
+}
+
+func TestApplyFoundsNoSecondClusterOnHostsWithoutBundles(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	original := s.clusterFile
+	s.setClusterFile(strings.NewReplacer("name: n", "name: m", "address: 192.0.2.", "address: 192.0.2.1").Replace(original))
+	s.requireApplyRefusal("", "m1, m2, m3 would start with an empty data_directory")
+
+	// The hosts are reinstalled, and their data volumes are mounted later.
+	s.setClusterFile(original)
+	s.controlNodes("stop", "n1 n2 n3")
+	s.runScript("for node in n1 n2 n3; do rm -r ../hosts/$node/etc; mv ../hosts/$node/data ../hosts/$node/volume; done")
+	s.requireApplyRefusal("", "n1, n2, n3 would start with an empty data_directory")
+	s.runScript("for node in n1 n2 n3; do mv ../hosts/$node/volume ../hosts/$node/data; done; " + applyCommand)
+	require.Positive(t, s.submitChains("2027h2", "n1").Receipts)
+}
+
+func TestImportedFieldIsNotDeletedSilently(t *testing.T) {
+	s := newSite(t)
+	s.runScript("head -c 32 /dev/urandom > ../secret; tilelog import sunlight-key ../secret 2027h1.key.pem")
+	s.replaceLine("name: 2027h1", "  - {name: 2027h1, private_key_file: 2027h1.key.pem, imported: true}\n")
+	s.runScript("tilelog init cluster.yaml")
+	s.replaceLine("name: 2027h1", "  - {name: 2027h1}\n")
+	s.requireRefusal("tilelog init cluster.yaml", "must keep `imported: true`")
+	s.requireRefusal("rm -r operator nodes; tilelog init cluster.yaml", "must keep `imported: true`")
+	s.runScript("tilelog init cluster.yaml --confirm 2027h1; tilelog init cluster.yaml")
 }

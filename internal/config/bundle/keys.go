@@ -70,7 +70,9 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 }
 
 func (d Directory) writeShardSettings(plan Plan) error {
-	content, err := config.Encode(config.Operator{Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false)})
+	content, err := config.Encode(config.Operator{
+		Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false), ImportedShards: plan.ImportedShards,
+	})
 	if err != nil {
 		return err
 	}

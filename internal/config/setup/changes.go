@@ -57,6 +57,9 @@ func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (
 			}
 		}
 
+		requireOrConfirm(f.Shards[i].isImported() || !slices.Contains(previous.ImportedShards, name), name, prefix+"name",
+			"shard %s must keep `imported: true`, because `tilelog shard create` would fork the old log; if its key has never signed", name)
+
 		earlier, hasEarlier := findShard(slices.Concat(previous.Shards, previous.RetiredShards), name)
 		const rangeFormat = "was %s, and browsers rely on a shard's NotAfter range; restore it, and add a shard for another range; to change it regardless"
 		requireOrConfirm(!hasEarlier || shard.NotAfterStart.Equal(earlier.NotAfterStart), name, prefix+"not_after_start", rangeFormat, earlier.NotAfterStart.Format(time.RFC3339Nano))

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/marker"
+	"navarretrust.example/tilelog/internal/config"
 )
 
 // inspectionTimeout keeps a host's blocked disk from blocking the run.
@@ -61,10 +63,11 @@ func InspectDirectory(path string) DirectoryState {
 // inspectDirectories asks each host whose node does not answer: silence on the peer port does not show that a node is stopped.
 func (r *rollout) inspectDirectories(ctx context.Context) {
 	hosts := r.selectHosts(func(h *host) bool {
-		return h.installedConfig.DataDirectory != "" && r.getMember(h).State == topology.StateDown
+		return r.getMember(h).State == topology.StateDown
 	})
 	parallel.Map(maxConcurrentSessions, hosts, func(_ int, h *host) error {
-		if err := h.inspectDirectories(ctx); err != nil {
+		// A node cannot run without a configuration.
+		if err := h.inspectDirectories(ctx); err != nil && h.installedConfig.DataDirectory != "" {
 			h.inspectionErr = fmt.Errorf("cannot confirm that node %s is stopped; its host needs this release of tilelog and a responsive disk: %w", h.name, err)
 		}
 		return nil
@@ -74,7 +77,7 @@ func (r *rollout) inspectDirectories(ctx context.Context) {
 func (h *host) inspectDirectories(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	input, err := json.Marshal([]string{h.installedConfig.DataDirectory, h.nextConfig.DataDirectory})
+	input, err := json.Marshal([]string{cmp.Or(h.installedConfig.DataDirectory, h.nextConfig.DataDirectory), h.nextConfig.DataDirectory})
 	if err != nil {
 		return err
 	}
@@ -102,6 +105,14 @@ func (r *rollout) requireStopped(hosts []*host, refusal error) (err error) {
 		err = errors.Join(err, h.inspectionErr)
 	}
 	return err
+}
+
+// getKnownConfig returns the next configuration for a host without an installed one.
+func (h *host) getKnownConfig() *config.Node {
+	if h.installedConfig.Name == "" {
+		return &h.nextConfig
+	}
+	return &h.installedConfig
 }
 
 func (h *host) changesDataDirectory() bool {
@@ -155,13 +166,13 @@ func (r *rollout) hasClusterStarted(ctx context.Context) bool {
 func (r *rollout) checkEmptyStarts(ctx context.Context) error {
 	empty := r.selectHosts(func(h *host) bool {
 		mayBeMember := r.cluster == nil || r.getMember(h).HasRole(topology.RoleStorage)
-		return mayBeMember && r.needsStart(h) && h.nextState == directoryEmpty && h.installedConfig.HasRole(topology.RoleStorage)
+		return mayBeMember && r.needsStart(h) && h.nextState == directoryEmpty && h.getKnownConfig().HasRole(topology.RoleStorage)
 	})
 	var nodes []topology.Node
 	for _, h := range empty {
 		nodes = append(nodes, h.nextConfig.AsSeed().AsNode())
 	}
-	if len(empty) > 0 && topology.CountHosts(nodes) > empty[0].installedConfig.WriteSetSize/2 && !r.AllowsOutage && r.hasClusterStarted(ctx) {
+	if len(empty) > 0 && topology.CountHosts(nodes) > empty[0].getKnownConfig().WriteSetSize/2 && !r.AllowsOutage && r.hasClusterStarted(ctx) {
 		return fmt.Errorf("%s would start with an empty data_directory, which can halt the shards; correct their paths or mount their volumes, or add --allow-outage", joinNames(empty))
 	}
 	return nil

@@ -26,7 +26,7 @@ type host struct {
 	// installedConfig is zero if the host has no config.yaml, or a damaged one.
 	installedConfig, nextConfig config.Node
 	// installedState and nextState describe the two data directories. They are unknown
-	// if the node answers or is new, or if inspectionErr is set.
+	// if the node answers, in a first installation, or if the inspection has failed.
 	installedState, nextState DirectoryState
 	inspectionErr             error
 }
