@@ -17,5 +17,4 @@ Content that was replaced once and returns with a lower revision is still ignore
 
 **Tests.** `TestNewerFilesWithLowerRevisionApply` and `TestUnpublishedOlderRevisionDoesNotApply` failed before their fixes. `TestReplacedFilesDoNotApplyAgain` covers both rejected rules.
 
-**Open.** A root that was deleted under f1036ee while a node was dead stays accepted after the upgrade, as it did before it. The dead node's record looks like that of a node with newer files. The next revision, or `node remove`, ends that.
-`TestRootDeletedBeforeTheUpgradeIsRefusedBesideADeadNode` is an expected failure.
+**Later.** Two more cases kept a deleted root: [a node that died before the upgrade](bug-root-deleted-before-upgrade.md), and [an earlier edit on the hosts](bug-irregular-mark-inherited.md).

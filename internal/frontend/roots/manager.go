@@ -166,18 +166,25 @@ func (m *Manager) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	if m.usesCCADB() {
-		group.Go(func() {
-			runPeriodically(ctx, m.options.CCADBInterval, func() {
-				m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx))
-				m.hasTriedCCADB.Store(true)
-			})
-		})
+		group.Go(func() { runPeriodically(ctx, m.options.CCADBInterval, func() { m.pollCCADB(ctx) }) })
 	}
 	runPeriodically(ctx, m.options.PollInterval, func() {
 		m.pollSources(ctx)
 		m.retrySynchronization(ctx)
 	})
 	return nil
+}
+
+// pollCCADB retries while a report has never been read, because its roots get 503 until then.
+func (m *Manager) pollCCADB(ctx context.Context) {
+	const maxRetryDelay = 30 * time.Second
+	for delay := m.options.PollInterval; ; delay = min(2*delay, maxRetryDelay) {
+		m.reportResult(stepFetchCCADB, m.addCCADBRoots(ctx))
+		m.hasTriedCCADB.Store(true)
+		if !m.store.LacksReport() || !wait.Sleep(ctx, delay) {
+			return
+		}
+	}
 }
 
 // retrySynchronization fills one poll interval of a seed with attempts, because submissions wait for their success.
@@ -270,7 +277,10 @@ func (m *Manager) addCCADBReport(ctx context.Context, url string) error {
 	if certificates, err = m.store.Current().selectAdditions(certificates, reportSkipped); err != nil {
 		return err
 	}
-	return m.proposeChange(func(next records) { next.addCertificates(ccadbPrefix, certificates) })
+	return m.proposeChange(func(next records) {
+		next.addCertificates(ccadbPrefix, certificates)
+		next[formatMarkKey(fetchedPrefix, []byte(url))] = []byte{1}
+	})
 }
 
 // proposeChange applies a change made on this node if it gives a valid set.
@@ -318,6 +328,9 @@ func (m *Manager) replaceSet(next records) error {
 		return err
 	}
 	m.store.Replace(set)
+	m.store.lacksReport.Store(slices.ContainsFunc([]string{m.options.CCADBURL, m.options.CCADBApplicantsURL}, func(url string) bool {
+		return url != "" && next[formatMarkKey(fetchedPrefix, []byte(url))] == nil
+	}))
 	m.mergeErr = nil
 	return nil
 }
@@ -343,6 +356,16 @@ func (m *Manager) ListErrors() (descriptions []string) {
 		descriptions = append(descriptions, fmt.Sprintf("%s: its files of revision %d are ignored, because another node has revision %d", stepMerge, revision, highest))
 	}
 	return append(descriptions, m.records.describeUnorderedFiles(highest)...)
+}
+
+// GetAmbiguousRevision returns the highest configuration revision if differing files of a
+// lower one apply too, which the next revision ends. Otherwise it returns zero.
+func (m *Manager) GetAmbiguousRevision() ConfigurationRevision {
+	current, _ := m.getRecords()
+	if _, highest := current.listNewestItems(); len(current.describeUnorderedFiles(highest)) > 0 {
+		return highest
+	}
+	return 0
 }
 
 // describeUnorderedFiles names each node whose files apply although they differ from all with the highest revision.

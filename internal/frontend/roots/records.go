@@ -19,6 +19,8 @@ const (
 	ccadbPrefix = "ccadb/"
 	// certificatePrefix and a fingerprint name DER that node records refer to.
 	certificatePrefix = "certificates/"
+	// fetchedPrefix and the hash of a URL mark a CCADB report that a node has read. It is published after the report's roots.
+	fetchedPrefix = "fetched/"
 	// formerPrefix and the hash of a node's roots and blocked keys mark those files as replaced by later ones.
 	formerPrefix = "former/"
 	// irregularPrefix and such a hash mark files that have replaced a node's others without a higher revision.
@@ -145,7 +147,9 @@ func (r records) markChange(previous, next []byte) {
 		return
 	}
 	hasNewItems := !bytes.Equal(previousItems, nextItems)
-	if hasNewItems && (nextRevision <= previousRevision || previousRevision > 0 && r.isUnordered(previous)) {
+	// The order of the files stays unknown only until their revision passes the highest one.
+	_, highest := r.listNewestItems()
+	if hasNewItems && (nextRevision <= previousRevision || previousRevision > 0 && nextRevision < highest && r.isUnordered(previous)) {
 		r[formatMarkKey(irregularPrefix, nextItems)] = []byte{1}
 	}
 	if nextRevision < previousRevision {

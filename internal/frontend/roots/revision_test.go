@@ -175,14 +175,17 @@ func TestChangesAfterARestoreApplyBelowTheHighestRevision(t *testing.T) {
 	}
 }
 
-// The earlier release united all files, and left no record of their order.
+// The earlier release united all files, and left no record of their order: the other node may as well have
+// added the root by an edit on its host. `tilelog apply` therefore raises the ambiguous revision.
 func TestRootDeletedBeforeTheUpgradeIsRefusedBesideADeadNode(t *testing.T) {
 	lock := startLock(t)
 	options := newOptions(t, lock, "upgraded", rootA)
 	checkConvergence(t, []*Manager{startNodeWithRevision(options, 0), newTestManager(t, lock, "dead", rootA, rootB)}, rootA, rootB)
 	upgraded := startNodeWithRevision(options, 2)
 	upgraded.pollSources(t.Context())
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasExactly(upgraded.Store().Current(), rootA)) })
+	require.Equal(t, ConfigurationRevision(2), upgraded.GetAmbiguousRevision())
 	require.Equal(t, []string{"merge: the files of node dead also apply, although its revision 0 is lower, because their order is unknown"}, upgraded.ListErrors())
-	checkConvergence(t, []*Manager{startNodeWithRevision(options, 3)}, rootA)
+	setRevision(upgraded, 3)
+	checkConvergence(t, []*Manager{upgraded}, rootA)
+	require.Zero(t, upgraded.GetAmbiguousRevision())
 }

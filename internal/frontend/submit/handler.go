@@ -175,6 +175,7 @@ func IsReadEndpoint(path string) bool { return path == getRootsPath }
 func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) (shedding admission.Shedding) {
 	client := h.clients.IdentifyClient(request)
 	var err error
+	lacksReport := h.roots.LacksReport() // It must be read before the roots.
 	switch shard := h.shards[name]; {
 	case shard == nil:
 		err = refusal.NewUnknownShard(name)
@@ -185,7 +186,10 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 		err = h.serveSubmission(response, request, &pending, path == addPreChainPath, timing)
 		shedding = pending.classifyShedding(err)
 	}
-	if invalid, ok := errors.AsType[*chain.Error](err); ok {
+	// An accepted root need not have the extensions of a CA.
+	if invalid, ok := errors.AsType[*chain.Error](err); ok && lacksReport && (invalid.Reason == chain.ReasonUnknownRoot || invalid.Reason == chain.ReasonIssuerNotCA) {
+		err = refusal.Unavailable.Wrap(roots.ErrReportMissing)
+	} else if ok {
 		err = refusal.Kind{Status: http.StatusBadRequest, Cause: refusal.Cause(invalid.Reason)}.Wrap(err)
 	}
 	h.traffic.RecordRequest(client, timing.HeaderTime, name, int(min(max(request.ContentLength, 0), MaxBodyBytes)), err)

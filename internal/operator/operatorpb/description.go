@@ -27,6 +27,10 @@ type NodeDescription struct {
 	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
 	// ShardDigests identifies what the node advertises about each shard.
 	ShardDigests map[ct.ShardName]config.ShardDigest `json:"shard_digests,omitempty"`
+	// ClockTime is the node's wall clock. Earlier releases do not set it.
+	ClockTime time.Time `json:"clock_time,omitzero"`
+	// AmbiguousRootsRevision is the highest revision of the roots, if other files of unknown order apply too.
+	AmbiguousRootsRevision config.Revision `json:"ambiguous_roots_revision,omitempty"`
 	// PublicCertificateExpiry is zero without public_tls.
 	PublicCertificateExpiry time.Time `json:"public_certificate_expiry,omitzero"`
 }

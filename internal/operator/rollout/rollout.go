@@ -87,7 +87,8 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		return false, err
 	}
 	printChanges(r.Output, r.hosts)
-	if slices.ContainsFunc(r.hosts, func(h *host) bool { return len(h.installed.Files) > 0 }) {
+	// Hosts without bundles may be new or reinstalled ones of an existing log.
+	if slices.ContainsFunc(r.hosts, func(h *host) bool { return len(h.installed.Files) > 0 }) || r.hasClusterStarted(ctx) {
 		r.refreshMembers(ctx)
 		r.inspectDirectories(ctx)
 	}
@@ -99,6 +100,9 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	}
 	replaced, err := r.checkRevisions()
 	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), ctx.Err()); err != nil {
+		return false, err
+	}
+	if err := r.supersedeAmbiguousRoots(plan); err != nil {
 		return false, err
 	}
 	if !r.printActions() {
@@ -119,6 +123,20 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		return false, err
 	}
 	return true, r.supersedeRevisions(plan, replaced)
+}
+
+// supersedeAmbiguousRoots raises an unchanged revision beside which the files of another node still
+// apply. The nodes cannot order those files; only a new revision shows that the cluster file is later.
+func (r *rollout) supersedeAmbiguousRoots(plan bundle.Plan) error {
+	if len(r.hosts) == 0 {
+		return nil
+	}
+	number := r.hosts[0].next.Revision.Number
+	if !slices.ContainsFunc(r.members, func(node operator.NodeStatus) bool { return node.AmbiguousRootsRevision == number }) {
+		return nil
+	}
+	fmt.Fprintf(r.Output, "\nThe roots and blocked keys of a node with an earlier revision than %d still apply. A new revision replaces them.\n", number)
+	return r.supersedeRevisions(plan, []bundle.Revision{{Number: number, Digest: "superseded"}})
 }
 
 // supersedeRevisions gives the bundles a higher revision than any in replaced.
