@@ -90,6 +90,9 @@ type shard struct {
 	takeovers  chan struct{}
 	// lastUpload is the mirror's newest complete publication, until waitForUpload takes it.
 	lastUpload atomic.Pointer[publication]
+	// scrubResults maps the ID of each requested pass to its ct.TreeSize, which is 0 until the pass has succeeded.
+	scrubResults  sync.Map
+	scrubRequests chan struct{}
 
 	mutex sync.Mutex
 	// known merges every answer so far, so that a halted shard does not resume when
@@ -109,7 +112,7 @@ func NewService(options Options) (*Service, error) {
 			return nil, err
 		}
 		s.shards[signer.Name] = &shard{
-			signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1),
+			signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1), scrubRequests: make(chan struct{}, 1),
 			sizeReaders: map[string]func(context.Context) (ct.TreeHead, error){},
 		}
 	}

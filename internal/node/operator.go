@@ -24,7 +24,7 @@ func (n *node) openOperatorService(c *components) error {
 		DescribeNode: func() operatorpb.NodeDescription { return n.describeNode(c) },
 	}
 	if c.evidence != nil {
-		options.ReadMirrorSize = c.evidence.ReadMirrorSize
+		options.ReadMirrorSize, options.RequestMirrorScrub = c.evidence.ReadMirrorSize, c.evidence.RequestMirrorScrub
 	}
 	operatorserver.RegisterServer(c.peerServer, options)
 	return nil
@@ -41,6 +41,10 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 		description.EvidenceSourceCount = new(n.config.OutsideEvidence.CountSources())
 	}
 	description.RestartDigest, description.ShardDigests = n.restartDigest, n.config.Metadata.ComputeShardDigests(n.config.Shards)
+	description.ClockTime = n.options.Now()
+	if c.roots != nil {
+		description.AmbiguousRootsRevision = config.Revision(c.roots.GetAmbiguousRevision())
+	}
 	if c.publicTLS != nil {
 		description.PublicCertificateExpiry = c.publicTLS.GetExpiry()
 	}

@@ -2,6 +2,8 @@ package operator
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"io"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -9,7 +11,9 @@ import (
 )
 
 // waitUntilMirrored returns once the mirror of the shard's sequencer, if it has one, serves finalSize entries.
+// Its checkpoint does not show that, because a bucket can lose older objects.
 func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, log *ct.Log, finalSize ct.TreeSize) error {
+	scrubID := "" // It is set once the mirror has the final checkpoint.
 	return waitUntilDone(ctx, progress, func() ([]string, error) {
 		description, err := c.describeShard(ctx, progress, log)
 		if err != nil {
@@ -17,11 +21,19 @@ func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, 
 		}
 		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 		defer cancel()
-		mirror, err := connectNode(c.Pool, description.Sequencer).ReadMirrorSize(ctx, &operatorpb.MirrorSizeRequest{Shard: string(log.Name)})
+		mirror, err := connectNode(c.Pool, description.Sequencer).ReadMirrorSize(ctx, &operatorpb.MirrorSizeRequest{Shard: string(log.Name), ScrubId: scrubID})
 		var pending problemList
 		pending.addIf(err != nil, "the mirror's size is unknown: %v", describeCallError(description.Sequencer, err))
-		pending.addIf(mirror.GetHasMirror() && ct.TreeSize(mirror.GetSize()) < finalSize,
-			"the mirror has %d of the %d entries; `tilelog status` shows the cause", mirror.GetSize(), finalSize)
+		switch scrubbedSize := ct.TreeSize(mirror.GetScrubbedSize()); {
+		case !mirror.GetHasMirror():
+		case ct.TreeSize(mirror.GetSize()) < finalSize:
+			pending = append(pending, fmt.Sprintf("the mirror has %d of the %d entries; `tilelog status` shows the cause", mirror.GetSize(), finalSize))
+		case scrubbedSize < finalSize:
+			if scrubID == "" || scrubbedSize > 0 {
+				scrubID = rand.Text()
+			}
+			pending = append(pending, fmt.Sprintf("node %s is listing the mirror's tiles, at 1,000 per second; its log shows any error", description.Sequencer))
+		}
 		return pending, nil
 	})
 }

@@ -27,6 +27,8 @@ type ServerOptions struct {
 	RetireShard  func(ct.ShardName, ct.LogID) error
 	// ReadMirrorSize is nil on a node that publishes no outside evidence.
 	ReadMirrorSize func(context.Context, ct.ShardName) (size ct.TreeSize, hasMirror bool, _ error)
+	// RequestMirrorScrub is set together with ReadMirrorSize.
+	RequestMirrorScrub func(shard ct.ShardName, scrubID string) (scrubbedSize ct.TreeSize)
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
 }
@@ -102,5 +104,9 @@ func (s *server) ReadMirrorSize(ctx context.Context, request *operatorpb.MirrorS
 		return &operatorpb.MirrorSize{}, err
 	}
 	size, hasMirror, err := s.options.ReadMirrorSize(ctx, ct.ShardName(request.Shard))
-	return &operatorpb.MirrorSize{HasMirror: hasMirror, Size: uint64(size)}, err
+	response := &operatorpb.MirrorSize{HasMirror: hasMirror, Size: uint64(size)}
+	if hasMirror && request.ScrubId != "" {
+		response.ScrubbedSize = uint64(s.options.RequestMirrorScrub(ct.ShardName(request.Shard), request.ScrubId))
+	}
+	return response, err
 }
