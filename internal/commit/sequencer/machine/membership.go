@@ -47,9 +47,12 @@ func (t *term) isMembershipChangeDue() bool {
 		return f != nil && f.acceptedTimestamp+maxLagMilliseconds >= t.published.Timestamp && t.machine.isReachable(member)
 	}
 	// A change that adds working members does not wait for a failed one that stays.
-	addsWorkingMembers := next.Count(hasCaughtUp) > membership.Current.Count(hasCaughtUp)
+	addedCount := next.Count(hasCaughtUp) - membership.Current.Count(hasCaughtUp)
+	// A replacement does not wait for a working one that stays, and is only slow.
+	isReplacement := addedCount == 0 && len(next) == len(membership.Current)
 	return next.Count(func(member topology.NodeName) bool {
-		return hasCaughtUp(member) || addsWorkingMembers && slices.Contains(membership.Current, member)
+		isExempt := addedCount > 0 || isReplacement && t.machine.isReachable(member) && !t.isStalled(member)
+		return hasCaughtUp(member) || isExempt && slices.Contains(membership.Current, member)
 	}) == len(next)
 }
 
