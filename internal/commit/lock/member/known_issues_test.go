@@ -21,13 +21,15 @@ func TestReadNodeCannotWriteRecordsOfOtherNodes(t *testing.T) {
 	client := lock.NewEmbeddedClient(c.peers.Add("reader", topology.RoleRead).Pool, c.peers.Nodes, nil, lock.FastRetries)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for _, key := range []string{"/nodes/n1", "/roots/v1/records/nodes/n1"} {
-		var code codes.Code
+	writeKey := func(key string) (code codes.Code) {
 		testutil.WaitUntil(t, time.Minute, "the lock accepts or denies the write of "+key, func() bool {
 			_, err := client.Etcd().Put(ctx, key, "{}")
 			code = status.Code(err)
 			return code == codes.OK || code == codes.PermissionDenied
 		})
-		testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, codes.PermissionDenied, code, key) })
+		return code
 	}
+	require.Equal(t, codes.PermissionDenied, writeKey("/roots/v1/records/nodes/n1"))
+	code := writeKey("/nodes/n1")
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, codes.PermissionDenied, code) })
 }

@@ -116,11 +116,17 @@ type kvServer struct {
 	member *Member
 }
 
-// Txn lets only sequencers write lock records.
+// writerRoles has the role that a write needs, by key prefix.
+var writerRoles = map[string]topology.Role{lock.RecordPrefix: topology.RoleSequencer, "/roots/": topology.RoleSubmit}
+
+// Txn enforces writerRoles.
 func (s *kvServer) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	if slices.ContainsFunc(listOperations(request), writesRecords) {
-		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
-			return nil, err
+	operations := listOperations(request)
+	for prefix, role := range writerRoles {
+		if slices.ContainsFunc(operations, func(operation *etcdserverpb.RequestOp) bool { return writesPrefix(operation, prefix) }) {
+			if err := peer.RequireRole(ctx, role); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return s.member.serveTransaction(ctx, request)
@@ -134,10 +140,14 @@ func listOperations(request *etcdserverpb.TxnRequest) (operations []*etcdserverp
 }
 
 func writesRecords(operation *etcdserverpb.RequestOp) bool {
+	return writesPrefix(operation, lock.RecordPrefix)
+}
+
+func writesPrefix(operation *etcdserverpb.RequestOp, prefix string) bool {
 	deletion := operation.GetRequestDeleteRange()
 	start, end := string(deletion.GetKey()), string(deletion.GetRangeEnd())
-	return strings.HasPrefix(string(operation.GetRequestPut().GetKey()), lock.RecordPrefix) ||
-		strings.HasPrefix(start, lock.RecordPrefix) || start < lock.RecordPrefix && (end > lock.RecordPrefix || end == "\x00")
+	return strings.HasPrefix(string(operation.GetRequestPut().GetKey()), prefix) ||
+		strings.HasPrefix(start, prefix) || start < prefix && (end > prefix || end == "\x00")
 }
 
 func newTransaction(operation *etcdserverpb.RequestOp) *etcdserverpb.TxnRequest {
