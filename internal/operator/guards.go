@@ -54,6 +54,9 @@ func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) erro
 	if node.State == topology.StateDown {
 		return errors.New("the node does not answer; start it, or use `tilelog node remove` if it is lost")
 	}
+	if err := c.checkWriteSetSizeIsCurrent(others); err != nil {
+		return err
+	}
 	size := c.Config.WriteSetSize
 	requiredHosts := map[topology.Role]int{
 		topology.RoleStorage:   size,
@@ -84,6 +87,9 @@ func (c *Connection) checkRemoval(nodes []NodeStatus, shards []ShardStatus, name
 	case node.HasRole(topology.RoleSubmit) && countEligibleHosts(others, topology.RoleSubmit) == 0:
 		return errors.New("no other node with the submit role is running")
 	}
+	if err := c.checkWriteSetSizeIsCurrent(others); err != nil {
+		return err
+	}
 	isRunning := func(member topology.NodeName) bool {
 		return slices.ContainsFunc(others, func(other NodeStatus) bool { return other.Name == member })
 	}
@@ -112,6 +118,18 @@ func checkRemainingCopies(segments topology.Redundancy, required int) (pending p
 	}
 	pending.addIf(segments.CountBelow(required) > 0, "%d segments have fewer than %d other copies", segments.CountBelow(required), required)
 	return pending, nil
+}
+
+// checkWriteSetSizeIsCurrent returns an error if a node has a larger write_set_size than the
+// operator directory, from which the guards derive the required hosts and copies.
+func (c *Connection) checkWriteSetSizeIsCurrent(nodes []NodeStatus) error {
+	for _, node := range nodes {
+		if node.WriteSetSize > c.Config.WriteSetSize {
+			return fmt.Errorf("node %s runs with write_set_size %d, but the operator directory has %d; use a current operator directory, or run `tilelog apply`",
+				node.Name, node.WriteSetSize, c.Config.WriteSetSize)
+		}
+	}
+	return nil
 }
 
 // checkWriteSetSizes returns an error if a running node has another write_set_size than the

@@ -28,7 +28,7 @@ func (node NodeStatus) listWaits() (problems problemList) {
 func (c *Connection) newCluster(nodes []NodeStatus, shards []ShardStatus, now time.Time) diagnosis.Cluster {
 	cluster := diagnosis.Cluster{Time: now, WriteSetSize: c.Config.WriteSetSize}
 	for _, node := range nodes {
-		cluster.Nodes = append(cluster.Nodes, diagnosis.Node{Node: node.Node, NodeDescription: node.NodeDescription})
+		cluster.Nodes = append(cluster.Nodes, diagnosis.Node{Node: node.Node, NodeDescription: node.NodeDescription, Error: node.Error})
 	}
 	for _, shard := range shards {
 		cluster.Shards = append(cluster.Shards, diagnosis.Shard{

@@ -42,6 +42,8 @@ type Node struct {
 	// NodeDescription and Observations are zero if the node is down or was not asked.
 	operatorpb.NodeDescription
 	operatorpb.Observations
+	// Error, if set, is why the observer's call to the node failed.
+	Error string
 }
 
 func (n Node) isDescribed() bool { return n.WriteSetSize != 0 }
@@ -121,12 +123,12 @@ func (c Cluster) BuildReport() Report {
 	findings := c.diagnoseStalledShards()
 	if len(findings) == 0 {
 		findings = slices.Concat(c.diagnoseDownNodes(), c.diagnoseLock(), c.diagnoseRecovery(), c.diagnoseTraffic(), c.diagnoseHealthChecks())
-		if len(c.listDownNodes()) == 0 {
+		if len(c.listFailedNodes()) == 0 {
 			findings = append(findings, c.DiagnoseRedundancy()...)
 		}
 	}
 	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(),
-		c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory())
+		c.diagnoseWrongClocks(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(order, a.Health), slices.Index(order, b.Health))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -31,6 +32,11 @@ func (c Cluster) listDownNodes() []topology.NodeName {
 	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown })
 }
 
+// listFailedNodes omits the drained nodes, which may be stopped. DiagnoseRedundancy reports what an incomplete drain has left.
+func (c Cluster) listFailedNodes() []topology.NodeName {
+	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && !node.Draining })
+}
+
 // collectLines returns the nodes for which listLines returns any, and those lines with their node's name.
 func (c Cluster) collectLines(listLines func(Node) []string) (names []topology.NodeName, details []string) {
 	names = c.selectNodes(func(node Node) bool {
@@ -51,8 +57,7 @@ func addPrefix(prefix string, lines []string) (prefixed []string) {
 }
 
 // describeDownNodes sets neither Health nor Effect.
-func (c Cluster) describeDownNodes(consequence string) Finding {
-	names := c.listDownNodes()
+func (c Cluster) describeDownNodes(names []topology.NodeName, consequence string) Finding {
 	finding := Finding{
 		Cause:    formatClause("Node", names, "does", "do") + " not answer" + consequence + ".",
 		NextStep: fmt.Sprintf("Start or reconnect %s. If a node runs, `journalctl -u tilelog` gives the cause, such as a full disk. ", formatNames("node", names)),
@@ -65,7 +70,9 @@ func (c Cluster) describeDownNodes(consequence string) Finding {
 	for _, name := range names {
 		node := c.findNode(name)
 		detail := fmt.Sprintf("node %s does not answer at %s", name, node.Address)
-		if node.Fault != "" {
+		if strings.Contains(node.Error, clockAlertText) {
+			detail += ", and takes the operator's certificate for expired or not yet valid; check the node's clock"
+		} else if node.Fault != "" {
 			detail += ", and last reported that it waits for " + node.Fault
 		} else if node.FreeBytes > 0 && node.FreeBytes < minFreeBytes {
 			detail += fmt.Sprintf(", and last reported only %s of free disk space", humanize.Bytes(node.FreeBytes))
@@ -76,12 +83,16 @@ func (c Cluster) describeDownNodes(consequence string) Finding {
 }
 
 func (c Cluster) diagnoseDownNodes() []Finding {
-	finding := c.describeDownNodes("")
+	finding := c.describeDownNodes(c.listFailedNodes(), "")
 	finding.Health, finding.Effect = Degraded, "The log keeps serving, but tolerates fewer failures."
 	if names := c.selectShards(func(shard Shard) bool { return len(c.listMissingCopies(shard)) > 0 }); len(names) > 0 {
 		finding.Effect += fmt.Sprintf(" Copies of %s are missing.", c.formatShards(names))
 	}
-	return reportIf(len(finding.Details) > 0, finding)
+	drained := c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && node.Draining })
+	return slices.Concat(reportIf(len(finding.Details) > 0, finding), reportIf(len(drained) > 0, Finding{
+		Health: Healthy, Cause: formatClause("Node", drained, "was drained and does", "were drained and do") + " not answer.",
+		Effect: "No new data is placed there.", NextStep: "If a host will not return, follow \"Remove a node\" in the runbook.",
+	}))
 }
 
 func (c Cluster) diagnoseLock() []Finding {

@@ -83,13 +83,13 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 		return names.Count(c.isAnswering), len(names)
 	}
 	if membership := c.findMembership(shard); len(c.listDownNodes()) > 0 && !membership.HasMajority(c.isAnswering) {
-		return c.describeDownNodes(", so the write set has no majority")
+		return c.describeDownNodes(c.listDownNodes(), ", so the write set has no majority")
 	}
 	if answeringCount, nodeCount := countAnswering(topology.RoleLock); nodeCount > 0 && answeringCount <= nodeCount/2 {
-		return c.describeDownNodes(", so the lock has no majority")
+		return c.describeDownNodes(c.listDownNodes(), ", so the lock has no majority")
 	}
 	if answeringCount, nodeCount := countAnswering(topology.RoleSequencer); nodeCount > 0 && answeringCount == 0 {
-		return c.describeDownNodes(", so no node has the sequencer role")
+		return c.describeDownNodes(c.listDownNodes(), ", so no node has the sequencer role")
 	}
 	finding := Finding{Cause: "No sequencer commits.", NextStep: `Follow "A shard signs nothing" in the runbook.`}
 	if c.LockError != nil {
