@@ -44,7 +44,7 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 	for ctx.Err() == nil && store.Health().Err() == nil {
 		state, changed := r.getState()
 		watermarks := store.Watermarks()
-		behind := state.held &^ watermarks.AtLeast(state.sealedSize)
+		behind := state.held & state.listTrusted(ct.MaxTreeSize) &^ watermarks.AtLeast(state.sealedSize)
 		switch {
 		case state.held == state.released:
 			return errNothingHeld

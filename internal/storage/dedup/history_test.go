@@ -1,12 +1,16 @@
 package dedup
 
 import (
+	"context"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -44,20 +48,62 @@ func TestIndexWithForeignKeysIsRebuilt(t *testing.T) {
 	}
 }
 
+// hasFalseMiss looks up the entry at index, once node has read the log's bounds and its own files.
+func hasFalseMiss(t *testing.T, node *testNode, index int) bool {
+	var results []Result
+	testutil.WaitUntil(t, waitTimeout, "the lookup is answered", func() bool {
+		state, _ := node.getReplica().getState()
+		var err error
+		results, err = node.Lookup(t.Context(), testShard, []ct.DedupKey{makeEntry(index).Key})
+		return err == nil && state.hasCheckpoint && len(node.Unverified()) == 0
+	})
+	return !results[0].Found && int(results[0].Watermark) > index
+}
+
 func TestIndexWithForeignKeysAnswersNoMissBeforeItsComparison(t *testing.T) {
 	const foreignIndex = ct.SegmentSize
 	c, node := indexForeignKeys(t, 2*ct.SegmentSize, foreignIndex, 2*ct.SegmentSize)
 	c.log.update(func() { c.log.areSegmentsUnusable = true }) // The comparison waits.
+	c.log.appendEntries(100)
+	c.startNodes(node)
+	require.False(t, hasFalseMiss(t, node, foreignIndex))
+	require.NotEmpty(t, node.Waiting())
+	require.EqualValues(t, 2*ct.SegmentSize, node.getReplica().getWatermarks().Min(keystore.AllPartitions), "new entries would hide the foreign ones")
+
+	c.log.update(func() { c.log.areSegmentsUnusable = false })
+	c.waitUntilFound(node.Index)
+}
+
+func TestIndexOfALongerTreeAnswersOnlyForTheCommonPrefix(t *testing.T) {
+	const commonCount, foreignCount = 500, 1000
+	c, node := indexForeignKeys(t, foreignCount, commonCount, foreignCount)
+	c.log.update(func() { c.log.entries = c.log.entries[:commonCount] })
 	c.startNodes(node)
 	c.waitUntilIndexed(node)
-	testutil.WaitUntil(t, waitTimeout, "the store is verified", func() bool { return len(node.Unverified()) == 0 })
-	var results []Result
-	testutil.WaitUntil(t, waitTimeout, "the lookup is answered", func() bool {
-		var err error
-		results, err = node.Lookup(t.Context(), testShard, []ct.DedupKey{makeEntry(foreignIndex).Key})
-		return err == nil
-	})
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, results[0].Found || results[0].Watermark <= foreignIndex, "entry %d has result %+v", foreignIndex, results[0])
-	})
+	c.waitUntilFound(node.Index) // It requires the watermark commonCount.
+	c.log.appendEntries(100)
+	c.waitUntilFound(node.Index)
+}
+
+// unusableSegment cannot read one segment.
+type unusableSegment struct {
+	Segments
+	index ct.SegmentIndex
+}
+
+func (s unusableSegment) ReadKeys(ctx context.Context, shard ct.ShardName, index ct.SegmentIndex, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
+	if index == s.index {
+		return nil, storage.ErrUnavailable
+	}
+	return s.Segments.ReadKeys(ctx, shard, index, keyRange)
+}
+
+func TestIndexWithForeignKeysBeforeOwnKeysAnswersNoMiss(t *testing.T) {
+	const foreignIndex = ct.SegmentSize
+	c, node := indexForeignKeys(t, 2*ct.SegmentSize+100, foreignIndex, 2*ct.SegmentSize)
+	c.segments = unusableSegment{c.segments, 1} // The comparison waits.
+	c.startNodes(node)
+	c.waitUntilIndexed(node)
+	isMissed := hasFalseMiss(t, node, foreignIndex)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isMissed) })
 }

@@ -108,7 +108,8 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 	}
 	local, store, current := r.localSource, r.store.Load(), r.listCurrent()
 	isElsewhere := func(key ct.DedupKey) bool { return !current.Contains(keystore.PartitionOf(key)) }
-	if state, _ := r.getState(); !state.isCreated || store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
+	state, _ := r.getState()
+	if !state.isCreated || store == nil || local.getDemotion() > 0 || slices.ContainsFunc(keys, isElsewhere) {
 		return nil
 	}
 	matches, watermarks, err := store.LookupCached(keys)
@@ -116,6 +117,7 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 		return nil
 	}
 	r.recordLookups(len(keys))
+	watermarks = state.limitWatermarks(watermarks)
 	results := make([]Result, len(keys))
 	for i, match := range matches {
 		results[i] = newResult(match, watermarks[keystore.PartitionOf(keys[i])], local)

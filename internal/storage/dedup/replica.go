@@ -67,6 +67,8 @@ type replicaState struct {
 	checkpointSize           ct.TreeSize
 	// sealedSize is the size below which keys must be read from segments.
 	sealedSize ct.TreeSize
+	// trustedSizes limit the watermarks in answers, and are MaxTreeSize once the open store's partition is known to be of this log's tree.
+	trustedSizes keystore.Watermarks
 }
 
 func newReplica(index *Index, log *ct.Log) *replica {
@@ -121,7 +123,7 @@ func (r *replica) listCurrent() keystore.PartitionSet {
 	if !state.hasCheckpoint {
 		return 0
 	}
-	return state.assigned & r.getWatermarks().AtLeast(max(state.checkpointSize, subtractMaxLag(r.getKnownSize())))
+	return state.assigned & state.listTrusted(state.checkpointSize) & r.getWatermarks().AtLeast(max(state.checkpointSize, subtractMaxLag(r.getKnownSize())))
 }
 
 func subtractMaxLag(size ct.TreeSize) ct.TreeSize { return size - min(size, maxLag) }
@@ -131,13 +133,15 @@ type storeLookup func(*keystore.Store, []ct.DedupKey) ([]keystore.Match, keystor
 
 // lookup answers from the local store. Without one, every key is a miss at watermark 0.
 func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result answer, err error) {
-	if state, _ := r.getState(); state.hasCheckpoint && !state.isCreated {
+	state, _ := r.getState()
+	if state.hasCheckpoint && !state.isCreated {
 		wait.Signal(r.readRequested)
 	}
 	r.recordLookups(len(keys))
 	result.knownSize, result.formerHolders = r.getKnownSize(), r.listFormerHolders()
 	if store := r.store.Load(); store != nil {
 		result.matches, result.watermarks, err = lookupInStore(store, keys)
+		result.watermarks = state.limitWatermarks(result.watermarks)
 	} else {
 		result.matches = make([]keystore.Match, len(keys))
 	}
@@ -187,7 +191,7 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	r.store.Store(store)
 	defer r.store.Store(nil)
 	r.updateState(func(state *replicaState) { state.held |= store.Watermarks().AtLeast(1) })
-	defer r.updateState(func(state *replicaState) { state.hasCheckpoint = false })
+	defer r.updateState(func(state *replicaState) { state.hasCheckpoint, state.trustedSizes = false, keystore.Watermarks{} })
 
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -195,6 +199,7 @@ func (r *replica) runStore(ctx context.Context, options keystore.Options) (err e
 	defer cancel()
 	context.AfterFunc(store.Health(), cancel)
 	workers.Go(func() { r.followLog(ctx, store) })
+	workers.Go(func() { r.checkLastEntries(ctx, store) })
 	workers.Go(func() { r.checkHistory(ctx, store) })
 	workers.Go(func() { r.verifyStore(ctx, store) })
 	return r.maintainPartitions(ctx, store)

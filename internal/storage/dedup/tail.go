@@ -76,7 +76,7 @@ func (r *replica) readBounds(ctx context.Context) error {
 func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, lastReadTime *time.Time) error {
 	state, changed := r.getState()
 	watermarks := store.Watermarks()
-	partitions := state.held &^ state.released & watermarks.AtLeast(state.sealedSize)
+	partitions := state.held &^ state.released & state.listTrusted(ct.MaxTreeSize) & watermarks.AtLeast(state.sealedSize)
 	if partitions == 0 {
 		wait.Receive(ctx, changed.Done())
 		return nil
