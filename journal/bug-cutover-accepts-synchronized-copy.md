@@ -13,12 +13,24 @@ at each publication attempt. By its source code, Sunlight keeps an SQLite connec
 (`TestLinkToLockFileIsNotTakenForTheSource`). That also refuses an original with such a backup, until the other links are deleted.
 The same tester passed it with a second cutover, whose `sqlite3` briefly locked the copy. One process must now be seen with Sunlight's lock at two times 1 s apart (`TestOneReadOfTheDatabaseIsNotTakenForTheSource`).
 
+That still accepted a replica that a database tool kept open.
+
+**Second fix, for Sunlight.** The cutover now looks for SQLite's write lock, in the `-shm` file, which a reader does not hold. A tool that writes a replica does hold it, so
+one of the writers must also exit within 30 s of the fence, as Sunlight does by its source code. Otherwise the cutover fails before the cluster signs. The marker lists the writers, so an interrupted
+cutover does not skip that check when it is repeated. Any writer's exit counts, because a backup tool or another Sunlight may write the original too.
+
 **Rejected.** Watching for further checkpoints after the fence would stop submissions for as long as the unknown interval of the synchronization.
 
-**Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. **Still open:** a replica that a database tool keeps open holds the same lock as Sunlight. `TestOpenReplicaIsNotTakenForTheSource` is an expected failure.
+**Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. A cutover of Sunlight watches the writers for 5 s before the fence, and stops submissions until Sunlight has exited, which by its source code
+takes up to 11 s. The command must see Sunlight's process ID. A replica still passes if a process that has written it for over a second happens to exit in those 35 s.
 
-**Test.** `TestCutoverRefusesSynchronizedCopy`, `TestSynchronizedCopyIsNotTakenForTheSource`.
+**Test.** `TestCutoverRefusesSynchronizedCopy`, `TestSynchronizedCopyIsNotTakenForTheSource`, `TestOpenReplicaIsNotTakenForTheSource`, `TestWrittenReplicaIsNotTakenForTheSource`.
 
-**No fix is possible** for a read-only import without a fence whose source runs but never republishes. That import has only the published objects, and they are the same bytes for a stopped source
-and for one that logs its next entry after the import. The shard signs no checkpoint of its own, so it serves a prefix of the source.
+**A read-only import without a fence** accepted a source that runs but never republishes, as TesseraCT can be configured to. If the source is its directory, the import now
+polls `publish.lock`, and fails (`TestObservationDetectsRunningTesseraCTThatNeverRepublishes`).
+
+**Still open** through a URL or a bucket. That import has only the published objects, and they are the same bytes for a stopped source
+and for one that logs its next entry after the import. The shard signs no checkpoint of its own, so it serves a prefix of the source: no two checkpoints conflict, but it lacks the source's later receipts.
+A request to the submission URL was rejected: silence there proves nothing, and an answer may come from a read-only log, or in a rebuild from the cluster itself.
+Requiring `--source-address` was rejected too, because the machine of a lost log refuses no connection.
 `TestObservationDetectsRunningSourceThatNeverRepublishes` is an expected failure.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +35,7 @@ func createSunlightLock(t *testing.T) (log *synthetic.Log, database string) {
 }
 
 func TestOnlyUnfinishedCutoverToTheSameClusterAdmitsFencedSource(t *testing.T) {
+	t.Parallel()
 	log, database := createSunlightLock(t)
 	running := NewRunningSunlight(database, []byte{1})
 	verifyOriginal := func(running RunningSource) error {
@@ -43,6 +46,8 @@ func TestOnlyUnfinishedCutoverToTheSameClusterAdmitsFencedSource(t *testing.T) {
 		}, old)
 	}
 	require.ErrorContains(t, verifyOriginal(running), "stale copy")
+	startWriter(t, database, true)
+	startWriter(t, database, false) // It stands for a backup tool.
 	for range 2 {
 		require.Equal(t, log.Checkpoint.TreeHead, testutil.Must(running.ApplyFence(t.Context(), log.Signer.Log, log.ReadObject, acceptTree)).TreeHead)
 		require.NoError(t, verifyOriginal(running))
@@ -64,37 +69,82 @@ func verifyPublishingSunlight(t *testing.T, log *synthetic.Log, database string,
 	}, head)
 }
 
-// openConnection keeps database open in another process until the test ends, as Sunlight does.
-func openConnection(t *testing.T, database string) {
+// openConnection keeps database open in another process until the test ends.
+func openConnection(t *testing.T, database, statement string) {
 	command := exec.CommandContext(t.Context(), "sqlite3", "-batch", database)
 	input, output := testutil.Must(command.StdinPipe()), testutil.Must(command.StdoutPipe())
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
-	testutil.Must(fmt.Fprintln(input, "SELECT count(*) FROM checkpoints;"))
+	testutil.Must(fmt.Fprintln(input, statement, "SELECT count(*) FROM checkpoints;"))
 	require.Equal(t, "1\n", testutil.Must(bufio.NewReader(output).ReadString('\n')))
+}
+
+// startWriter runs write transactions in another process until the test ends. Like Sunlight, it can exit at the fence.
+func startWriter(t *testing.T, database string, exitsAtFence bool) {
+	command := exec.CommandContext(t.Context(), "sqlite3", "-batch", "-bail", "-cmd", ".timeout 60000", database)
+	input, output := testutil.Must(command.StdinPipe()), bufio.NewReader(testutil.Must(command.StdoutPipe()))
+	require.NoError(t, command.Start())
+	// json fails for a fenced row.
+	begin := fmt.Sprintf("BEGIN IMMEDIATE; SELECT count(json(iif(%t AND instr(body, x'%x'), '{', '1'))) FROM checkpoints;", exitsAtFence, Marker)
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for err := error(nil); err == nil; {
+			for _, statement := range []string{begin, "COMMIT; SELECT 1;"} {
+				_, _ = fmt.Fprintln(input, statement) // The read fails too.
+				_, err = output.ReadString('\n')
+				time.Sleep(50 * time.Millisecond)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	t.Cleanup(func() { writer.Wait(); _ = command.Wait() }) // The test's context has killed it.
 }
 
 func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
 	log, database := createSunlightLock(t)
 	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 0), "synchronized copy")
-	openConnection(t, database)
+	startWriter(t, database, true)
 	require.NoError(t, verifyPublishingSunlight(t, log, database, time.Minute))
 }
 
 func TestOneReadOfTheDatabaseIsNotTakenForTheSource(t *testing.T) {
 	log, database := createSunlightLock(t)
-	openConnection(t, database)
-	// With a timeout of 0, the lock is seen once, like that of a short read.
+	openConnection(t, database, "BEGIN IMMEDIATE;")
+	// With a timeout of 0, the lock is seen once, like that of the recovery at the start of a short read.
 	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 0), "synchronized copy")
 }
 
 func TestOpenReplicaIsNotTakenForTheSource(t *testing.T) {
+	t.Parallel()
 	log, database := createSunlightLock(t)
 	replica := filepath.Join(t.TempDir(), "replica.db")
 	require.NoError(t, os.WriteFile(replica, testutil.Must(os.ReadFile(database)), 0o600))
-	openConnection(t, replica)
-	err := verifyPublishingSunlight(t, log, replica, time.Minute)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	openConnection(t, replica, "BEGIN;")
+	require.ErrorContains(t, verifyPublishingSunlight(t, log, replica, 3*time.Second), "synchronized copy")
+}
+
+func TestWrittenReplicaIsNotTakenForTheSource(t *testing.T) {
+	t.Parallel()
+	log, replica := createSunlightLock(t)
+	startWriter(t, replica, false)
+	running := newRunningSunlight(replica, []byte{1}, time.Hour)
+	readRow := func() string {
+		return string(testutil.Must(querySunlightRow(t.Context(), replica, log.Signer.Log, "")))
+	}
+
+	ctx, cancel := context.WithCancel(t.Context())
+	interrupted := make(chan error, 1)
+	go func() {
+		_, err := running.ApplyFence(ctx, log.Signer.Log, log.ReadObject, acceptTree)
+		interrupted <- err
+	}()
+	testutil.WaitUntil(t, time.Minute, "the replica is fenced", func() bool { return strings.HasPrefix(readRow(), running.marker) })
+	cancel()
+	require.Error(t, <-interrupted)
+
+	_, err := newRunningSunlight(replica, []byte{1}, time.Second).ApplyFence(t.Context(), log.Signer.Log, log.ReadObject, acceptTree)
+	require.ErrorContains(t, err, "may be a replica")
+	require.Equal(t, Marker+string(log.Checkpoint.Note), readRow(), "the marker admits a repetition")
 }
 
 func TestLinkToLockFileIsNotTakenForTheSource(t *testing.T) {
