@@ -6,6 +6,9 @@
 - **Fix:** Until the shard is created, a copy's keys are read only if f+1 hosts have its root. After each start and after an import, the index looks up every unsealed entry and one entry of each segment, and is rebuilt after a miss.
 - **Rejected:** A check only of files without a verification record, because a copy that an abandoned import has uploaded has one. A comparison of all keys costs as much as a rebuild.
 - **Cost:** During an import, one round of requests per segment and node, and the index waits while a segment has fewer than f+1 live copies. After a start, one read per segment, at most 256 a second.
-- **Still open:** The store answers meanwhile, so a false miss is possible until the comparison arrives at the segment (`TestIndexWithForeignKeysAnswersNoMissBeforeItsComparison`, an expected failure).
-  Withholding answers would make each start take minutes, and one lost segment would stop all submissions. It samples one partition of each segment, so foreign keys in only some partitions may take several starts to find.
-- **Test:** `TestForeignSegmentIsNotReadDuringAnImport`, `TestIndexWithForeignKeysIsRebuilt`.
+- **Second fix:** The store answered until that comparison arrived at the foreign keys. Two trees that have diverged differ in their last entries, so a partition now reports no miss, and is not extended,
+  until it has the log's last entries below its watermark, up to 1,024. A partition that is ahead of the checkpoint answers only up to the checkpoint.
+  After a crash or an import, that costs a read of one segment's keys per shard; the delay was not measured. A replica answers nothing while that segment is unavailable.
+- **Still open:** Foreign keys that are followed by the log's own, because an earlier release or a second import has extended the store, are found only in the background (`TestIndexWithForeignKeysBeforeOwnKeysAnswersNoMiss`, an expected failure).
+  Withholding answers until then would make each start take minutes, and one lost segment would stop all submissions. It samples one partition of each segment, so foreign keys in only some partitions may take several starts to find.
+- **Test:** `TestForeignSegmentIsNotReadDuringAnImport`, `TestIndexWithForeignKeysIsRebuilt`, `TestIndexWithForeignKeysAnswersNoMissBeforeItsComparison`, `TestIndexOfALongerTreeAnswersOnlyForTheCommonPrefix`.
