@@ -100,14 +100,47 @@ func TestReplacedMemberCannotCommitItsImportedHead(t *testing.T) {
 	s.requireNoViolation(t, 0)
 }
 
+// loseMemberAfterFirstHead crashes C once A has the first head, which C then never stores.
+func (s *importSource) loseMemberAfterFirstHead() {
+	a, c := s.hosts[0], s.hosts[2]
+	isCrashed := false
+	s.holdMessages(func(m message) bool { return !isCrashed && m.to == c && len(m.request.GetAppend().GetHead()) > 0 })
+	s.startCutover(a, func(error) {})
+	s.expect(s.runUntil(time.Minute, func() bool { return a.getReplica().Head().Exists() }) && !c.getReplica().Head().Exists(), "the first head on A and not on C")
+	c.crash()
+	isCrashed = true
+}
+
 func TestCutoverSurvivesMemberLostAfterFirstHead(t *testing.T) {
 	t.Parallel()
-	s := startImport(1)
+	for _, emptiedIndex := range []int{0, 1} {
+		s := startImport(1)
+		emptied, other, c, d := s.hosts[emptiedIndex], s.hosts[1-emptiedIndex], s.hosts[2], s.hosts[3]
+		s.loseMemberAfterFirstHead()
+		firstRecord := s.lock.value
+		s.expect(s.obtainReceipts(1, time.Minute), "receipts without C")
+		// The first write set must not import the tree again, although only one of its members has a head.
+		s.lock.value = firstRecord
+		d.crash()
+		other.crash()
+		emptied.rollBack(vfs.NewCrashableMem())
+		c.restart()
+		s.expect(s.runCutover(c) != nil, "a refused second import while two hosts are silent")
+		other.restart()
+		s.expect(s.runCutover(c) != nil, "a refused second import")
+		d.restart()
+		s.expectRecovery()
+		s.requireNoViolation(t, emptiedIndex)
+	}
+}
+
+func TestCutoverWithoutSpareHostSurvivesLostMember(t *testing.T) {
+	t.Parallel()
+	s := reserveImport(newWorld(1, 3, 3))
 	defer s.close()
-	s.startCutover(s.hosts[0], func(error) {})
-	require.True(t, s.runUntil(time.Minute, func() bool { return s.hosts[0].getReplica().Head().Exists() }))
-	s.hosts[2].crash()
-	isSigned := s.repeatCutover(s.hosts[0])
+	s.loseMemberAfterFirstHead()
+	isSigned := s.repeatCutover(s.hosts[0]) || s.obtainReceipts(1, time.Minute)
+	require.NoError(t, s.violation)
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, isSigned) })
 }
 

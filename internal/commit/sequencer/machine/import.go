@@ -247,12 +247,19 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 	return adopted.Authenticate(t.signer), nil
 }
 
-// confirmImportedHead withholds the first commit until every member has held t.head at one time. A member
+// confirmImportedHead withholds the first commit until every member, or every member of a replacement, has held t.head at one time. A member
 // without a head tells others that the shard does not exist, and an emptied one becomes ready on that answer.
 func (t *term) confirmImportedHead() error {
-	head, members := t.head, t.head.Membership.Current
-	errIncomplete := fmt.Errorf("waiting for all of %v to store the imported tree; start the missing ones, with an empty data directory if necessary", members)
 	t.isCommitWithheld = true
+	if next := t.selectImportReplacement(); next != nil {
+		t.head.Membership.Next = next
+		t.cutBatch()
+	}
+	head, members := t.head, t.head.Membership.Current
+	if head.Membership.Next != nil {
+		members = head.Membership.Next
+	}
+	errIncomplete := fmt.Errorf("waiting for all of %v to store the imported tree; start the missing ones, with an empty data directory if necessary", members)
 	if t.waitWhileCopying(func() bool { return members.Count(t.hasAccepted(head)) == len(members) }) != nil {
 		return errIncomplete
 	}
@@ -263,6 +270,29 @@ func (t *term) confirmImportedHead() error {
 	}
 	t.isCommitWithheld = false
 	return nil
+}
+
+// selectImportReplacement returns the write set that confirms the first head instead of one that has lost a member, or nil.
+//
+// The conditions are those of replaceLostMembers, and for its reasons. A running majority has the head, so the
+// change is a joint one, and no storage node that answers may have the head of another cutover's write set.
+func (t *term) selectImportReplacement() protocol.WriteSet {
+	current, next := t.head.Membership.Current, t.plan.writeSet
+	isFollower := func(member topology.NodeName) bool { return t.findFollower(member) != nil }
+	isKept := func(member topology.NodeName) bool { return slices.Contains(next, member) }
+	if t.head.Membership.Next != nil || t.record.Head.Timestamp != cutoverTimestamp || !slices.Equal(t.record.Head.Membership.Current, current) ||
+		current.Count(isFollower) == len(current) || current.Count(isKept) < current.Majority() || len(next) != len(current) || next.Count(isFollower) < len(next) {
+		return nil
+	}
+	hasOtherHead := func(node topology.Node) bool {
+		report, _ := t.getReport(node.Name)
+		head := report.GetLatestHead()
+		return head.IsCreated() && !slices.Equal(head.Membership.Current, current)
+	}
+	if topology.CountHosts(t.probeStorageNodes()) >= current.Majority() || t.err != nil || slices.ContainsFunc(t.env.Nodes(), hasOtherHead) {
+		return nil
+	}
+	return next
 }
 
 // extendFrontier appends chunk to t.frontier, and calls visitSize at each size.
