@@ -140,7 +140,10 @@ func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, 
 	if err != nil {
 		return nil, err
 	}
-	if err = unsealed.copyIssuers(ctx, m.Source, m.WorkerCount, m.state.listIssuers()); err == nil {
+	err = m.state.issuers.visitPages(func(fingerprints []ct.Fingerprint, _ [][]byte) error {
+		return unsealed.copyIssuers(ctx, m.Source, m.WorkerCount, fingerprints)
+	})
+	if err == nil {
 		err = m.extendTail(ctx, unsealed, tree)
 	}
 	if err != nil {

@@ -17,16 +17,33 @@ func TestImporterMemoryDoesNotGrowWithIssuers(t *testing.T) {
 	measureHeap := func() int64 {
 		var statistics runtime.MemStats
 		runtime.GC()
+		runtime.GC() // The first one only demotes the content of a sync.Pool.
 		runtime.ReadMemStats(&statistics)
 		return int64(statistics.HeapAlloc)
 	}
-	progress, initialBytes := &state{issuers: map[ct.Fingerprint]bool{}}, measureHeap()
+	progress := &state{etcd: &keyHistory{}, issuers: testutil.Must(newFingerprintMap())}
+	defer progress.issuers.close()
+	unsealed := testutil.Must(newTail(0))
+	defer unsealed.close()
+	initialBytes, expected := measureHeap(), sha256.New()
+	var batch []byte
 	for index := range uint64(issuerCount) {
-		fingerprint := sha256.Sum256(binary.BigEndian.AppendUint64(nil, index))
-		progress.addFingerprints(fingerprint[:])
+		fingerprint := binary.BigEndian.AppendUint64(make([]byte, sha256.Size-8), index)
+		expected.Write(fingerprint)
+		if batch = append(batch, fingerprint...); len(batch) == maxFingerprintsPerKey*sha256.Size {
+			require.NoError(t, progress.putFingerprints(t.Context(), batch))
+			require.NoError(t, unsealed.issuerExtents.putAll(parseFingerprints(batch), extent{}.encode()))
+			batch = nil
+		}
 	}
-	growthBytes := measureHeap() - initialBytes
-	t.Logf("%d bytes per issuer", growthBytes/issuerCount)
-	require.Len(t, progress.listIssuers(), issuerCount)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Less(t, growthBytes, int64(maxGrowthBytes)) })
+	require.Less(t, measureHeap()-initialBytes, int64(maxGrowthBytes))
+
+	actual := sha256.New()
+	require.NoError(t, progress.issuers.visitPages(func(fingerprints []ct.Fingerprint, _ [][]byte) error {
+		for _, fingerprint := range fingerprints {
+			actual.Write(fingerprint[:])
+		}
+		return nil
+	}))
+	require.Equal(t, expected.Sum(nil), actual.Sum(nil), "digest of all fingerprints in order")
 }

@@ -41,10 +41,11 @@ const (
 type state struct {
 	etcd   clientv3.KV
 	prefix string
+	// issuers is the set of the recorded issuers.
+	issuers fingerprintMap
 
 	mutex      sync.RWMutex
 	checkpoint ct.Checkpoint
-	issuers    map[ct.Fingerprint]bool
 	segments   map[ct.SegmentIndex]bool
 
 	// issuerMutex orders the writes of issuers, so that lastIssuerKey is the first
@@ -55,14 +56,17 @@ type state struct {
 
 func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, error) {
 	logPrefix := fmt.Sprintf("/imports/%x/", log.ID)
-	s := &state{etcd: etcd, prefix: logPrefix + stateVersion + "/", issuers: map[ct.Fingerprint]bool{}, segments: map[ct.SegmentIndex]bool{}}
-	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
-	defer cancel()
+	issuers, err := newFingerprintMap()
+	if err != nil {
+		return nil, fmt.Errorf("create a temporary file: %w", err)
+	}
+	s := &state{etcd: etcd, prefix: logPrefix + stateVersion + "/", issuers: issuers, segments: map[ct.SegmentIndex]bool{}}
 	var lastIssuerRevision int64
 	// In descending order, so that each segment is read before its issuers.
 	for end, hasMore := clientv3.GetPrefixRangeEnd(logPrefix), true; hasMore; {
-		page, err := etcd.Get(ctx, logPrefix, clientv3.WithRange(end), clientv3.WithLimit(statePageSize), clientv3.WithSort(clientv3.SortByKey, clientv3.SortDescend))
-		if err != nil {
+		pageContext, cancel := context.WithTimeout(ctx, lockTimeout)
+		page, err := etcd.Get(pageContext, logPrefix, clientv3.WithRange(end), clientv3.WithLimit(statePageSize), clientv3.WithSort(clientv3.SortByKey, clientv3.SortDescend))
+		if cancel(); err != nil {
 			return nil, fmt.Errorf("read the import's state from the lock: %w", err)
 		}
 		for _, pair := range page.Kvs {
@@ -73,10 +77,9 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 				s.checkpoint, err = log.VerifyCheckpoint(pair.Value)
 			case strings.HasPrefix(name, fencedPrefix):
 			case strings.HasPrefix(name, ct.IssuerPathPrefix):
-				s.issuers[ct.NewIssuer(pair.Value).Fingerprint], hasIssuers = true, true
+				err, hasIssuers = s.issuers.putAll([]ct.Fingerprint{ct.NewIssuer(pair.Value).Fingerprint}, nil), true
 			case strings.HasPrefix(name, fingerprintsPrefix) && len(pair.Value)%sha256.Size == 0:
-				s.addFingerprints(pair.Value)
-				hasIssuers = true
+				err, hasIssuers = s.issuers.putAll(parseFingerprints(pair.Value), nil), true
 			case strings.HasPrefix(name, segmentPrefix):
 				var index uint64
 				index, err = strconv.ParseUint(strings.TrimPrefix(name, segmentPrefix), 10, 64)
@@ -137,28 +140,21 @@ func (s *state) hasSegment(index ct.SegmentIndex) bool {
 	return s.segments[index]
 }
 
-func (s *state) hasIssuer(fingerprint ct.Fingerprint) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.issuers[fingerprint]
-}
-
-func (s *state) listIssuers() []ct.Fingerprint {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Keys(s.issuers))
-}
-
-func (s *state) addFingerprints(concatenated []byte) {
+func parseFingerprints(concatenated []byte) (fingerprints []ct.Fingerprint) {
 	for fingerprint := range slices.Chunk(concatenated, sha256.Size) {
-		s.issuers[ct.Fingerprint(fingerprint)] = true
+		fingerprints = append(fingerprints, ct.Fingerprint(fingerprint))
 	}
+	return fingerprints
 }
 
 // recordIssuers verifies that source has the issuers of leaves, and stores the fingerprints that
 // the state lacks. The certificates are not stored, because every lock node would hold them all.
 func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leaves []ct.Leaf) error {
-	for batch := range slices.Chunk(slices.DeleteFunc(listFingerprints(leaves), s.hasIssuer), maxFingerprintsPerKey) {
+	absent, err := s.issuers.listAbsent(listFingerprints(leaves))
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(absent, maxFingerprintsPerKey) {
 		var value []byte
 		for _, fingerprint := range batch {
 			if _, err := source.ReadIssuer(ctx, fingerprint); err != nil {
@@ -177,15 +173,16 @@ func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leav
 func (s *state) putFingerprints(ctx context.Context, concatenated []byte) error {
 	s.issuerMutex.Lock()
 	defer s.issuerMutex.Unlock()
-	isNew := func(fingerprint []byte) bool { return !s.hasIssuer(ct.Fingerprint(fingerprint)) }
-	if !slices.ContainsFunc(slices.Collect(slices.Chunk(concatenated, sha256.Size)), isNew) {
-		return nil // Another worker has stored them.
+	absent, err := s.issuers.listAbsent(parseFingerprints(concatenated))
+	if len(absent) == 0 {
+		return err // Another worker has stored them.
 	}
 	name := fingerprintsPrefix + rand.Text()
-	return s.putValue(ctx, name, concatenated, func() {
-		s.addFingerprints(concatenated)
-		s.lastIssuerKey = s.prefix + name
-	})
+	if err := s.putValue(ctx, name, concatenated, func() { s.lastIssuerKey = s.prefix + name }); err != nil {
+		return err
+	}
+	// A worker that finds them from here on makes its writes conditional on the new key.
+	return s.issuers.putAll(absent, nil)
 }
 
 // listFingerprints returns the distinct issuers of leaves.

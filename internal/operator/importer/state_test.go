@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // keyHistory is an etcd that can be rolled back by truncating writtenKeys.
@@ -48,7 +49,7 @@ func (p *conditionalPut) Commit() (*clientv3.TxnResponse, error) {
 func TestConcurrentImporterHidesNoRollback(t *testing.T) {
 	etcd := &keyHistory{}
 	newState := func() *state {
-		return &state{etcd: etcd, issuers: map[ct.Fingerprint]bool{}, segments: map[ct.SegmentIndex]bool{}}
+		return &state{etcd: etcd, issuers: testutil.Must(newFingerprintMap()), segments: map[ct.SegmentIndex]bool{}}
 	}
 	first, second := newState(), newState()
 	common, rare := sha256.Sum256([]byte("common")), sha256.Sum256([]byte("rare"))

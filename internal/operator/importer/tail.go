@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"sync"
@@ -29,8 +30,9 @@ type tail struct {
 	fileSize int64
 	// extents locates each data tile by its index.
 	extents       map[uint64]extent
-	issuerExtents map[ct.Fingerprint]extent
 	lastTimestamp ct.Timestamp
+	// issuerExtents has encoded extents.
+	issuerExtents fingerprintMap
 }
 
 type extent struct {
@@ -38,14 +40,27 @@ type extent struct {
 	length int
 }
 
+func (e extent) encode() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(e.offset)), uint64(e.length))
+}
+
+func parseExtent(encoded []byte) extent {
+	return extent{offset: int64(binary.BigEndian.Uint64(encoded)), length: int(binary.BigEndian.Uint64(encoded[8:]))}
+}
+
 func newTail(base ct.TreeSize) (*tail, error) {
+	issuerExtents, err := newFingerprintMap()
+	if err != nil {
+		return nil, err
+	}
 	file, err := createTemporaryFile()
-	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}, issuerExtents: map[ct.Fingerprint]extent{}}, err
+	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}, issuerExtents: issuerExtents}, err
 }
 
 func (t *tail) close() {
 	if t != nil {
 		_ = t.file.Close() // The content is no longer needed.
+		t.issuerExtents.close()
 	}
 }
 
@@ -65,21 +80,22 @@ func (t *tail) readExtent(location extent) ([]byte, error) {
 
 // copyIssuers reads those of fingerprints that t lacks, workerCount at a time.
 func (t *tail) copyIssuers(ctx context.Context, source staticlog.Source, workerCount int, fingerprints []ct.Fingerprint) error {
-	return parallel.Visit(ctx, workerCount, fingerprints, func(ctx context.Context, fingerprint ct.Fingerprint) error {
-		t.mutex.Lock()
-		_, isCopied := t.issuerExtents[fingerprint]
-		t.mutex.Unlock()
-		if isCopied {
-			return nil
-		}
+	absent, err := t.issuerExtents.listAbsent(fingerprints)
+	if err != nil {
+		return err
+	}
+	return parallel.Visit(ctx, workerCount, absent, func(ctx context.Context, fingerprint ct.Fingerprint) error {
 		der, err := source.ReadIssuer(ctx, fingerprint)
 		if err != nil {
 			return err
 		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.issuerExtents[fingerprint], err = t.appendBytes(der)
-		return err
+		location, err := t.appendBytes(der)
+		if err != nil {
+			return err
+		}
+		return t.issuerExtents.putAll([]ct.Fingerprint{fingerprint}, location.encode())
 	})
 }
 
@@ -139,15 +155,21 @@ func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, send func(
 		length += byteCount
 		return err
 	}
-	for _, location := range t.issuerExtents {
-		der, err := t.readExtent(location)
-		if err == nil {
-			err = reserveBytes(len(der), ct.LeafIndex(t.base))
+	err := t.issuerExtents.visitPages(func(_ []ct.Fingerprint, locations [][]byte) error {
+		for _, location := range locations {
+			der, err := t.readExtent(parseExtent(location))
+			if err == nil {
+				err = reserveBytes(len(der), ct.LeafIndex(t.base))
+			}
+			if err != nil {
+				return err
+			}
+			chunk.Issuers = append(chunk.Issuers, der)
 		}
-		if err != nil {
-			return err
-		}
-		chunk.Issuers = append(chunk.Issuers, der)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	for index := uint64(t.base / ct.TileWidth); index < ct.CountTiles(t.size, 0); index++ {
 		content, err := t.readExtent(t.extents[index])
