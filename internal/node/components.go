@@ -355,6 +355,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Refusals:      c.refusals,
 			Registerer:    n.metrics,
 			ReadKeys:      c.writeSets.ReadKeys,
+			FindIssuers:   c.writeSets.FindIssuers,
 
 			GetLatestCheckpoint: c.writeSets.LatestCheckpoint,
 		})

@@ -30,6 +30,7 @@ type tileServer struct {
 	// compressor limits compression to one core.
 	compressor *semaphore.Weighted
 	diskReads  *semaphore.Weighted
+	issuers    *issuerSearcher
 }
 
 type tileKey struct {
@@ -40,7 +41,7 @@ type tileKey struct {
 func newTileServer(shards map[ct.ShardName]*shard) *tileServer {
 	return &tileServer{
 		shards: shards, compressed: cache.NewBytes[tileKey](compressedCacheBytes), compressor: semaphore.NewWeighted(1),
-		diskReads: semaphore.NewWeighted(maxDiskReadCount),
+		diskReads: semaphore.NewWeighted(maxDiskReadCount), issuers: newIssuerSearcher(),
 	}
 }
 

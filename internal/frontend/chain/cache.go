@@ -85,25 +85,6 @@ func (c *issuerCache) get(set *roots.Set, submitted [][]byte) *issuerChain {
 	return entry.chain
 }
 
-// findBySubject returns the most recently used issuers with that subject and distinct keys.
-func (c *issuerCache) findBySubject(subject []byte) (issuers []*certificate.Certificate) {
-	// Each issuer costs the caller a lookup, and a CA can issue any number with one name.
-	const maxIssuerCount = 8
-	c.mutex.Lock()
-	entries := c.entries.Values()
-	c.mutex.Unlock()
-	for _, entry := range slices.Backward(entries) {
-		issuer := entry.chain.first
-		hasSameKey := func(other *certificate.Certificate) bool {
-			return bytes.Equal(other.PublicKeyInfo, issuer.PublicKeyInfo)
-		}
-		if len(issuers) < maxIssuerCount && bytes.Equal(issuer.Subject, subject) && !slices.ContainsFunc(issuers, hasSameKey) {
-			issuers = append(issuers, issuer)
-		}
-	}
-	return issuers
-}
-
 // add caches chain under its first submittedCount issuers.
 func (c *issuerCache) add(set *roots.Set, submittedCount int, chain *issuerChain) {
 	entry := cacheEntry{chain: chain}

@@ -11,7 +11,8 @@ import (
 
 // ListPossibleEntries returns each entry as which a log may hold the leaf of chain. It applies
 // no acceptance rule, so the entries serve only to find a duplicate, and must never be logged.
-func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool) iter.Seq[ct.Leaf] {
+// findLogged returns the log's issuers with a subject.
+func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool, findLogged func(subject []byte) [][]byte) iter.Seq[ct.Leaf] {
 	return encodeEntries(func(yield func(ct.Entry) bool) {
 		if len(chain) == 0 {
 			return
@@ -27,10 +28,10 @@ func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool) i
 		if hasPoison, err := leaf.CheckPoison(); err != nil || !hasPoison {
 			return
 		}
-		for _, signer := range v.listPossibleIssuers(leaf, chain[1:]) {
+		for _, signer := range v.listPossibleIssuers(leaf, chain[1:], findLogged) {
 			issuers := []*certificate.Certificate{signer}
 			if signer.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning) {
-				issuers = v.listPossibleIssuers(signer, chain[1:])
+				issuers = v.listPossibleIssuers(signer, chain[1:], findLogged)
 			}
 			for _, tbs := range leaf.ListTBSEncodings(signer) {
 				for _, issuer := range issuers {
@@ -60,8 +61,8 @@ func (s *Submission) ListOtherEncodings() []ct.Leaf {
 }
 
 // listPossibleIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
-// If there is none, it returns the issuers with that name from earlier submissions.
-func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
+// If there is none, it returns the log's issuers with that name.
+func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte, findLogged func(subject []byte) [][]byte) (issuers []*certificate.Certificate) {
 	for _, der := range submitted {
 		if parsed, err := certificate.ParseLenient(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
 			issuers = append(issuers, parsed)
@@ -71,8 +72,13 @@ func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submit
 	for _, root := range v.roots.Current().FindBySubject(subject.Issuer) {
 		issuers = append(issuers, root.Certificate)
 	}
-	if len(issuers) == 0 {
-		return v.cache.findBySubject(subject.Issuer)
+	if len(issuers) > 0 {
+		return issuers
+	}
+	for _, der := range findLogged(subject.Issuer) {
+		if parsed, err := certificate.ParseLenient(der); err == nil {
+			issuers = append(issuers, parsed)
+		}
 	}
 	return issuers
 }

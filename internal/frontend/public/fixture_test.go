@@ -1,6 +1,7 @@
 package public
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -24,6 +25,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
@@ -84,6 +86,27 @@ func (b *backend) Lookup(ctx context.Context, _ ct.ShardName, keys []ct.DedupKey
 		results[i].Watermark = ct.TreeSize(b.GetSize())
 	}
 	return results, nil
+}
+
+// Scan searches one entry at a time.
+func (b *backend) Scan(_ context.Context, _ ct.ShardName, key ct.DedupKey, start, _ ct.TreeSize) (dedup.Result, error) {
+	leaf := b.GetLeaf(int(start))
+	return dedup.Result{Found: leaf.Key() == key, Index: leaf.Index(), Timestamp: leaf.Timestamp(), Watermark: start + 1}, nil
+}
+
+func (b *backend) findIssuers(ctx context.Context, name ct.ShardName, subject []byte) (issuers [][]byte, _ error) {
+	for index := range b.GetSize() {
+		for fingerprint := range b.GetLeaf(index).Fingerprints() {
+			der, err := b.ReadIssuer(ctx, name, fingerprint)
+			if err != nil {
+				return nil, err
+			}
+			if bytes.Equal(testutil.Must(certificate.ParseLenient(der)).Subject, subject) {
+				issuers = append(issuers, der)
+			}
+		}
+	}
+	return issuers, nil
 }
 
 func (b *backend) ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result) { b.falseHits.Add(1) }
@@ -171,7 +194,7 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 	congestion := new(admission.Congestion)
 	options := submit.Options{
 		Shards:      []submit.Shard{{Signer: f.Signer}},
-		GetSettings: getSettings, GetLatestCheckpoint: f.LatestCheckpoint, ReadKeys: f.readKeys,
+		GetSettings: getSettings, GetLatestCheckpoint: f.LatestCheckpoint, ReadKeys: f.readKeys, FindIssuers: f.findIssuers,
 		Roots: f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
 		Congestion: congestion, DescribeShard: f.describeShard, GetDistance: func() time.Duration { return 0 },
 	}

@@ -14,6 +14,8 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/submit"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -83,12 +85,20 @@ func TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt(t *testing.T) {
 	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
 	entry := ct.Entry{
 		IsPrecertificate: true, Certificate: testutil.Must(certificate.Parse(leaf.DER)).RemovePoison(), Precertificate: leaf.DER,
-		IssuerKeyHash: sha256.Sum256(issuer.PublicKeyInfo.FullBytes),
+		IssuerKeyHash: sha256.Sum256(issuer.PublicKeyInfo.FullBytes), Chain: []ct.Fingerprint{ct.NewIssuer(issuer.DER).Fingerprint},
 	}
 	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
 	f.AppendLeaves([]ct.Leaf{testutil.Must(entry.Encode())}, []ct.Issuer{ct.NewIssuer(issuer.DER)})
-	response := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf))
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode, response.body) })
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf))
+	require.Equal(t, 1, f.GetSize())
+}
+
+func TestPrecertificateWithoutItsIssuerIsNotRejectedAfterAFailedSearch(t *testing.T) {
+	f := newProtocolFixture(t, plainHTTP1, nil, func(options *submit.Options) {
+		options.FindIssuers = func(context.Context, ct.ShardName, []byte) ([][]byte, error) { return nil, context.DeadlineExceeded }
+	})
+	leaf := chaintest.Issue(chaintest.IssueCA(nil, "issuer"), "leaf", chaintest.WithExtensions(chaintest.Poison))
+	f.expectRefusal("POST", addPreChainPath, encodeCertificates(leaf), refusal.IndexUnavailable)
 }
 
 func TestPrecertificateKeepsItsIndexBesideAnotherEncoding(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/asn1"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"testing"
 
+	rfc6962 "github.com/google/certificate-transparency-go"
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -71,13 +73,17 @@ func TestSecondImportedPrecertificateWithOneKeyGetsNoNewEntry(t *testing.T) {
 	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
 	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
 	f.appendOtherEncoding(leaf, root)
+	f.GrowTo(3)
+	f.appendOtherEncoding(leaf, root)
 	tbs := leaf.TBS
 	tbs.Extensions = nil
 	imported := ct.Entry{
 		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: leaf.DER, IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
 	}
 	f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
-	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root))
-	size := f.GetSize()
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, 2, size) })
+	response := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root))
+	require.Equal(t, 5, f.GetSize())
+	var receipt rfc6962.AddChainResponse
+	require.NoError(t, json.Unmarshal([]byte(response.body), &receipt))
+	require.NoError(t, f.Signer.VerifyReceipt(f.GetLeaf(4), receipt.Signature))
 }

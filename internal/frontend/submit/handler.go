@@ -42,6 +42,7 @@ const (
 type Index interface {
 	LookupInMemory(ct.ShardName, []ct.DedupKey) []dedup.Result
 	Lookup(context.Context, ct.ShardName, []ct.DedupKey) ([]dedup.Result, error)
+	Scan(ctx context.Context, shard ct.ShardName, key ct.DedupKey, start, end ct.TreeSize) (dedup.Result, error)
 	ReportFalseHit(ct.ShardName, ct.DedupKey, dedup.Result)
 	ReportStaleMiss(dedup.Result)
 }
@@ -54,6 +55,9 @@ type Sequencer interface {
 
 // KeyReader returns the keys of at most limit published, unsealed entries from start.
 type KeyReader func(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int) ([]ct.KeyRecord, error)
+
+// IssuerFinder returns the issuers in a shard's published entries that have the DER-encoded subject.
+type IssuerFinder func(ctx context.Context, shard ct.ShardName, subject []byte) ([][]byte, error)
 
 // Shard is one shard's key and acceptance policy.
 type Shard struct {
@@ -77,6 +81,7 @@ type Options struct {
 	// GetLatestCheckpoint returns the newest checkpoint that the node has seen, without I/O.
 	GetLatestCheckpoint func(ct.ShardName) ct.Checkpoint
 	ReadKeys            KeyReader
+	FindIssuers         IssuerFinder
 	// GetDistance returns the network's round trip between nodes, without any queueing.
 	GetDistance func() time.Duration
 	Tiles       *tiles.Reader
@@ -105,12 +110,14 @@ type Handler struct {
 	describeShard       func(context.Context, ct.ShardName) (writeset.Description, error)
 	getSettings         func(context.Context, ct.ShardName) (protocol.Settings, error)
 	getLatestCheckpoint func(ct.ShardName) ct.Checkpoint
+	findIssuers         IssuerFinder
 
 	memory     *admission.Memory
 	processors *processorQueue
 	reputation admission.Reputation
 	congestion *admission.Congestion
 	duplicates duplicatePacer
+	scanner    entryScanner
 
 	rootsResponse atomic.Pointer[rootsResponse]
 	isDraining    atomic.Bool
@@ -142,6 +149,8 @@ func NewHandler(options Options) *Handler {
 		congestion:  options.Congestion,
 		processors:  newProcessorQueue(),
 		getSettings: options.GetSettings,
+		findIssuers: options.FindIssuers,
+		scanner:     newEntryScanner(),
 
 		getLatestCheckpoint: options.GetLatestCheckpoint,
 	}

@@ -31,6 +31,10 @@ func (s *submission) findLoggedEntry(ctx context.Context, leaves iter.Seq[ct.Lea
 		// Another precertificate can have the same re-encoded TBSCertificate.
 		if isFound && err == nil && !bytes.Equal(entry.Certificate, ownTBS) {
 			isFound, err = s.hasPrecertificate(ctx, logged.leaf.Index(), entry.Precertificate)
+			// Anyone can derive a rejected chain with this key, and a scan is costly.
+			if !isFound && err == nil && s.isVerified {
+				logged, isFound, err = s.findLaterEntry(ctx, leaf, logged.leaf.Index())
+			}
 		}
 		if isFound || err != nil {
 			return logged, isFound, err

@@ -178,9 +178,16 @@ func (s *submission) logOnce(ctx context.Context) (receipt, error) {
 
 // answerRejectedChain never forwards the entry.
 func (s *submission) answerRejectedChain(ctx context.Context) (receipt, error) {
-	logged, isFound, err := s.findLoggedEntry(ctx, s.handler.validator.ListPossibleEntries(s.certificates, s.isPrecertificate))
-	if isFound || err != nil {
+	var searchErr error
+	leaves := s.handler.validator.ListPossibleEntries(s.certificates, s.isPrecertificate, func(subject []byte) [][]byte {
+		issuers, err := s.handler.findIssuers(ctx, s.shard.Signer.Name, subject)
+		searchErr = errors.Join(searchErr, err)
+		return issuers
+	})
+	if logged, isFound, err := s.findLoggedEntry(ctx, leaves); isFound || err != nil {
 		return logged, err
+	} else if searchErr != nil {
+		return receipt{}, refusal.IndexUnavailable.Wrap(searchErr)
 	}
 	return receipt{}, s.rejection
 }

@@ -38,7 +38,8 @@ func (s replicaState) listTrusted(size ct.TreeSize) keystore.PartitionSet {
 
 // checkLastEntries sets trustedSizes, until every partition is trusted or ctx ends.
 func (r *replica) checkLastEntries(ctx context.Context, store *keystore.Store) {
-	for warnings, start := (rate.Sometimes{Interval: warningInterval}), time.Now(); ctx.Err() == nil; {
+	warnings, start := rate.Sometimes{Interval: warningInterval}, time.Now()
+	for ctx.Err() == nil {
 		state, changed := r.getState()
 		if !state.isCreated || !state.hasCheckpoint {
 			wait.Receive(ctx, changed.Done())
@@ -88,7 +89,7 @@ func (r *replica) advanceTrustedSizes(ctx context.Context, store *keystore.Store
 func (r *replica) readLastEntries(ctx context.Context, partitions keystore.PartitionSet, end ct.TreeSize) (samples []segment.IndexedKey, err error) {
 	for first := end - min(end, preferredTailKeys); end > first && len(samples) == 0 && err == nil; {
 		start := max(first, (end-1)/ct.SegmentSize*ct.SegmentSize)
-		if samples, err = r.readUnsealedEntries(ctx, start, end); errors.Is(err, writeset.ErrSealed) {
+		if samples, err = readUnsealedEntries(ctx, r.writeSet, r.log.Name, start, end); errors.Is(err, writeset.ErrSealed) {
 			samples, err = r.readSealedEntries(ctx, partitions, ct.LeafIndex(start).Segment())
 		}
 		samples = slices.DeleteFunc(samples, func(sample segment.IndexedKey) bool {
@@ -99,18 +100,18 @@ func (r *replica) readLastEntries(ctx context.Context, partitions keystore.Parti
 	return samples, err
 }
 
-func (r *replica) readUnsealedEntries(ctx context.Context, start, end ct.TreeSize) (keys []segment.IndexedKey, _ error) {
+func readUnsealedEntries(ctx context.Context, writeSet WriteSet, shard ct.ShardName, start, end ct.TreeSize) (keys []segment.IndexedKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, writeSetTimeout)
 	defer cancel()
 	for index := ct.LeafIndex(start); ct.TreeSize(index) < end; {
-		entries, err := r.writeSet.ReadFilteredKeys(ctx, r.log.Name, index, int(end-ct.TreeSize(index)), protocol.AllKeys)
+		entries, err := writeSet.ReadFilteredKeys(ctx, shard, index, int(end-ct.TreeSize(index)), protocol.AllKeys)
 		if err != nil {
 			return nil, err
 		} else if len(entries) == 0 {
 			return nil, fmt.Errorf("the write set did not return entry %d", index)
 		}
 		for _, entry := range entries {
-			keys, index = append(keys, segment.IndexedKey{Key: entry.Key, Index: index}), index+1
+			keys, index = append(keys, segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}), index+1
 		}
 	}
 	return keys, nil

@@ -21,6 +21,113 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FindIssuersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The DER encoding of a name.
+	Subject []byte `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The member must have published this many entries.
+	MinSize       uint64 `protobuf:"varint,3,opt,name=min_size,json=minSize,proto3" json:"min_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindIssuersRequest) Reset() {
+	*x = FindIssuersRequest{}
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindIssuersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindIssuersRequest) ProtoMessage() {}
+
+func (x *FindIssuersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindIssuersRequest.ProtoReflect.Descriptor instead.
+func (*FindIssuersRequest) Descriptor() ([]byte, []int) {
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FindIssuersRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *FindIssuersRequest) GetSubject() []byte {
+	if x != nil {
+		return x.Subject
+	}
+	return nil
+}
+
+func (x *FindIssuersRequest) GetMinSize() uint64 {
+	if x != nil {
+		return x.MinSize
+	}
+	return 0
+}
+
+type FindIssuersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Certificates with distinct keys.
+	Issuers       [][]byte `protobuf:"bytes,1,rep,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindIssuersResponse) Reset() {
+	*x = FindIssuersResponse{}
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindIssuersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindIssuersResponse) ProtoMessage() {}
+
+func (x *FindIssuersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindIssuersResponse.ProtoReflect.Descriptor instead.
+func (*FindIssuersResponse) Descriptor() ([]byte, []int) {
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FindIssuersResponse) GetIssuers() [][]byte {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 type CheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -30,7 +137,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +149,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[0]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +162,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{0}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckRequest) GetShard() string {
@@ -75,7 +182,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -87,7 +194,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[1]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -100,7 +207,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{1}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckResponse) GetProblem() string {
@@ -124,7 +231,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +243,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[2]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +256,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{2}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PageRequest) GetShard() string {
@@ -195,7 +302,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +314,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[3]
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +327,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{3}
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Page) GetContent() []byte {
@@ -255,7 +362,13 @@ var File_internal_commit_writeset_writesetpb_writeset_proto protoreflect.FileDes
 
 const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\n" +
-	"2internal/commit/writeset/writesetpb/writeset.proto\x12\x13tilelog.writeset.v1\"$\n" +
+	"2internal/commit/writeset/writesetpb/writeset.proto\x12\x13tilelog.writeset.v1\"_\n" +
+	"\x12FindIssuersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\fR\asubject\x12\x19\n" +
+	"\bmin_size\x18\x03 \x01(\x04R\aminSize\"/\n" +
+	"\x13FindIssuersResponse\x12\x18\n" +
+	"\aissuers\x18\x01 \x03(\fR\aissuers\"$\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\")\n" +
 	"\rCheckResponse\x12\x18\n" +
@@ -270,11 +383,12 @@ const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\rR\tendOffset\x12\x17\n" +
 	"\ais_gzip\x18\x03 \x01(\bR\x06isGzip\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed2\xa5\x01\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed2\x87\x02\n" +
 	"\x05Tiles\x12G\n" +
 	"\bReadPage\x12 .tilelog.writeset.v1.PageRequest\x1a\x19.tilelog.writeset.v1.Page\x12S\n" +
 	"\n" +
-	"CheckFiles\x12!.tilelog.writeset.v1.CheckRequest\x1a\".tilelog.writeset.v1.CheckResponseBBZ@navarretrust.example/tilelog/internal/commit/writeset/writesetpbb\x06proto3"
+	"CheckFiles\x12!.tilelog.writeset.v1.CheckRequest\x1a\".tilelog.writeset.v1.CheckResponse\x12`\n" +
+	"\vFindIssuers\x12'.tilelog.writeset.v1.FindIssuersRequest\x1a(.tilelog.writeset.v1.FindIssuersResponseBBZ@navarretrust.example/tilelog/internal/commit/writeset/writesetpbb\x06proto3"
 
 var (
 	file_internal_commit_writeset_writesetpb_writeset_proto_rawDescOnce sync.Once
@@ -288,20 +402,24 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP() []byt
 	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescData
 }
 
-var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_commit_writeset_writesetpb_writeset_proto_goTypes = []any{
-	(*CheckRequest)(nil),  // 0: tilelog.writeset.v1.CheckRequest
-	(*CheckResponse)(nil), // 1: tilelog.writeset.v1.CheckResponse
-	(*PageRequest)(nil),   // 2: tilelog.writeset.v1.PageRequest
-	(*Page)(nil),          // 3: tilelog.writeset.v1.Page
+	(*FindIssuersRequest)(nil),  // 0: tilelog.writeset.v1.FindIssuersRequest
+	(*FindIssuersResponse)(nil), // 1: tilelog.writeset.v1.FindIssuersResponse
+	(*CheckRequest)(nil),        // 2: tilelog.writeset.v1.CheckRequest
+	(*CheckResponse)(nil),       // 3: tilelog.writeset.v1.CheckResponse
+	(*PageRequest)(nil),         // 4: tilelog.writeset.v1.PageRequest
+	(*Page)(nil),                // 5: tilelog.writeset.v1.Page
 }
 var file_internal_commit_writeset_writesetpb_writeset_proto_depIdxs = []int32{
-	2, // 0: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
-	0, // 1: tilelog.writeset.v1.Tiles.CheckFiles:input_type -> tilelog.writeset.v1.CheckRequest
-	3, // 2: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
-	1, // 3: tilelog.writeset.v1.Tiles.CheckFiles:output_type -> tilelog.writeset.v1.CheckResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
+	4, // 0: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
+	2, // 1: tilelog.writeset.v1.Tiles.CheckFiles:input_type -> tilelog.writeset.v1.CheckRequest
+	0, // 2: tilelog.writeset.v1.Tiles.FindIssuers:input_type -> tilelog.writeset.v1.FindIssuersRequest
+	5, // 3: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
+	3, // 4: tilelog.writeset.v1.Tiles.CheckFiles:output_type -> tilelog.writeset.v1.CheckResponse
+	1, // 5: tilelog.writeset.v1.Tiles.FindIssuers:output_type -> tilelog.writeset.v1.FindIssuersResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -318,7 +436,7 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc), len(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

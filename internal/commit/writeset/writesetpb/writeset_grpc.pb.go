@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Tiles_ReadPage_FullMethodName   = "/tilelog.writeset.v1.Tiles/ReadPage"
-	Tiles_CheckFiles_FullMethodName = "/tilelog.writeset.v1.Tiles/CheckFiles"
+	Tiles_ReadPage_FullMethodName    = "/tilelog.writeset.v1.Tiles/ReadPage"
+	Tiles_CheckFiles_FullMethodName  = "/tilelog.writeset.v1.Tiles/CheckFiles"
+	Tiles_FindIssuers_FullMethodName = "/tilelog.writeset.v1.Tiles/FindIssuers"
 )
 
 // TilesClient is the client API for Tiles service.
@@ -32,6 +33,8 @@ type TilesClient interface {
 	ReadPage(ctx context.Context, in *PageRequest, opts ...grpc.CallOption) (*Page, error)
 	// CheckFiles verifies a shard's WAL. Only operators may call it.
 	CheckFiles(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
+	// FindIssuers searches all issuers of a shard by subject.
+	FindIssuers(ctx context.Context, in *FindIssuersRequest, opts ...grpc.CallOption) (*FindIssuersResponse, error)
 }
 
 type tilesClient struct {
@@ -62,6 +65,16 @@ func (c *tilesClient) CheckFiles(ctx context.Context, in *CheckRequest, opts ...
 	return out, nil
 }
 
+func (c *tilesClient) FindIssuers(ctx context.Context, in *FindIssuersRequest, opts ...grpc.CallOption) (*FindIssuersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindIssuersResponse)
+	err := c.cc.Invoke(ctx, Tiles_FindIssuers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TilesServer is the server API for Tiles service.
 // All implementations must embed UnimplementedTilesServer
 // for forward compatibility.
@@ -71,6 +84,8 @@ type TilesServer interface {
 	ReadPage(context.Context, *PageRequest) (*Page, error)
 	// CheckFiles verifies a shard's WAL. Only operators may call it.
 	CheckFiles(context.Context, *CheckRequest) (*CheckResponse, error)
+	// FindIssuers searches all issuers of a shard by subject.
+	FindIssuers(context.Context, *FindIssuersRequest) (*FindIssuersResponse, error)
 	mustEmbedUnimplementedTilesServer()
 }
 
@@ -86,6 +101,9 @@ func (UnimplementedTilesServer) ReadPage(context.Context, *PageRequest) (*Page, 
 }
 func (UnimplementedTilesServer) CheckFiles(context.Context, *CheckRequest) (*CheckResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckFiles not implemented")
+}
+func (UnimplementedTilesServer) FindIssuers(context.Context, *FindIssuersRequest) (*FindIssuersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindIssuers not implemented")
 }
 func (UnimplementedTilesServer) mustEmbedUnimplementedTilesServer() {}
 func (UnimplementedTilesServer) testEmbeddedByValue()               {}
@@ -144,6 +162,24 @@ func _Tiles_CheckFiles_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tiles_FindIssuers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindIssuersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TilesServer).FindIssuers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tiles_FindIssuers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TilesServer).FindIssuers(ctx, req.(*FindIssuersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tiles_ServiceDesc is the grpc.ServiceDesc for Tiles service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -158,6 +194,10 @@ var Tiles_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckFiles",
 			Handler:    _Tiles_CheckFiles_Handler,
+		},
+		{
+			MethodName: "FindIssuers",
+			Handler:    _Tiles_FindIssuers_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
