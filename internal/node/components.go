@@ -237,8 +237,8 @@ func (n *node) openSegments(c *components) (err error) {
 		Registerer: n.metrics,
 		Logger:     slog.Default(),
 	}
-	if n.config.HasRole(topology.RoleStorage) {
-		options.Directory = n.joinDataPath(segmentDirectory)
+	if n.config.HasRole(topology.RoleStorage) || n.hasReadOnlySegments {
+		options.Directory, options.IsReadOnly = n.joinDataPath(segmentDirectory), n.hasReadOnlySegments
 	}
 	if c.segments, err = storage.Open(options); err != nil {
 		return fmt.Errorf("open segments: %w", err)

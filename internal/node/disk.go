@@ -77,7 +77,7 @@ func (n *node) acquireDataDirectory(ctx context.Context) (io.Closer, error) {
 		warnings.Do(func() { slog.Warn("waiting for a working disk", "error", err) })
 		if !isServing && n.config.HasRole(topology.RoleRead) {
 			isServing = true
-			if err := n.serveFromPeers(ctx); err != nil {
+			if err := n.serveFromPeers(ctx, err); err != nil {
 				slog.Warn("cannot serve reads without a working disk", "error", err)
 			}
 		}

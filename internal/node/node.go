@@ -41,6 +41,9 @@ type node struct {
 	credentials   *peer.Credentials
 	metrics       *prometheus.Registry
 
+	// hasReadOnlySegments makes a node without the storage role read the segments in its data directory.
+	hasReadOnlySegments bool
+
 	bootTime time.Time
 	// healthCheckTime is that of a trusted proxy's last check.
 	healthCheckTime atomic.Pointer[time.Time]

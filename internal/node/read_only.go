@@ -77,10 +77,12 @@ func (n *node) setDiskStep(err error) { n.setStartupStep(fmt.Sprintf("a working 
 
 // serveFromPeers starts the public server of a boot that cannot use its data directory. It opens
 // the components of the read role, and only follows the membership table, so the node stays down for its peers.
-func (n *node) serveFromPeers(ctx context.Context) error {
+// If fault is a full disk, it also reads its own segments.
+func (n *node) serveFromPeers(ctx context.Context, fault error) error {
 	readOnly := *n.config
 	readOnly.Roles = []topology.Role{topology.RoleRead}
 	reader := &node{options: n.options, config: &readOnly, keys: n.keys, credentials: n.credentials, metrics: n.metrics, outcome: n.outcome}
+	reader.hasReadOnlySegments = isOutOfSpace(fault) && n.config.HasRole(topology.RoleStorage)
 	c, err := reader.openComponents(ctx)
 	if err != nil {
 		return err

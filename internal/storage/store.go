@@ -81,7 +81,9 @@ type Options struct {
 	Etcd clientv3.KV
 
 	// Directory holds the node's segment files.
-	Directory  string
+	Directory string
+	// IsReadOnly makes the Store only read the files in Directory, and only for its own node.
+	IsReadOnly bool
 	Name       topology.NodeName
 	Server     grpc.ServiceRegistrar
 	GetReplica func(ct.ShardName) Replica
@@ -116,7 +118,7 @@ type Store struct {
 	options Options
 	client  *remote.Client
 
-	// The rest is nil without Options.Directory.
+	// The rest is nil without Options.Directory. With Options.IsReadOnly, only disk is set.
 	disk     *disk.Disk
 	sealer   *sealing.Sealer
 	recovery *recovery.Recovery
@@ -142,14 +144,16 @@ func Open(options Options) (*Store, error) {
 	}
 	var err error
 	s.disk, err = disk.Open(disk.Options{
-		Directory: options.Directory, LogIDs: logIDs, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
+		Directory: options.Directory, LogIDs: logIDs, IsReadOnly: options.IsReadOnly, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
 		ReadRoot: s.readRoot, CheckImportedRoot: s.checkImportedRoot,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open segment directory: %w", err)
 	}
 	clientOptions.Name, clientOptions.Disk = options.Name, s.disk
-	s.client = remote.NewClient(clientOptions)
+	if s.client = remote.NewClient(clientOptions); options.IsReadOnly {
+		return s, nil
+	}
 	publisher := catalog.NewPublisher(options.Etcd, options.Name, logIDs, s.disk)
 	s.sealer = sealing.New(sealing.Options{
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
@@ -181,7 +185,7 @@ func Open(options Options) (*Store, error) {
 // Run seals, recovers, scrubs and repairs until ctx ends.
 func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	if s.disk != nil {
+	if s.recovery != nil {
 		group.Go(func() { s.sealer.Run(ctx) })
 		group.Go(func() { s.recovery.Run(ctx) })
 		group.Go(func() { s.repair.Run(ctx) })
@@ -193,7 +197,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 // Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
 func (s *Store) Waiting() []string {
-	if s.disk == nil {
+	if s.recovery == nil {
 		return nil
 	}
 	return s.recovery.Waiting()

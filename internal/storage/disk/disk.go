@@ -46,6 +46,8 @@ var (
 type Options struct {
 	Directory string
 	LogIDs    []ct.LogID
+	// IsReadOnly is for a process without the directory's lock. Only Read and ReadCachedTile may be called, and no file changes.
+	IsReadOnly bool
 	// ReserveBytes is the free space below which no segment is accepted. Zero
 	// selects 2 GiB, but at least 1% and at most 10% of the file system.
 	ReserveBytes uint64
@@ -83,6 +85,13 @@ func Open(options Options) (*Disk, error) {
 		options: options, changed: make(chan struct{}, 1), lossFound: make(map[ct.LogID]chan struct{}),
 		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*openCopy),
 	}
+	if options.IsReadOnly {
+		for _, logID := range options.LogIDs {
+			entries, _ := os.ReadDir(d.getLogPath(logID)) // A segment that is not listed is read from other nodes.
+			d.inventories[logID] = catalog.Inventory{Held: parseSegmentNames(entries), Lost: roaring.New()}
+		}
+		return d, nil
+	}
 	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
 	if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {
 		return nil, err
@@ -103,18 +112,22 @@ func listSegments(path string) (*roaring.Bitmap, error) {
 		return nil, err
 	}
 	entries, err := os.ReadDir(path)
-	held := roaring.New()
 	if err != nil || len(entries) == 0 {
-		return held, err
+		return roaring.New(), err
 	}
+	// The previous process may have stopped between a rename and its fsync.
+	return parseSegmentNames(entries), durable.SyncDirectory(vfs.Default, path)
+}
+
+func parseSegmentNames(entries []os.DirEntry) *roaring.Bitmap {
+	held := roaring.New()
 	for _, entry := range entries {
 		digits, isSegment := strings.CutSuffix(entry.Name(), intactSuffix)
 		if index, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && len(digits) == 8 && index < segment.MaxCount {
 			held.Add(uint32(index))
 		}
 	}
-	// The previous process may have stopped between a rename and its fsync.
-	return held, durable.SyncDirectory(vfs.Default, path)
+	return held
 }
 
 // Changed receives a value after an inventory changes. It is for one receiver.

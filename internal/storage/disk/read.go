@@ -108,7 +108,7 @@ func (d *Disk) quarantineCopy(id segment.ID, damaged fs.FileInfo, cause error) {
 	defer d.nameMutex.Unlock()
 	path := d.getPath(id, intactSuffix)
 	current, err := os.Stat(path)
-	if !d.Holds(id) || err == nil && !os.SameFile(current, damaged) {
+	if d.options.IsReadOnly || !d.Holds(id) || err == nil && !os.SameFile(current, damaged) {
 		return
 	}
 	d.options.Logger.Warn("segment copy is damaged or missing and will be replaced", "path", path, "error", cause)

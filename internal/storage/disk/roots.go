@@ -46,6 +46,9 @@ func (d *Disk) isVerified(id segment.ID, expected verificationRecord) bool {
 
 // storeVerification ignores errors, so that a node with a full disk still serves reads.
 func (d *Disk) storeVerification(id segment.ID, record verificationRecord) {
+	if d.options.IsReadOnly {
+		return
+	}
 	if file, err := os.OpenFile(d.getLogPath(id.Log)+verifiedSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		defer file.Close()
 		_, _ = file.WriteAt(record[:], int64(id.Index)*sha256.Size)
