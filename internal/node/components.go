@@ -19,7 +19,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
-	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
@@ -160,7 +159,7 @@ func (n *node) openReplicas(c *components) error {
 	c.replicas, err = replica.Open(replica.Options{
 		Name:      n.config.Name,
 		Logs:      n.keys.Logs,
-		FS:        wal.MeasureSyncs(n.options.FS, n.metrics),
+		FS:        n.newWALFileSystem(c),
 		Directory: n.joinDataPath(walDirectory),
 		Settings:  n.listSettings(),
 		WasCopied: copyMarker.WasCopied,
