@@ -8,7 +8,7 @@
 
 **Cost.** The builder reads the segment's entries twice; not measured.
 
-**Still open.** Every first checksum is computed from memory, so damage on the submit node or the sequencer remains undetected. A copy that is already stored with such damage is served.
+**Still open.** Every first checksum is computed from memory, so damage on the submit node or the sequencer remains undetected in a precertificate. A member refuses a damaged fingerprint, because it lacks that issuer. A copy that is already stored with such damage is served.
 A vote among the copies was rejected: in practice they are copies of the same file, and two independent builds may differ in their compressed bytes.
 
 **Test.** `TestChainThatIsDamagedDuringSealingIsNotStored`. `TestChainThatWasDamagedBeforeItsChecksumIsNotServed` is an expected failure.

@@ -8,6 +8,11 @@ Found by an independent tester of migration.
 
 **Fix.** If no node reports a head, a repetition replaces the silent members once, and keeps a majority of the first set. Both sets then share f+1 members, so either finds what the other has committed. Otherwise the error says to start an empty node with the lost name.
 
-**Related code, cost and limits.** **Still open:** a member that dies after another has stored the first head, and a second loss, need that manual step. The simulation covers the replacement; the Spin model does not.
+**Second fix.** A member that died after another had stored the first head still needed that manual step. A takeover now adds the write set that the sequencer would choose as the next one of a joint head, and commits once all of its members hold that head.
+As in the first fix, it keeps a majority, replaces only once, and needs answers from all but f storage hosts. A temporary test crashed each member after each event of a simulated cutover on four hosts.
+Every run issued receipts without it, and none forked after a rollback of the lock and one emptied disk.
 
-**Test.** `TestCutoverReplacesLostMember`, `TestReplacedMemberCannotCommitItsImportedHead`. `TestCutoverSurvivesMemberLostAfterFirstHead` is an expected failure.
+**Related code, cost and limits.** The spare is chosen after the usual 10 s. **Still open:** a cluster without a spare host, and a second loss, need the manual step. A commit on two of three members was rejected:
+the third would tell an emptied one that the shard does not exist, which would then report `ready` without the tree. The simulation covers the replacement; the Spin model does not.
+
+**Test.** `TestCutoverReplacesLostMember`, `TestReplacedMemberCannotCommitItsImportedHead`, `TestCutoverSurvivesMemberLostAfterFirstHead`. `TestCutoverWithoutSpareHostSurvivesLostMember` is an expected failure.

@@ -16,8 +16,12 @@ normally the sequencer covers the rest, so the submit node now reads the keys ab
 **Elsewhere.** A failed signature check takes the same path, because a recent entry can be resubmitted with a wrong intermediate.
 
 **Cost and limits.** A well-formed but rejected chain costs a lookup and a checkpoint read, and gets 503 without a majority or under
-overload. The key of a precertificate covers its issuer's public key, so without the intermediate the node tries up to 8 keys of that name from its cache of verified chains (a tester found that the first version tried only one)
-(`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`). **Still open:** a node that has not verified that issuer since its start or the last change of the roots answers 400.
-A complete fix needs an index of the log's issuers by name. `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt` is an expected failure.
+overload.
 
-**Test.** `TestLoggedCertificateGetsItsReceiptWithARejectedChain`, `TestRejectionNeedsProofThatTheCertificateIsNotLogged`.
+**Without the issuer.** The key of a precertificate covers its issuer's public key. The first fix tried the keys in the node's cache of verified chains, so a node that had not verified that issuer
+since its start still answered 400. The node now asks a member of the write set for the shard's issuers with that name, and answers 503 if none does, as while all members run an earlier release.
+The member scans its file of issuers and caches its position for each name, because an index by name would grow with their number. Any client can cause such a scan, so a member reads at most 64 MiB/s for all of them.
+It returns the first 64 keys of one name. An issuer in the request or a root with that name has precedence, so a wrong key there still gives 400.
+
+**Test.** `TestLoggedCertificateGetsItsReceiptWithARejectedChain`, `TestRejectionNeedsProofThatTheCertificateIsNotLogged`,
+`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`, `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt`, `TestPrecertificateWithoutItsIssuerIsNotRejectedAfterAFailedSearch`, `TestIssuersAreFoundBySubject`.

@@ -1,10 +1,12 @@
-# Open: a segment is not served after all its holders restart with full disks
+# A segment was not served after all its holders restarted with full disks
 
 **Found by** the developers, by reading.
 
-**Cause.** A boot that cannot write its data directory opens only the components of the read role, and reads every segment from its peers. Those are in the same state.
+**Cause.** A boot that cannot write its data directory opened only the components of the read role, and read every segment from its peers. Those were in the same state.
 
-**Not attempted.** Such a boot could read its own segments. But it does not hold the directory's lock, and a read can rename a damaged file or report a disk fault, so the segment directory would need a read-only mode.
-A node without a copy would also need its peers to answer while they are down for every other purpose. Freeing space on one holder ends the outage.
+**Fix.** If the disk is full, that boot also opens its segment directory. It does not hold the directory's lock, so it changes no file: it neither renames a damaged copy nor records a verification.
+As in any boot, it reads only a copy that has a verification record or the published root. After any other disk fault it still reads only from its peers.
 
-**Test.** `TestSegmentIsServedWhileAllItsHoldersHaveFullDisks` is an expected failure.
+**Limits.** Such a node is down for its peers, so a node without a copy answers 503 until one holder has space.
+
+**Test.** `TestSegmentIsServedWhileAllItsHoldersHaveFullDisks`.

@@ -51,5 +51,5 @@ The three paced outages lasted about 30 s each. With their returns, no second ha
 
 ## Limits
 
-A node without the `submit` role sees no receipts, so it keeps the full rates. The estimate's baseline is the lowest latency of the last one or two minutes,
+A node without the `submit` role sees no receipts, so it [follows its fsyncs](bug-repair-ignores-commits-without-submit-role.md). The estimate's baseline is the lowest latency of the last one or two minutes,
 so a delay that affects every receipt for longer counts as normal.

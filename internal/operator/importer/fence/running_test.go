@@ -101,8 +101,12 @@ func startWriter(t *testing.T, database string, exitsAtFence bool) {
 }
 
 func TestSynchronizedCopyIsNotTakenForTheSource(t *testing.T) {
+	t.Parallel()
 	log, database := createSunlightLock(t)
-	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 0), "synchronized copy")
+	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, time.Minute), "synchronized copy")
+	require.NoError(t, os.WriteFile(database+"-shm", make([]byte, 1<<15), 0o600))
+	// Within a timeout below minSpan, even the source would be refused.
+	require.ErrorContains(t, verifyPublishingSunlight(t, log, database, 3*time.Second), "synchronized copy")
 	startWriter(t, database, true)
 	require.NoError(t, verifyPublishingSunlight(t, log, database, time.Minute))
 }
