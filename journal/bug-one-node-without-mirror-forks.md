@@ -21,7 +21,7 @@ although the head shows that the shard has had one. `TestOneOfTwoFilesDoesNotDec
 
 Nothing in the head shows a witness, so that file could still omit one. Storing the sources in the head was considered, and not built: disks that are rolled back to before the witness was added
 lack it too, as do those of `TestOneOfTwoFilesDoesNotDeclineAWitness`. A cold start or a creation now needs f+1 files, or those of all sequencer nodes if there are fewer. The former rule remains beside a running
-member, which rules out a rollback (`TestMemberOfAPairRestartsBesideOneOfTwoSequencerNodes`). That test of the witness and `TestOneOfTwoFilesCreatesNoShard` failed before.
+member, which rules out a rollback (`TestMemberOfAPairRestartsBesideOneOfTwoSequencerNodes`). The rule also stops a lone file with a former endpoint, which a reviewer found. That test of the witness and `TestOneOfTwoFilesCreatesNoShard` failed before.
 
 This costs availability with at most 2f sequencer nodes: if one of two stays down after a power cut, the shard needs `recover`, as for an absent member.
 `TestOneOfTwoSequencerNodesColdStartsWithTheMirror` passed before, and is now an expected failure. The remaining node cannot tell whether the silent one has a further witness.

@@ -381,6 +381,9 @@ func TestOneFileWithAFormerEndpointStartsNoShard(t *testing.T) {
 	w.restartAllHosts()
 	w.runFor(100 * time.Millisecond)
 	w.expect(strings.Contains(fmt.Sprint(w.hosts[0].runRecover(nil)), "lacks the mirror endpoint current"), "a refusal")
+	w.restartAllHosts()
+	w.hosts[1].crash()
+	w.expectNoSignature()
 }
 
 func TestRollbackOfAllDisksIntoMirrorOutageSignsNothing(t *testing.T) {

@@ -54,6 +54,8 @@ type shard struct {
 	// hint is the record that refreshHint last read, at hintTime.
 	hint                   protocol.LockRecord
 	hintTime, nextHintTime time.Time
+	// hasReadRecord means that this process has seen a record of the shard in the lock.
+	hasReadRecord bool
 	// readStartTime is that of the first read of the lock since the last successful one, or
 	// zero. slowReadTime is when a read last ended more than pollInterval after that.
 	readStartTime, slowReadTime time.Time
@@ -105,6 +107,7 @@ func (s *shard) observeRecord(encoded []byte) (protocol.LockRecord, error) {
 		return record, err
 	}
 	s.observe(record.Epoch, record.Head)
+	s.hasReadRecord = s.hasReadRecord || record.Exists()
 	s.restriction = s.restriction.Merge(record.Restriction)
 	return record, s.checkForFork()
 }

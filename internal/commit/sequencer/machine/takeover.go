@@ -71,7 +71,7 @@ func (t *term) enterEpoch() error {
 	return t.awaitService()
 }
 
-// readRecord sets t.record. Only an operator's command proceeds without one.
+// readRecord sets t.record. Without one, it proceeds only for an operator's command or on a restored lock.
 func (t *term) readRecord() error {
 	if t.record.Exists() {
 		return nil // It is inherited, and claimEpoch finds any change.
@@ -124,7 +124,7 @@ func (t *term) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeS
 // substituteRecord sets t.record.Head for a lock without a record, after asking
 // every storage node whether it knows the shard.
 func (t *term) substituteRecord() error {
-	if t.cause != CauseCreation && t.cause != CauseOperatorRecovery {
+	if t.cause != CauseCreation && t.cause != CauseOperatorRecovery && !t.isLockRestored() {
 		return errors.New("storage holds the shard but the lock has no record of it, so the lock was wiped or is the wrong one; " +
 			"check the lock's configuration, then run `tilelog recover`")
 	}
