@@ -13,10 +13,11 @@ import (
 func TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut(t *testing.T) {
 	cluster := newImportFixture(t, harness.Options{SkipCreation: true})
 	survivor, path := cluster.Nodes[0], cluster.importSegment()[0]
+	expected := cluster.readPath(survivor, "tile/data/000")
 	cluster.killNodes(cluster.Nodes...)
 	// Earlier releases wrote no verification records.
 	require.NoError(t, os.Remove(filepath.Dir(path)+".verified"))
 	cluster.startNodes(survivor)
 	cluster.waitForAdminText("/status.json", survivor.Name, survivor)
-	cluster.expectUnreadablePath(survivor, "tile/data/000")
+	require.Equal(t, expected, cluster.readPath(survivor, "tile/data/000"))
 }

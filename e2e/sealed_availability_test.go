@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -88,12 +87,7 @@ func TestUnsealedTileIsServedByOneNodeAfterAPowerCut(t *testing.T) {
 func TestSegmentIsServedWhileAllItsHoldersHaveFullDisks(t *testing.T) {
 	cluster := newImportFixture(t, harness.Options{SkipCreation: true, NodeProgram: harness.FaultNode})
 	cluster.importSegment()
-	var expected []byte
-	testutil.WaitUntil(t, time.Minute, "the sealed tile is served", func() bool {
-		var err error
-		expected, err = cluster.FetchBody(t.Context(), cluster.Nodes[0].GetShardURL("tile/data/000"))
-		return err == nil
-	})
+	expected := cluster.readPath(cluster.Nodes[0], "tile/data/000")
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.SetFaults(inject.Faults{Disk: inject.NoSpace}))
 	}
@@ -102,9 +96,6 @@ func TestSegmentIsServedWhileAllItsHoldersHaveFullDisks(t *testing.T) {
 	cluster.startNodes(cluster.Nodes...)
 	cluster.waitForAdminText("/status.json", "a working disk", cluster.Nodes...)
 	for _, node := range cluster.Nodes {
-		testutil.WaitUntil(t, time.Minute, node.Name+" serves the sealed tile", func() bool {
-			body, err := cluster.FetchBody(t.Context(), node.GetShardURL("tile/data/000"))
-			return err == nil && bytes.Equal(expected, body)
-		})
+		require.Equal(t, expected, cluster.readPath(node, "tile/data/000"))
 	}
 }

@@ -1,4 +1,4 @@
-# Open: after a power cut, an unverified segment is not served without a majority
+# After a power cut, an unverified segment was not served without a majority
 
 **Found by** an independent tester of the operator's tools.
 
@@ -8,7 +8,10 @@
 
 **Fix, for `chown`.** The record covers the file's creation time instead of its change time, where the file system has one. A restored file still has another.
 
-**Still open** for a segment without a record: the first start after the upgrade, or after a restore, if it reaches no write set. Comparing the file with the node's own WAL was rejected,
-because a directory from another tree agrees with itself, and its tiles would be [served as immutable](bug-foreign-segment-served.md).
+**Fix, for a segment without a record,** as at the first start after an upgrade or a restore of the segments. If the write set gives no root within 300 ms, the file is served if the node's own WAL has its root.
+That was first rejected, because a directory from another tree agrees with itself, and its tiles would be [served as immutable](bug-foreign-segment-served.md). But a WAL that the copy marker shows to be a copy supplies no root,
+and a whole volume, which the marker does not detect, has valid verification records anyway. The comparison writes no record, so the published root is checked later.
 
-**Test.** `TestFileStaysVerifiedAfterChown`. `TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut` deletes the records, and is an expected failure.
+**Cost and limits.** Each such read waits for up to 300 ms. A node whose WAL is a copy, or has not trimmed the segment, still answers 503. Without creation times in the file system, the marker detects no copy.
+
+**Test.** `TestFileStaysVerifiedAfterChown`, `TestUnverifiedSegmentIsServedByOneNodeAfterAPowerCut`, `TestOnlyAnOriginalWALSuppliesSealedRoots`.

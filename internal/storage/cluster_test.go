@@ -321,6 +321,8 @@ func (r *fakeReplica) ReadTile(tile ct.Tile) ([]byte, error) {
 	return content, err
 }
 
+func (*fakeReplica) GetSealedRoot(ct.SegmentIndex) (ct.Hash, bool) { return ct.Hash{}, false }
+
 func (r *fakeReplica) ReadTilePage(tile ct.Tile, _, _ int, _ []ct.TreeHead) ([]byte, int, error) {
 	content, err := r.ReadTile(tile)
 	return content, tile.Width, err

@@ -145,7 +145,7 @@ func Open(options Options) (*Store, error) {
 	var err error
 	s.disk, err = disk.Open(disk.Options{
 		Directory: options.Directory, LogIDs: logIDs, IsReadOnly: options.IsReadOnly, ReserveBytes: options.ReserveBytes, Fail: options.Fail, Logger: logger,
-		ReadRoot: s.readRoot, CheckImportedRoot: s.checkImportedRoot,
+		ReadRoot: s.readRoot, IsRootInWAL: s.isRootInWAL, CheckImportedRoot: s.checkImportedRoot,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open segment directory: %w", err)
@@ -258,6 +258,16 @@ func (s *Store) readRoot(ctx context.Context, id segment.ID) (ct.Hash, error) {
 		}
 	}
 	return ct.Hash{}, fmt.Errorf("log %x is not configured", id.Log[:])
+}
+
+func (s *Store) isRootInWAL(id segment.ID, root ct.Hash) bool {
+	for _, log := range s.options.Logs {
+		if log.ID == id.Log && !s.options.IsReadOnly {
+			sealed, isKnown := s.options.GetReplica(log.Name).GetSealedRoot(id.Index)
+			return isKnown && sealed == root
+		}
+	}
+	return false
 }
 
 func (s *Store) readBounds(ctx context.Context, shard ct.ShardName) (sealed, published ct.TreeSize, err error) {

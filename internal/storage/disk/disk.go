@@ -53,6 +53,8 @@ type Options struct {
 	ReserveBytes uint64
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
+	// IsRootInWAL, unless nil, reports whether the node's own WAL, which is no copy, has that root for the segment.
+	IsRootInWAL func(segment.ID, ct.Hash) bool
 	// CheckImportedRoot returns an error if a copy with the given root may not belong to an unfinished import.
 	CheckImportedRoot func(context.Context, segment.ID, ct.Hash) error
 	// Fail is called after an unrecoverable disk error.

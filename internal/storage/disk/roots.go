@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +19,9 @@ import (
 // verifiedSuffix names a log's array of verificationRecord, by segment index. The file is a
 // cache: a missing or damaged record only causes another comparison with the published root.
 const verifiedSuffix = ".verified"
+
+// rootTimeout leaves a request time to read its tile while the write set is silent.
+const rootTimeout = 300 * time.Millisecond
 
 // verificationRecord states that one file has the published root of its segment. It covers
 // the file's inode and creation time, so it applies to no replaced or restored file.
@@ -83,8 +87,15 @@ func (d *Disk) checkRoot(ctx context.Context, id segment.ID, reader *segment.Rea
 	if d.isVerified(id, record) {
 		return nil
 	}
+	// The node's own WAL is as good a proof as a record, but the write set's answer has precedence.
+	isRootInWAL := d.options.IsRootInWAL != nil && d.options.IsRootInWAL(id, reader.Root())
+	if isRootInWAL {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, rootTimeout)
+		defer cancel()
+	}
 	published, err := d.options.ReadRoot(ctx, id)
-	if errors.Is(err, writeset.ErrNotCreated) {
+	if errors.Is(err, writeset.ErrNotCreated) || err != nil && isRootInWAL {
 		return nil
 	} else if err != nil {
 		// The cause is not wrapped, because a member's EIO must not quarantine this copy.

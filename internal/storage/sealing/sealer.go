@@ -52,6 +52,8 @@ type Replica interface {
 	ReadTile(ct.Tile) ([]byte, error)
 	// ReadTilePage returns about pageBytes of a data tile: the entries at positions [startOffset, endOffset).
 	ReadTilePage(tile ct.Tile, startOffset, pageBytes int, committed []ct.TreeHead) (content []byte, endOffset int, err error)
+	// GetSealedRoot returns the root of a trimmed segment, unless the WAL was copied or damaged.
+	GetSealedRoot(ct.SegmentIndex) (root ct.Hash, isKnown bool)
 	// Trim discards the entries below size.
 	Trim(size ct.TreeSize) error
 }
