@@ -111,7 +111,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.startPublicServer,
-		n.checkTombstones, n.openReplicas, n.openLock, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openLock, n.openReplicas, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
@@ -166,6 +166,8 @@ func (n *node) openReplicas(c *components) error {
 		WallClock: n.options.Now,
 		Fail:      n.reportDiskFault,
 		Logger:    slog.Default(),
+
+		CheckPeers: func(name ct.ShardName, hasHead bool) error { return n.checkPeers(c, name, hasHead) },
 	})
 	if err != nil {
 		return fmt.Errorf("open write-ahead logs: %w", err)

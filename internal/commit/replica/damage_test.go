@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -49,7 +50,7 @@ func (m *member) bootWithReadErrors(unreadablePath string) (err error) {
 	return err
 }
 
-func TestReadErrorsDiscardNothing(t *testing.T) {
+func TestUnreadableFileIsReplacedOnlyIfPeersHoldTheShard(t *testing.T) {
 	formatJournalPath := func(number uint64) string {
 		return path.Join("/wal", JournalDirectory, strconv.FormatUint(number, 10)+".wal")
 	}
@@ -65,12 +66,19 @@ func TestReadErrorsDiscardNothing(t *testing.T) {
 			m := newFilledMember(t, 1)
 			unreadablePath := selectPath(m)
 			require.ErrorIs(t, m.bootWithReadErrors(unreadablePath), syscall.EIO)
-			secondErr := m.bootWithReadErrors(unreadablePath)
+			m.options.CheckPeers = func(ct.ShardName, bool) error { return errors.New("no majority") }
+			require.ErrorIs(t, m.bootWithReadErrors(unreadablePath), syscall.EIO)
 			require.NoError(t, m.bootWithReadErrors(""))
 			m.requireIntactShards()
 			require.False(t, m.Get("shard0").getState().suspect)
-			// A node with one bad sector should nevertheless start.
-			testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, secondErr) })
+
+			m = newFilledMember(t, 1)
+			unreadablePath = selectPath(m)
+			m.options.CheckPeers = func(ct.ShardName, bool) error { return nil }
+			require.ErrorIs(t, m.bootWithReadErrors(unreadablePath), syscall.EIO)
+			require.NoError(t, m.bootWithReadErrors(unreadablePath))
+			require.True(t, m.Get("shard0").getState().suspect)
+			require.EqualValues(t, 1, m.CountDamage())
 		})
 	}
 }

@@ -71,7 +71,8 @@ func (s *Set) openReplicas() error {
 // independent of the journal, so that nothing is lost if the shard returns. It also fills s.storedLogs.
 func (s *Set) detachFormerShards() error {
 	attached, err := s.journal.ListShards()
-	if err != nil {
+	isListLost := isUnreadable(err)
+	if err != nil && !isListLost {
 		return err
 	}
 	names, err := s.listShardDirectories()
@@ -89,7 +90,7 @@ func (s *Set) detachFormerShards() error {
 			s.storedLogs[name] = r.log.ID
 		}
 		// A snapshot also makes the suspect flag durable.
-		if slices.Contains(attached, name) || r.state.suspect {
+		if isListLost || slices.Contains(attached, name) || r.state.suspect {
 			err = r.detachFromJournal()
 		}
 		if err := errors.Join(err, r.closeFiles()); err != nil {

@@ -38,7 +38,10 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 	if r.wal, err = wal.Open(options.FS, directory); err != nil {
 		return nil, err
 	}
-	switch err = r.restoreState(suspect); {
+	if err = r.restoreState(suspect); isUnreadable(err) {
+		err = cmp.Or(r.checkReplaceable(err), fmt.Errorf("%w: %w", wal.ErrCorrupt, err))
+	}
+	switch {
 	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
 		s.discardCount.Add(1)
 		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)

@@ -32,6 +32,9 @@ type Options struct {
 	// Fail is called on a disk fault, and must lead to a restart of the process.
 	Fail   func(error)
 	Logger *slog.Logger
+	// CheckPeers returns nil if the shard needs nothing from this disk. hasHead says that the
+	// readable files show its creation. Without CheckPeers, Open replaces no unreadable file.
+	CheckPeers func(name ct.ShardName, hasHead bool) error
 
 	// The remaining fields have defaults. The simulation sets them to be
 	// deterministic and to reach segment and file boundaries with few entries.

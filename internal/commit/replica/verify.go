@@ -98,7 +98,7 @@ func (r *Replica) isVerificationRequested() bool {
 
 // reportDiskFault restarts the node, which then replaces what is damaged from its peers.
 func (r *Replica) reportDiskFault(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) {
+	if errors.Is(err, wal.ErrCorrupt) || isUnreadable(err) {
 		r.requestVerification()
 	}
 	err = fmt.Errorf("WAL of shard %s: %w", r.log.Name, err)

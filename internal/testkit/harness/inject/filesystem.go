@@ -2,6 +2,7 @@ package inject
 
 import (
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -19,7 +20,10 @@ func (injector *Injector) injectError(operation errorfs.Op) error {
 	kind := operation.Kind
 	isRead := kind == errorfs.OpFileRead || kind == errorfs.OpFileReadAt
 	isWrite := kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt || kind == errorfs.OpCreate || kind == errorfs.OpFilePreallocate
-	switch fault := injector.faults.Load().Disk; {
+	faults := injector.faults.Load()
+	switch fault := faults.Disk; {
+	case isRead && slices.Contains(faults.UnreadablePaths, operation.Path):
+		return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
 	case fault == NoSpace && isWrite:
 		return &fs.PathError{Op: "injected", Path: operation.Path, Err: syscall.ENOSPC}
 	case fault == IOError && (isRead || isWrite):

@@ -43,6 +43,8 @@ const SlowSyncDelay = 130 * time.Millisecond
 type Faults struct {
 	ClockOffset time.Duration
 	Disk        DiskFault
+	// UnreadablePaths are files whose reads fail as on a bad sector.
+	UnreadablePaths []string
 }
 
 // WriteFile atomically replaces the control file at path, and gives its
