@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +16,9 @@ import (
 
 var domainPattern = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)+$`)
 
+// lockEndpointPattern matches the forms that etcd's client can dial.
+var lockEndpointPattern = regexp.MustCompile(`^(unixs?:.+|https?://[^\s,/][^\s,]*|[^\s,/]+)$`)
+
 // A shard name is a URL path element and a directory name.
 var shardNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
 
@@ -24,6 +28,14 @@ func IsShardName(name ct.ShardName) bool {
 }
 
 func (p *Problems) requireValue(field, value string) { p.Require(value != "", field, "is required") }
+
+const prefixMessage = "must be an IP address, or a CIDR prefix such as 192.0.2.128/28"
+
+func requireElements[Element any](p *Problems, field string, elements []Element, isValid func(Element) bool, message string) {
+	for i, element := range elements {
+		p.Require(isValid(element), fmt.Sprintf("%s[%d]", field, i), "%s", message)
+	}
+}
 
 func (p *Problems) checkName(field string, name topology.NodeName) {
 	p.RequireSuccess(field, pki.CheckName(name))
@@ -82,9 +94,12 @@ func (n *Node) Validate() Problems {
 	p.Require(n.BulkReadBytesPerSecond >= 0, "bulk_read_bytes_per_second", "is negative")
 	p.Require(n.CCADBURL == "" || strings.HasPrefix(n.CCADBURL, "https://") || !n.HasRole(topology.RoleSubmit), "ccadb_url", "must be an https URL")
 	p.Require(n.CCADBApplicantsURL == "" || strings.HasPrefix(n.CCADBApplicantsURL, "https://"), "ccadb_applicants_url", "must be an https URL")
-	for i, prefix := range n.TrustedProxies {
-		p.Require(prefix.IsValid(), fmt.Sprintf("trusted_proxies[%d]", i), "must be an IP address, or a CIDR prefix such as 192.0.2.128/28")
-	}
+	requireElements(&p, "trusted_proxies", n.TrustedProxies, netip.Prefix.IsValid, prefixMessage)
+	requireElements(&p, "client_limits.exempt", n.ClientLimits.Exempt, netip.Prefix.IsValid, prefixMessage)
+	isSet := func(path string) bool { return path != "" }
+	requireElements(&p, "roots_files", n.RootsFiles, isSet, "is required")
+	requireElements(&p, "blocked_keys_files", n.BlockedKeysFiles, isSet, "is required")
+	requireElements(&p, "external_lock.endpoints", n.ExternalLock.Endpoints, lockEndpointPattern.MatchString, "must be one URL, such as https://192.0.2.9:2379")
 	n.PublicTLS.validate(&p)
 	n.validateSeeds(&p)
 	n.validateShards(&p)
