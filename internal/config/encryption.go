@@ -80,6 +80,17 @@ func openCiphertext(content []byte) io.Reader {
 // IsEncrypted reports whether content is an age file.
 func IsEncrypted(content []byte) bool { return openCiphertext(content) != nil }
 
+// IsPrivateKeyIntact needs no identity, so of an age file it checks only the armor.
+func IsPrivateKeyIntact(path string) bool {
+	content, err := os.ReadFile(path)
+	if ciphertext := openCiphertext(content); ciphertext != nil {
+		_, err = io.Copy(io.Discard, ciphertext)
+	} else if err == nil {
+		_, err = ReadPrivateKey(path)
+	}
+	return err == nil
+}
+
 // DecryptKey returns the plaintext of an age file, or content itself if it is not one.
 func DecryptKey(content []byte) ([]byte, error) {
 	ciphertext := openCiphertext(content)

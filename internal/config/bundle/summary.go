@@ -79,6 +79,8 @@ func describeFiles(directory string) (map[string]string, error) {
 		case path == revisionFile:
 		case path == configFile:
 			descriptions[path] = revisionLinePattern.ReplaceAllString(string(content), "")
+		case match != nil && match[2] == "key" && !config.IsPrivateKeyIntact(filepath.Join(directory, path)):
+			descriptions[path] = "damaged private key\n"
 		case match != nil && match[2] == "key":
 			descriptions[path] = "private key\n" // Its ciphertext differs in each run.
 		default:
