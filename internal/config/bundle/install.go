@@ -27,11 +27,14 @@ type Installation struct {
 	// Replaced is the revision with which the operator has compared the new bundle.
 	Replaced Revision          `json:"replaced"`
 	Files    map[string][]byte `json:"files"`
+	// IsDisconnected is the argument of CheckSuccessor.
+	IsDisconnected bool `json:"is_disconnected,omitempty"`
 }
 
 // CheckSuccessor returns an error if installing next would destroy a log key, or
-// disconnect the node from those that still have the installed revision.
-func (s Summary) CheckSuccessor(next Summary) error {
+// disconnect the node from those that still have the installed revision. isDisconnected
+// says that the node is down in a running cluster that accepts next's CA.
+func (s Summary) CheckSuccessor(next Summary, isDisconnected bool) error {
 	if s.Node != "" && s.Node != next.Node {
 		return fmt.Errorf("the host has the bundle of node %s, expected that of %s", s.Node, next.Node)
 	}
@@ -41,7 +44,7 @@ func (s Summary) CheckSuccessor(next Summary) error {
 				privateKeyPath(shard), s.LogIDs[shard], id)
 		}
 	}
-	if !s.trustsCertificateOf(next) || !next.trustsCertificateOf(s) {
+	if !isDisconnected && (!s.trustsCertificateOf(next) || !next.trustsCertificateOf(s)) {
 		return errors.New("the host and the bundle do not trust each other's cluster CA; the directory is outdated, or a step of a CA rotation was not applied")
 	}
 	return nil
@@ -101,7 +104,7 @@ func (i Installation) Install(directory string, checkConfig func(path string) er
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(installed.CheckSuccessor(next), checkConfig(filepath.Join(staging, configFile))); err != nil {
+	if err := cmp.Or(installed.CheckSuccessor(next, i.IsDisconnected), checkConfig(filepath.Join(staging, configFile))); err != nil {
 		return err
 	}
 	for _, path := range slices.SortedFunc(maps.Keys(i.Files), func(a, b string) int { return cmp.Or(getInstallRank(a)-getInstallRank(b), cmp.Compare(a, b)) }) {

@@ -53,7 +53,7 @@ func (r *rollout) updateBundle(ctx context.Context, h *host) error {
 		return nil
 	}
 	fmt.Fprintf(r.Output, "Installing revision %d on %s.\n", h.next.Revision.Number, h.name)
-	return h.installBundle(ctx)
+	return h.installBundle(ctx, r.isDisconnected(h))
 }
 
 func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -43,7 +44,7 @@ func (r *rollout) checkRevisions() (unknown []bundle.Revision, _ error) {
 func (r *rollout) checkShards(ctx context.Context) error {
 	listStoredShards := sync.OnceValue(func() []ct.ShardName { return r.cluster.ListStoredShards(ctx) })
 	for _, h := range r.hosts {
-		if err := h.installed.CheckSuccessor(h.next); err != nil {
+		if err := h.installed.CheckSuccessor(h.next, r.isDisconnected(h)); err != nil {
 			return fmt.Errorf("node %s: %w", h.name, err)
 		}
 		for _, shard := range slices.Sorted(maps.Keys(h.installed.Origins)) {
@@ -69,6 +70,13 @@ func (r *rollout) checkShards(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isDisconnected reports whether the node may have missed a CA rotation of this directory: it has an
+// earlier revision of the directory, and is down while other nodes accept the directory's certificate.
+func (r *rollout) isDisconnected(h *host) bool {
+	history, err := r.directory.ReadHistory()
+	return err == nil && slices.Contains(history, h.installed.Revision) && r.cluster != nil && r.getMember(h).State == topology.StateDown
 }
 
 // minHaltDuration exceeds every failover, and the skew of the workstation's clock.

@@ -69,12 +69,12 @@ func (h *host) readBundles(ctx context.Context) (err error) {
 	return err
 }
 
-func (h *host) installBundle(ctx context.Context) error {
+func (h *host) installBundle(ctx context.Context, isDisconnected bool) error {
 	files, err := bundle.ReadFiles(filepath.Dir(h.configFile))
 	if err != nil {
 		return err
 	}
-	input, err := json.Marshal(bundle.Installation{Replaced: h.installed.Revision, Files: files})
+	input, err := json.Marshal(bundle.Installation{Replaced: h.installed.Revision, Files: files, IsDisconnected: isDisconnected})
 	if err == nil {
 		_, err = h.runCommand(ctx, input, "tilelog", "bundle", "install", installedDirectory)
 	}

@@ -53,6 +53,15 @@ type rollout struct {
 
 // Apply makes the hosts run the cluster file. It stops at the first failure.
 func Apply(ctx context.Context, options Options) error {
+	// A step of a CA rotation cannot be undone, so it waits until the hosts run the previous one.
+	if options.RotateAuthority != "" {
+		fmt.Fprintf(options.Output, "Applying the pending changes before the step %q.\n", options.RotateAuthority)
+		pending := options
+		pending.RotateAuthority, pending.RotateCertificates = "", false
+		if err := Apply(ctx, pending); err != nil {
+			return fmt.Errorf("%w\nThe step %q was not taken", err, options.RotateAuthority)
+		}
+	}
 	return setup.UseBundles(options.Options, func(plan bundle.Plan, previous bundle.OperatorSnapshot) error {
 		r := &rollout{Options: options, directory: bundle.Directory(plan.SourceDirectory)}
 		defer func() {
