@@ -27,6 +27,8 @@ const (
 	rewriteInterval = 5 * time.Second
 )
 
+var errPromotionTimeout = fmt.Errorf("its leader did not find it caught up within %v", promotionTimeout)
+
 // joinCluster discards the current member, joins leader's cluster as an empty
 // learner, and returns once it votes.
 func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) error {
@@ -63,10 +65,11 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 
 // awaitPromotion asks for promotion until the leader finds learner caught up.
 func (m *Member) awaitPromotion(ctx context.Context, learner *instance) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, promotionTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, promotionTimeout, errPromotionTimeout)
 	defer cancel()
 	for lastLeaderTime := time.Now(); ctx.Err() == nil && time.Since(lastLeaderTime) < 2*leaderlessTimeout; time.Sleep(statusInterval) {
-		if !learner.hasLeader() {
+		// A learner never campaigns, so it keeps a failed leader.
+		if !learner.hasLeader() || learner.raftNode.getLeaderSilence() > leaderlessTimeout {
 			continue
 		}
 		lastLeaderTime = time.Now()
@@ -81,7 +84,7 @@ func (m *Member) awaitPromotion(ctx context.Context, learner *instance) (err err
 			}
 		}
 	}
-	return errors.Join(errors.New("the learner was not promoted"), err)
+	return errors.Join(errors.New("the learner was not promoted"), context.Cause(ctx), err)
 }
 
 // changeMembership runs change if this member is the leader.
