@@ -173,6 +173,7 @@ func (n *node) openReplicas(c *components) error {
 		return fmt.Errorf("open write-ahead logs: %w", err)
 	}
 	c.tasks["write-ahead log"], c.verificationLists = c.replicas.Run, append(c.verificationLists, c.replicas.Unverified)
+	c.tasks["revision of the settings"] = func(ctx context.Context) error { return n.followRevision(ctx, c.replicas) }
 	c.tasks["copy marker"] = func(ctx context.Context) error {
 		if err := copyMarker.Run(ctx); err != nil {
 			return fmt.Errorf("%w: %w", errDiskFault, err)

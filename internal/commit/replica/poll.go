@@ -23,23 +23,33 @@ type suspicion struct {
 func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	suspensions := s.DetectSuspension()
 	for _, shard := range poll.Shards {
-		current, suspicionCount := state{}, 0
+		current, suspicionCount, settings := state{}, 0, s.options.Settings[ct.ShardName(shard.Name)]
 		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
 			if shard.Heartbeat != nil {
 				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
 			}
 			suspicionCount = replica.recordSuspicion(suspicion{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
 			current = replica.getState()
+			if revision := replica.proposedRevision.Load(); revision != nil {
+				settings.Revision = *revision
+			}
 		} else {
 			current.tail = &tail{}
 		}
 		report := current.encodeProgress(s.options.MonotonicClock())
 		report.SuspicionCount, report.Restriction = uint32(suspicionCount), current.restriction
-		report.ProposedSettings = s.options.Settings[ct.ShardName(shard.Name)].Encode()
+		report.ProposedSettings = settings.Encode()
 		report.WasSuspended = suspensions.WasSuspendedAt(current.head, current.maxSuspendedHeadTime)
 		reports = append(reports, report)
 	}
 	return reports
+}
+
+// ProposeRevision replaces the revision of Options.Settings by that of another file with the same settings.
+func (s *Set) ProposeRevision(revision protocol.Revision) {
+	for _, replica := range s.ordered {
+		replica.proposedRevision.Store(&revision)
+	}
 }
 
 func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/issuerstore"
@@ -34,6 +35,8 @@ type Replica struct {
 	options *Options
 	log     *ct.Log
 	issuers *issuerstore.Store
+	// proposedRevision, if not nil, overrides the revision in options.Settings.
+	proposedRevision atomic.Pointer[protocol.Revision]
 
 	// Set.snapshotMutex guards these fields and the writes to wal.
 	wal *wal.Log
