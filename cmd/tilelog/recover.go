@@ -59,7 +59,11 @@ restored from snapshots, or are copies.`,
 				_, err := fmt.Fprintf(output, "Shard %s is not created, so it is skipped.\n", log.Name)
 				return err
 			}
-			return connection.RecoverShard(ctx, output, log, known)
+			err := connection.RecoverShard(ctx, output, log, known)
+			if len(arguments) == 0 && !isSupplied && errors.Is(err, operator.ErrBeingImported) {
+				_, err = fmt.Fprintf(output, "Shard %s is being imported, so it is skipped.\n", log.Name)
+			}
+			return err
 		})
 		if len(arguments) == 0 {
 			errs = append(errs, connection.CheckShardsAreKnown(ctx, connection.DescribeMembers(ctx)))

@@ -89,6 +89,15 @@ func (c *Connection) IsShardAbsent(ctx context.Context, log *ct.Log) bool {
 	return err == nil && record.ProvesAbsence(c.queryStorageNodes(ctx, log), topology.SelectByRole(c.Table.Nodes(), topology.RoleStorage), c.Config.WriteSetSize)
 }
 
+// ErrBeingImported means that a shard has nothing to recover yet.
+var ErrBeingImported = errors.New("it is being imported, which only `tilelog import cutover` completes")
+
+// isBeingImported confirms a sequencer's refusal, which may predate the cutover.
+func (c *Connection) isBeingImported(ctx context.Context, log *ct.Log) bool {
+	record, err := c.ReadLockRecord(ctx, log)
+	return err == nil && record.Head.Lifecycle == protocol.Importing && !c.queryStorageNodes(ctx, log).FindLatestHead(record.Head).IsCreated()
+}
+
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
 // shard is permanently halted.
@@ -102,6 +111,8 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
 		if err = c.Sequencer.Recover(ctx, log.Name, newest.Note); err == nil {
 			_, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
+		} else if errors.Is(err, sequencer.ErrAlreadyExists) && c.isBeingImported(ctx, log) {
+			return ErrBeingImported
 		}
 		if err != nil {
 			return err
@@ -112,7 +123,7 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 			return errors.New("the lock has no record")
 		}
 		return err
-	}, sequencer.ErrHalted)
+	}, sequencer.ErrHalted, ErrBeingImported)
 	if err != nil {
 		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
 	}

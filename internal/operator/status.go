@@ -160,6 +160,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		segments   map[ct.ShardName]topology.Redundancy
 		partitions []topology.Redundancy
 		lockErr    error
+		lockAlarms []string
 		group      sync.WaitGroup
 	)
 	startTime := time.Now()
@@ -169,6 +170,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	group.Go(func() { status.Shards = c.describeShards(ctx) })
 	group.Go(func() { segments, _ = c.Segments.ReadRedundancy(ctx) }) // After an error, it lacks some shards.
 	group.Go(func() { _, lockErr = c.ReadLockRecord(ctx, c.Logs[0]) })
+	group.Go(func() { lockAlarms = c.listLockAlarms(ctx) })
 	group.Go(func() {
 		partitions = parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) topology.Redundancy {
 			redundancy, _ := c.Index.ReadRedundancy(ctx, log.Name) // It fails only for an unknown shard.
@@ -182,7 +184,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		shard.Partitions = partitions[i]
 	}
 	cluster := c.newCluster(status.Nodes, status.Shards, startTime)
-	cluster.LockError, cluster.UnknownShardError = lockErr, c.CheckShardsAreKnown(ctx, status.Nodes)
+	cluster.LockError, cluster.LockAlarms, cluster.UnknownShardError = lockErr, lockAlarms, c.CheckShardsAreKnown(ctx, status.Nodes)
 	for i, node := range cluster.Nodes {
 		cluster.Nodes[i].Observations = observations[node.Name]
 	}

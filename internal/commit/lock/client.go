@@ -53,6 +53,12 @@ func newClient(connection *router) *Client {
 	return c
 }
 
+// ListAlarms returns the active alarms of an external etcd cluster.
+func (c *Client) ListAlarms(ctx context.Context) ([]*etcdserverpb.AlarmMember, error) {
+	response, err := etcdserverpb.NewMaintenanceClient(c.router).Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_GET})
+	return response.GetAlarms(), err
+}
+
 // NewExternalClient connects to an etcd cluster that the operator runs. Each endpoint has its own
 // connection, because etcd's balancer keeps using a member that has lost its peers.
 func NewExternalClient(endpoints []string, tlsConfig *tls.Config) (*Client, error) {

@@ -32,6 +32,8 @@ type Cluster struct {
 	Nodes        []Node
 	// LockError is set if a read of the lock failed.
 	LockError error
+	// LockAlarms describes the alarms of an external lock.
+	LockAlarms []string
 	// UnknownShardError is set if a node serves a shard that the operator directory lacks.
 	UnknownShardError error
 }
@@ -128,7 +130,7 @@ func (c Cluster) BuildReport() Report {
 		}
 	}
 	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(),
-		c.diagnoseWrongClocks(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory())
+		c.diagnoseWrongClocks(), c.diagnoseLockAlarms(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(order, a.Health), slices.Index(order, b.Health))

@@ -102,6 +102,14 @@ func (c Cluster) diagnoseLock() []Finding {
 	})
 }
 
+func (c Cluster) diagnoseLockAlarms() []Finding {
+	return reportIf(len(c.LockAlarms) > 0, Finding{
+		Health: Degraded, Cause: "The external lock has an alarm.", Details: c.LockAlarms,
+		Effect:   "etcd refuses writes, so a node cannot start, and commits can stop.",
+		NextStep: "For NOSPACE, run `etcdctl defrag` on each member or raise its quota, and then run `etcdctl alarm disarm`.",
+	})
+}
+
 func (c Cluster) diagnoseRecovery() []Finding {
 	recovering := c.selectNodes(func(node Node) bool { return node.State == topology.StateRecovering })
 	_, waits := c.collectLines(func(node Node) []string { return addPrefix("is waiting: ", node.Waiting) })

@@ -1,0 +1,8 @@
+# `status` did not name an external lock's NOSPACE alarm
+
+- **Found by:** An independent tester of the operator's tools.
+- **Symptom:** etcd 3.4 kept its alarm after the space was freed. Commits continued and `status` was healthy, but a restarted node never served.
+- **Cause:** `status` only read from the lock.
+- **Fix:** It lists an external lock's alarms, and gives the commands that clear them. The embedded lock [clears its own](bug-lock-space-alarm-persists.md).
+- **Limits:** The status page does not ask.
+- **Test:** `TestStatusNamesAnAlarmOfTheExternalLock`.
