@@ -2,11 +2,13 @@ package dedup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
@@ -83,6 +85,22 @@ func TestIndexOfALongerTreeAnswersOnlyForTheCommonPrefix(t *testing.T) {
 	c.waitUntilFound(node.Index) // It requires the watermark commonCount.
 	c.log.appendEntries(100)
 	c.waitUntilFound(node.Index)
+}
+
+// keylessWriteSet has bounds but serves no keys, like that of a halted shard.
+type keylessWriteSet struct{ WriteSet }
+
+func (keylessWriteSet) ReadFilteredKeys(context.Context, ct.ShardName, ct.LeafIndex, int, protocol.KeyFilter) ([]ct.KeyRecord, error) {
+	return nil, errors.New("no member is readable")
+}
+
+func TestSealedEntriesAreComparedWithoutTheWriteSetsKeys(t *testing.T) {
+	c, node := indexForeignKeys(t, ct.SegmentSize, 0, 0)
+	r := node.getReplica()
+	r.writeSet = keylessWriteSet{c.log}
+	samples, err := r.readLastEntries(t.Context(), keystore.AllPartitions, ct.SegmentSize)
+	require.NoError(t, err)
+	require.Len(t, samples, preferredTailKeys)
 }
 
 // unusableSegment cannot read one segment.

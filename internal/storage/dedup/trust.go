@@ -89,7 +89,12 @@ func (r *replica) advanceTrustedSizes(ctx context.Context, store *keystore.Store
 func (r *replica) readLastEntries(ctx context.Context, partitions keystore.PartitionSet, end ct.TreeSize) (samples []segment.IndexedKey, err error) {
 	for first := end - min(end, preferredTailKeys); end > first && len(samples) == 0 && err == nil; {
 		start := max(first, (end-1)/ct.SegmentSize*ct.SegmentSize)
-		if samples, err = readUnsealedEntries(ctx, r.writeSet, r.log.Name, start, end); errors.Is(err, writeset.ErrSealed) {
+		// The write set of a halted shard has bounds, but may serve no keys.
+		state, _ := r.getState()
+		if start >= state.sealedSize {
+			samples, err = readUnsealedEntries(ctx, r.writeSet, r.log.Name, start, end)
+		}
+		if start < state.sealedSize || errors.Is(err, writeset.ErrSealed) {
 			samples, err = r.readSealedEntries(ctx, partitions, ct.LeafIndex(start).Segment())
 		}
 		samples = slices.DeleteFunc(samples, func(sample segment.IndexedKey) bool {
