@@ -56,8 +56,8 @@ func (c *Client) FindIssuers(ctx context.Context, name ct.ShardName, subject []b
 // FindIssuers implements the Tiles service.
 func (t *tileServer) FindIssuers(ctx context.Context, request *writesetpb.FindIssuersRequest) (*writesetpb.FindIssuersResponse, error) {
 	s := t.shards[ct.ShardName(request.Shard)]
-	if s == nil || s.local == nil || !s.local.IsFollowing() {
-		return nil, fmt.Errorf("the node does not follow shard %q", request.Shard)
+	if s == nil || s.local == nil {
+		return nil, fmt.Errorf("the node does not store shard %q", request.Shard)
 	}
 	if _, published := s.local.Bounds(); published < ct.TreeSize(request.MinSize) {
 		return nil, fmt.Errorf("the member has published %d entries, expected min_size %d", published, request.MinSize)
