@@ -54,8 +54,19 @@ func (s runningSunlight) listWriters(ctx context.Context, minDuration time.Durat
 		return nil, err
 	}
 	processIDs, err := requireLockHolders(ctx, lock, minDuration, deadline)
-	if err == nil && slices.Min(processIDs) < 1 {
+	if err != nil {
+		return nil, err
+	} else if slices.Min(processIDs) < 1 {
 		return nil, fmt.Errorf("a process of another PID namespace writes %s, so its exit would not be visible; run the command in that namespace, or on the host", s.databaseFile)
+	}
+	// Only an exit after the fence is evidence. A kernel that cannot report one fails here, before the fence.
+	processIDs = slices.DeleteFunc(processIDs, func(processID int) bool {
+		hasExited, checkErr := checkExited(processID)
+		err = errors.Join(err, checkErr)
+		return hasExited
+	})
+	if len(processIDs) == 0 {
+		return nil, fmt.Errorf("%s: %w", lock.path, errNoLockHolder)
 	}
 	return processIDs, err
 }
