@@ -57,6 +57,8 @@ type acmeSource struct {
 	client *acme.Client
 	// issued equals current, or the placeholder while current is from other settings.
 	issued atomic.Pointer[tls.Certificate]
+	// formerKeyPair encodes current, with its own directory URL, while that is from other settings.
+	formerKeyPair atomic.Pointer[[]byte]
 	// challenge is set while the CA validates an order of this node.
 	challenge atomic.Pointer[tls.Certificate]
 	// challengeReads bounds the calls that unauthenticated handshakes cause.
@@ -79,6 +81,7 @@ func NewACME(options ACMEOptions) (Source, error) {
 	s.issued.Store(s.current.Load())
 	if s.isFromOtherSettings(content) {
 		s.issued.Store(placeholder)
+		s.formerKeyPair.Store(&content)
 	}
 	publictlspb.RegisterCertificatesServer(options.Server, s)
 	return s, errors.Join(keyErr, placeholderErr)
@@ -172,8 +175,19 @@ func (s *acmeSource) renewCertificate(ctx context.Context) {
 func (s *acmeSource) useCertificate(certificate *tls.Certificate) {
 	s.current.Store(certificate)
 	s.issued.Store(certificate)
+	s.formerKeyPair.Store(nil)
 	s.problem.Store(nil)
 	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
+}
+
+// useFormerKeyPair serves a certificate from other settings in place of the placeholder. Orders continue.
+func (s *acmeSource) useFormerKeyPair(content []byte) {
+	if certificate := s.decodeKeyPair(content); certificate != nil && s.problem.Load() != nil {
+		s.current.Store(certificate)
+		s.formerKeyPair.Store(&content)
+		s.problem.Store(nil)
+		slog.Info("copied an ACME certificate from former settings", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
+	}
 }
 
 func (s *acmeSource) installCertificate(certificate *tls.Certificate) {

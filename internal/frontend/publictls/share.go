@@ -75,32 +75,36 @@ func (s *acmeSource) GetKeyPair(ctx context.Context, request *publictlspb.KeyPai
 	certificate := s.issued.Load()
 	if request.Challenge {
 		certificate = s.challenge.Load()
+	} else if content := s.formerKeyPair.Load(); content != nil {
+		return &publictlspb.KeyPair{Pem: *content}, nil
 	}
 	content, err := s.encodeKeyPair(certificate)
 	return &publictlspb.KeyPair{Pem: content}, err
 }
 
 // fetchKeyPair returns the one that expires last among those of the other public nodes, or nil.
+// One from other settings only goes to useFormerKeyPair.
 func (s *acmeSource) fetchKeyPair(ctx context.Context, request *publictlspb.KeyPairRequest) (newest *tls.Certificate) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	names := slices.DeleteFunc(s.listPublicNodes(), func(name topology.NodeName) bool { return name == s.options.Name })
-	certificates := make([]*tls.Certificate, len(names))
+	contents := make([][]byte, len(names))
 	var group sync.WaitGroup
 	for i, name := range names {
 		group.Go(func() {
 			var responder grpcpeer.Peer
 			response, err := publictlspb.NewCertificatesClient(s.options.Pool.Conn(name, peer.Read)).GetKeyPair(ctx, request, grpc.Peer(&responder))
 			// Roles in the membership table are not certified.
-			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil &&
-				(request.Challenge || !s.isFromOtherSettings(response.Pem)) {
-				certificates[i] = s.decodeKeyPair(response.Pem)
+			if err == nil && peer.RequireRole(grpcpeer.NewContext(ctx, &responder), publicRoles...) == nil {
+				contents[i] = response.Pem
 			}
 		})
 	}
 	group.Wait()
-	for _, certificate := range certificates {
-		if expiresLater(certificate, newest) {
+	for _, content := range contents {
+		if !request.Challenge && s.isFromOtherSettings(content) {
+			s.useFormerKeyPair(content)
+		} else if certificate := s.decodeKeyPair(content); expiresLater(certificate, newest) {
 			newest = certificate
 		}
 	}
