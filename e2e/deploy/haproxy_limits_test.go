@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,15 @@ func TestHAProxyWaitsForTheRestOfALargeSubmission(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+// The test reads the timeout, since a measured duration would depend on the machine.
+func TestHAProxyRetriesAReadBeforeItsDocumentedLimit(t *testing.T) {
+	const maxQueueDelay, maxReadDuration = 6 * time.Second, 7500 * time.Millisecond
+	setting := regexp.MustCompile(`(?s)\ndefaults\n.*?\n    timeout server (\S+)`).FindStringSubmatch(harness.FormatHAProxyConfig("fd@3", nil))
+	timeout := testutil.Must(time.ParseDuration(setting[1]))
+	require.Greater(t, timeout, maxQueueDelay)
+	require.Less(t, timeout, maxReadDuration)
 }
 
 func TestHAProxyReservesHandshakesForAddressesWithFewConnections(t *testing.T) {

@@ -62,7 +62,7 @@ func TestHAProxyLimitsTheConnectionsOfEachAddress(t *testing.T) {
 func TestHAProxyRetriesGetRootsBeforeTheDefaultTimeout(t *testing.T) {
 	t.Parallel()
 	var attemptCount atomic.Int32
-	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 10s", "timeout server 1h"), func(response http.ResponseWriter, request *http.Request) {
+	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 7s", "timeout server 1h"), func(response http.ResponseWriter, request *http.Request) {
 		if strings.HasSuffix(request.URL.Path, "get-roots") && attemptCount.Add(1) == 1 {
 			select {
 			case <-request.Context().Done():
