@@ -24,27 +24,36 @@ func limitHandshakes(config *tls.Config, queue *admission.Queue) *tls.Config {
 	limited := config.Clone()
 	// From here to its next write, a handshake only computes, so a slow client holds no slot.
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		client := getSocket(hello.Conn)
-		// Unlike peer, remoteAddress follows a PROXY protocol header.
-		source := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: client.remoteAddress})
-		if err := queue.Acquire(client.clientContext, 0, source); err != nil {
-			return nil, err
-		}
-		if client.handshakeQueue.Store(queue); client.isDisconnected() {
-			client.releaseHandshakeSlot()
-			return nil, net.ErrClosed
-		}
-		return nil, nil
+		return nil, getSocket(hello.Conn).acquireHandshakeSlot(queue)
 	}
 	if config.GetCertificate != nil {
 		limited.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-			if slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
-				getSocket(hello.Conn).releaseHandshakeSlot() // A challenge's certificate is fetched from other nodes.
+			if client := getSocket(hello.Conn); slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
+				client.releaseHandshakeSlot() // A challenge's certificate is fetched from other nodes.
+			} else if err := client.acquireHandshakeSlot(queue); err != nil { // A HelloRetryRequest has released the first slot.
+				return nil, err
 			}
 			return config.GetCertificate(hello)
 		}
 	}
 	return limited
+}
+
+// acquireHandshakeSlot is idempotent.
+func (s *socket) acquireHandshakeSlot(queue *admission.Queue) error {
+	if s.handshakeQueue.Load() != nil {
+		return nil
+	}
+	// Unlike peer, remoteAddress follows a PROXY protocol header.
+	source := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
+	if err := queue.Acquire(s.clientContext, 0, source); err != nil {
+		return err
+	}
+	if s.handshakeQueue.Store(queue); s.isDisconnected() {
+		s.releaseHandshakeSlot()
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // releaseHandshakeSlot is idempotent.
