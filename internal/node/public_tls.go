@@ -13,16 +13,18 @@ const acmeFile = "acme-v1.pem"
 
 func (n *node) openPublicTLS(c *components) (err error) {
 	var source publictls.Source
+	options := publictls.ACMEOptions{
+		ACME: n.config.PublicTLS.ACME, Name: n.config.Name, File: n.joinDataPath(acmeFile),
+		Nodes: c.registry.Nodes, IsJoined: c.registry.Synced, Pool: c.pool, Server: c.peerServer,
+	}
 	switch settings := n.config.PublicTLS; {
 	case settings.IsZero():
 		return nil
 	case settings.CertificateFile != "":
 		source, err = publictls.OpenFiles(settings.CertificateFile, settings.KeyFile)
+		source = publictls.RelayChallenges(source, options)
 	default:
-		source, err = publictls.NewACME(publictls.ACMEOptions{
-			ACME: settings.ACME, Name: n.config.Name, File: n.joinDataPath(acmeFile),
-			Nodes: c.registry.Nodes, IsJoined: c.registry.Synced, Pool: c.pool, Server: c.peerServer,
-		})
+		source, err = publictls.NewACME(options)
 	}
 	if err != nil {
 		return fmt.Errorf("public_tls: %w", err)

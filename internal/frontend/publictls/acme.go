@@ -100,12 +100,30 @@ func createPlaceholder() (*tls.Certificate, error) {
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: template}, err
 }
 
-func (s *acmeSource) NewTLSConfig() *tls.Config {
-	configuration := s.holder.NewTLSConfig()
+// challengeRelay is a Source that orders nothing.
+type challengeRelay struct {
+	Source
+	peers *acmeSource
+}
+
+// RelayChallenges makes source answer the challenges of other nodes, which a rolling change from files
+// to ACME needs. It uses only Name, Nodes and Pool of options.
+func RelayChallenges(source Source, options ACMEOptions) Source {
+	return challengeRelay{source, &acmeSource{options: options}}
+}
+
+func (r challengeRelay) NewTLSConfig() *tls.Config {
+	return r.peers.addChallenges(r.Source.NewTLSConfig())
+}
+
+func (s *acmeSource) NewTLSConfig() *tls.Config { return s.addChallenges(s.holder.NewTLSConfig()) }
+
+func (s *acmeSource) addChallenges(configuration *tls.Config) *tls.Config {
+	getCertificate := configuration.GetCertificate
 	configuration.NextProtos = append(configuration.NextProtos, acme.ALPNProto)
 	configuration.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if !slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
-			return s.current.Load(), nil
+			return getCertificate(hello)
 		}
 		response, _, _ := s.challengeReads.Do("", func() (any, error) {
 			if own := s.challenge.Load(); own != nil {

@@ -58,13 +58,22 @@ func (s *acmeSource) isFromOtherSettings(content []byte) bool {
 	return block != nil && block.Type == directoryBlockType && string(block.Bytes) != s.options.DirectoryURL
 }
 
-// decodeKeyPair returns nil unless content has a key and its certificate for one of the domains, as a challenge has.
-func (s *acmeSource) decodeKeyPair(content []byte) *tls.Certificate {
+// parseKeyPair returns nil unless content has a key and its certificate.
+func parseKeyPair(content []byte) *tls.Certificate {
 	certificate, err := tls.X509KeyPair(content, content)
-	if err != nil || !slices.ContainsFunc(s.options.ListDomains(), func(domain string) bool { return certificate.Leaf.VerifyHostname(domain) == nil }) {
+	if err != nil {
 		return nil
 	}
 	return &certificate
+}
+
+// decodeKeyPair also returns nil unless the certificate is for one of the domains.
+func (s *acmeSource) decodeKeyPair(content []byte) *tls.Certificate {
+	certificate := parseKeyPair(content)
+	if certificate == nil || !slices.ContainsFunc(s.options.ListDomains(), func(domain string) bool { return certificate.Leaf.VerifyHostname(domain) == nil }) {
+		return nil
+	}
+	return certificate
 }
 
 // GetKeyPair implements the Certificates service.
@@ -102,9 +111,16 @@ func (s *acmeSource) fetchKeyPair(ctx context.Context, request *publictlspb.KeyP
 	}
 	group.Wait()
 	for _, content := range contents {
-		if !request.Challenge && s.isFromOtherSettings(content) {
+		var certificate *tls.Certificate
+		switch {
+		case request.Challenge: // It may be for a domain that this node's settings lack so far.
+			certificate = parseKeyPair(content)
+		case s.isFromOtherSettings(content):
 			s.useFormerKeyPair(content)
-		} else if certificate := s.decodeKeyPair(content); expiresLater(certificate, newest) {
+		default:
+			certificate = s.decodeKeyPair(content)
+		}
+		if expiresLater(certificate, newest) {
 			newest = certificate
 		}
 	}
