@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// minMemoryLimitBytes leaves room within 1 GB for the program's text.
-	minMemoryLimitBytes = 832 << 20
+	// minMemoryLimitBytes leaves room within 1 GiB for what the runtime's limit omits: the program's
+	// text and data, and the free pages between objects, which a cap on address space counts.
+	minMemoryLimitBytes = 768 << 20
 	// Each change of the limit stops the world, so it changes in steps.
 	memoryLimitStepBytes = 16 << 20
 	memoryLimitInterval  = time.Second

@@ -24,6 +24,6 @@ func TestMemoryIsLimitedUnlessTheEnvironmentSetsALimit(t *testing.T) {
 }
 
 func TestMemoryLimitLeavesRoomForGarbage(t *testing.T) {
-	require.EqualValues(t, minMemoryLimitBytes, computeMemoryLimit(650<<20))
+	require.EqualValues(t, minMemoryLimitBytes, computeMemoryLimit(600<<20))
 	require.EqualValues(t, 5<<30, computeMemoryLimit(4<<30))
 }

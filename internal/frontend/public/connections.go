@@ -14,6 +14,8 @@ const (
 	// The connection limits allow about 256 MiB, at 32 KiB per connection, or 64 KiB with TLS.
 	maxPlainConnections = 8192
 	maxTLSConnections   = 4096
+	// MaxMemoryBytes is that estimate.
+	MaxMemoryBytes = maxPlainConnections * 32 << 10
 	// maxStreams is the number of submissions that can be in flight.
 	maxStreams = 8192
 	// stallTimeout outlasts four consecutive TCP retransmission timeouts.

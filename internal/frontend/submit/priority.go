@@ -26,6 +26,9 @@ const (
 	memoryBytes     = 256 << 20
 )
 
+// MaxMemoryBytes is the budget of pending submissions.
+const MaxMemoryBytes = memoryBytes
+
 var (
 	maxQueueDelays = [...]time.Duration{
 		priorityCommitted:      maxSigningDelay,

@@ -29,6 +29,8 @@ const (
 	authenticatedCacheBytes = 16 << 20
 	issuerCacheBytes        = 4 << 20
 	edgeCacheBytes          = 16 << 20
+	// MaxMemoryBytes is the sum of a Reader's caches.
+	MaxMemoryBytes = recentCacheBytes + sealedCacheBytes + partialCacheBytes + authenticatedCacheBytes + issuerCacheBytes + edgeCacheBytes
 
 	// checkpointTimeout leaves a request time to read a tile without a majority.
 	checkpointTimeout = time.Second
