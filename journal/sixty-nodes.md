@@ -64,3 +64,8 @@ Too little CPU time remains to refuse a backlog of retries and to clear it.
 - **One placement of the index for all shards**, which needs only 16 links, was not built. It would move every replica in an upgrade, and put all of the index on 80 nodes.
 
 The longer hedge delay has a price. While a remote replica is silent but not yet down, some of its lookups take 200 ms instead of 25.
+
+## No deterministic test
+
+A model had the real admission windows of 60 nodes and 8 shards before one path of 3,750 entries/s, with refusals at a tenth of an entry's cost. After a jump to 3,000/s and a stall of 1 s, it lost 0.04 s of issuance,
+less than with three nodes. So the windows do not cause the loss by themselves. A model of the shortage of CPU time would only restate its own assumptions, and was not added.
