@@ -18,6 +18,10 @@ const (
 	// Between distant sites, a window would double too slowly for a burst. It therefore has a
 	// further credit for each distancePerCredit of a round trip.
 	distancePerCredit = 500 * time.Microsecond
+	// A commit has several fsyncs in series, so slow disks alone can exceed targetLatency. The part of
+	// an fsync above normalDiskLatency counts as distance, diskDelayFactor times. Above maxDiskLatency, no commit is in time.
+	normalDiskLatency, maxDiskLatency = 50 * time.Millisecond, 300 * time.Millisecond
+	diskDelayFactor                   = 2
 	// periodCount periods make up the target latency.
 	periodCount = 16
 	// An overloaded window has a waiter for every creditsPerWaiter credits.
@@ -31,6 +35,8 @@ const (
 type Window struct {
 	// GetNodeCount returns the number of submit nodes. It may be replaced before the first call.
 	GetNodeCount func() int
+	// GetDiskLatency returns the duration of an fsync, without any queueing. It may be replaced likewise.
+	GetDiskLatency func() time.Duration
 
 	queue       *Queue
 	getDistance func() time.Duration
@@ -47,7 +53,15 @@ type Window struct {
 // NewWindow returns a window in which priority p waits for at most maxDelays[p]. getDistance
 // returns the network's round trip between nodes, without any queueing.
 func NewWindow(getDistance func() time.Duration, maxDelays ...time.Duration) *Window {
-	return &Window{GetNodeCount: func() int { return 1 }, queue: NewQueue(0, maxDelays...), getDistance: getDistance}
+	return &Window{
+		GetNodeCount: func() int { return 1 }, GetDiskLatency: func() time.Duration { return 0 },
+		queue: NewQueue(0, maxDelays...), getDistance: getDistance,
+	}
+}
+
+// getFixedDelay measures the delays that a smaller window cannot shorten.
+func (w *Window) getFixedDelay() time.Duration {
+	return w.getDistance() + diskDelayFactor*max(0, min(w.GetDiskLatency(), maxDiskLatency)-normalDiskLatency)
 }
 
 // CheckBacklog returns the refusal that AcquireCredit would return without waiting.
@@ -57,16 +71,16 @@ func (w *Window) CheckBacklog(priority Priority, client Client) error {
 
 // AcquireCredit takes a credit, which the caller must release, or returns a refusal.
 func (w *Window) AcquireCredit(ctx context.Context, priority Priority, client Client) error {
-	distance := w.getDistance()
+	fixedDelay := w.getFixedDelay()
 	w.mutex.Lock()
-	w.updateSize(distance)
+	w.updateSize(fixedDelay)
 	w.mutex.Unlock()
 	return w.queue.Acquire(ctx, priority, client)
 }
 
 // ReleaseCredit ends a request. Only then do commits expire, so the window keeps its size through a stall.
 func (w *Window) ReleaseCredit(isCommitted bool) {
-	distance := w.getDistance()
+	fixedDelay := w.getFixedDelay()
 	defer w.queue.Release()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -82,7 +96,7 @@ func (w *Window) ReleaseCredit(isCommitted bool) {
 		w.commitCounts[w.periodIndex]++
 		w.commitCount, w.commitTime = w.commitCount+1, now
 	}
-	w.updateSize(distance)
+	w.updateSize(fixedDelay)
 }
 
 // IsCommitting distinguishes a window that a flood has filled from one that a stall has filled.
@@ -94,9 +108,9 @@ func (w *Window) IsCommitting() bool {
 }
 
 // updateSize requires the mutex.
-func (w *Window) updateSize(distance time.Duration) {
+func (w *Window) updateSize(fixedDelay time.Duration) {
 	minSize := min(max(largeClusterMinSize, sharedMinSize/max(1, w.GetNodeCount())), minWindowSize)
-	if size := minSize + int(distance/distancePerCredit) + w.commitCount; size != w.size {
+	if size := minSize + int(fixedDelay/distancePerCredit) + w.commitCount; size != w.size {
 		w.queue.resize(size-w.size, size/creditsPerWaiter)
 		w.size = size
 	}

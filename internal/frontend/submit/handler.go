@@ -84,9 +84,11 @@ type Options struct {
 	FindIssuers         IssuerFinder
 	// GetDistance returns the network's round trip between nodes, without any queueing.
 	GetDistance func() time.Duration
-	Tiles       *tiles.Reader
-	Clients     admission.Identifier
-	ClientLimit traffic.Limit
+	// GetDiskLatency, unless nil, returns the duration of an fsync, without any queueing.
+	GetDiskLatency func() time.Duration
+	Tiles          *tiles.Reader
+	Clients        admission.Identifier
+	ClientLimit    traffic.Limit
 	// Congestion receives the latencies of new entries.
 	Congestion *admission.Congestion
 	Refusals   *refusal.Writer
@@ -167,6 +169,9 @@ func NewHandler(options Options) *Handler {
 		}
 		if options.GetNodeCount != nil {
 			h.shards[name].window.GetNodeCount = options.GetNodeCount
+		}
+		if options.GetDiskLatency != nil {
+			h.shards[name].window.GetDiskLatency = options.GetDiskLatency
 		}
 	}
 	return h

@@ -15,15 +15,16 @@ import (
 
 // windowWorkload is one client's requests to an idle shard whose commits have a fixed latency and unlimited capacity.
 type windowWorkload struct {
-	priority                                 admission.Priority
-	requestCount                             int
-	requestInterval, distance, commitLatency time.Duration
+	priority                                              admission.Priority
+	requestCount                                          int
+	requestInterval, distance, diskLatency, commitLatency time.Duration
 }
 
 func (w windowWorkload) countRefusals(t *testing.T) int64 {
 	var refusalCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		window := admission.NewWindow(func() time.Duration { return w.distance }, maxCreditDelays[:]...)
+		window.GetDiskLatency = func() time.Duration { return w.diskLatency }
 		var requests sync.WaitGroup
 		for range w.requestCount {
 			requests.Go(func() {
@@ -61,7 +62,14 @@ func TestIdleShardAdmitsBurstOfOldCertificates(t *testing.T) {
 	}
 }
 
-// See journal/bug-slow-commits-close-window.md.
+func TestSlowDisksWithSpareCapacityAdmitEveryRequest(t *testing.T) {
+	require.Zero(t, windowWorkload{
+		priority: priorityPrecertificate, requestCount: 8000, requestInterval: time.Second / 400,
+		diskLatency: 150 * time.Millisecond, commitLatency: 1001 * time.Millisecond,
+	}.countRefusals(t))
+}
+
+// The node's own disk is fast, as beside a slow external lock. See journal/bug-slow-commits-close-window.md.
 func TestSlowCommitsWithSpareCapacityAdmitMostRequests(t *testing.T) {
 	workload := windowWorkload{priority: priorityPrecertificate, requestCount: 8000, requestInterval: time.Second / 400, commitLatency: 601 * time.Millisecond}
 	refusalLimit := int64(workload.requestCount / 4) // The window may take 5 s to grow.
