@@ -16,7 +16,8 @@ func (d Directory) describeRetiredShard(shard config.Shard) (config.RetiredShard
 		retired.PublicKey, err = x509.MarshalPKIXPublicKey(publicKey)
 	}
 	path := retirementPath(shard.Name)
-	if sources := append(d.listMatches(path), d.listMatches(config.RetirementFile(shard.Name))...); err == nil && len(sources) > 0 {
+	// A run that preceded `tilelog shard retire` has left a record without the final tree.
+	if sources := append(d.listMatches(config.RetirementFile(shard.Name)), d.listMatches(path)...); err == nil && len(sources) > 0 {
 		_, err = config.DecodeFile(d.join(sources[0]), &retired.Retirement)
 	}
 	if err != nil {

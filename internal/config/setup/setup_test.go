@@ -157,7 +157,7 @@ func TestSuppliedKeyIsUsedForOneShard(t *testing.T) {
 	require.Equal(t, []ct.ShardName{"2027h2"}, operator.ImportedShards)
 	keys := readFiles(t, "other-ca/key.pem", "nodes/n1/log-keys/2027h2.key.pem")
 	require.Equal(t, keys["other-ca/key.pem"], keys["nodes/n1/log-keys/2027h2.key.pem"])
-	require.ErrorContains(t, runInitialize(t, "2027h1", "2027h1}\n  - {name: 2028h1, imported: false, private_key_file: other-ca/key.pem"), "each shard needs its own")
+	require.ErrorContains(t, runInitialize(t, "2027h2", "2027h2, imported: true}\n  - {name: 2028h1, imported: false, private_key_file: other-ca/key.pem"), "each shard needs its own")
 }
 
 func TestTrustedProxyMayBeAnAddress(t *testing.T) {
