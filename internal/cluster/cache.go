@@ -131,7 +131,7 @@ func (r *Registry) writeCache(nodes []topology.Node) error {
 	}
 	drainCounts := map[topology.NodeName]int{}
 	for i, node := range nodes {
-		nodes[i].Fault = "" // It would be outdated, and fail the checksum in an earlier release.
+		nodes[i].Fault, nodes[i].LogIDPrefixes = "", nil // They would be outdated, and fail the checksum in an earlier release.
 		// The published table may be older, and a flag must have its own count.
 		if known := r.getRow(node.Name); known.DrainCount > 0 {
 			nodes[i].Draining, drainCounts[node.Name] = known.Draining, known.DrainCount

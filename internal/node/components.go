@@ -123,7 +123,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 
 func (n *node) openMembership(ctx context.Context, c *components) (err error) {
 	c.registry, err = cluster.New(cluster.Options{
-		Self:      n.config.AsSeed().AsNode(),
+		Self:      n.describeSelf(),
 		Seeds:     n.config.SeedNodes(),
 		CacheFile: n.joinDataPath(membershipFile),
 		Pool:      c.pool,

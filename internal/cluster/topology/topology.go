@@ -2,7 +2,10 @@
 // domains and states. It performs no I/O.
 package topology
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // NodeName identifies a node across restarts and address changes.
 type NodeName string
@@ -51,6 +54,16 @@ type Node struct {
 	FreeBytes uint64 `json:"free_bytes,omitempty"`
 	// Fault is what a down node, whose process kept running, has reported that it waits for.
 	Fault string `json:"fault,omitempty"`
+	// LogIDPrefixes are the first 4 bytes of the log IDs in a storage node's file. They are unknown if empty.
+	LogIDPrefixes []uint32 `json:"log_id_prefixes,omitempty"`
+}
+
+// GetLogIDPrefix returns the element of Node.LogIDPrefixes for a log.
+func GetLogIDPrefix(logID [32]byte) uint32 { return binary.BigEndian.Uint32(logID[:]) }
+
+// LacksLog reports whether the node has published that its file lacks the log.
+func (n Node) LacksLog(logID [32]byte) bool {
+	return len(n.LogIDPrefixes) > 0 && !slices.Contains(n.LogIDPrefixes, GetLogIDPrefix(logID))
 }
 
 // HasRole reports whether the node runs role.

@@ -29,7 +29,7 @@ const (
 type Replicas struct {
 	// Targets must hold the partition. They are on distinct hosts.
 	Targets []topology.Node
-	// Replaced would be targets if they were not down or draining, and may still hold it.
+	// Replaced would be targets if they were not down, draining or without the shard, and may still hold it.
 	Replaced []topology.Node
 }
 
@@ -74,10 +74,16 @@ func Compute(logID ct.LogID, storageNodes []topology.Node, replicaCount int) *Sh
 	for partition := range keystore.AllPartitions.All() {
 		preferred[partition] = c.addReplicas(partition, nil, func(*topology.Node) int { return 0 })
 	}
+	getPenalty := func(node *topology.Node) int {
+		if node.LacksLog(logID) {
+			return penaltyDown
+		}
+		return getStatePenalty(node)
+	}
 	shard := new(Shard)
 	for partition := range keystore.AllPartitions.All() {
-		isUnavailable := func(i int) bool { return getStatePenalty(&storageNodes[i]) > 0 }
-		chosen := c.addReplicas(partition, slices.DeleteFunc(slices.Clone(preferred[partition]), isUnavailable), getStatePenalty)
+		isUnavailable := func(i int) bool { return getPenalty(&storageNodes[i]) > 0 }
+		chosen := c.addReplicas(partition, slices.DeleteFunc(slices.Clone(preferred[partition]), isUnavailable), getPenalty)
 		for _, i := range chosen {
 			shard[partition].Targets = append(shard[partition].Targets, storageNodes[i])
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -27,9 +28,15 @@ func TestPartitionsHaveAllReplicasWhileANodeLacksTheShard(t *testing.T) {
 	c.startNodes(others...)
 	c.waitUntilIndexed(others...)
 
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		for _, node := range others {
-			require.EqualValues(t, entryCount, node.getReplica().getWatermarks().Min(keystore.AllPartitions), "lowest watermark of %s", node.peer.Name)
+	c.updateTable(func(i int, node *topology.Node) {
+		node.LogIDPrefixes = []uint32{topology.GetLogIDPrefix(ct.LogID{1})}
+		if i > 0 {
+			node.LogIDPrefixes = append(node.LogIDPrefixes, topology.GetLogIDPrefix(testLog.ID))
 		}
 	})
+	c.waitUntilIndexed(others...)
+	for _, node := range others {
+		require.EqualValues(t, entryCount, node.getReplica().getWatermarks().Min(keystore.AllPartitions), "lowest watermark of %s", node.peer.Name)
+	}
+	require.NoError(t, c.verifyReplicas(entryCount))
 }
