@@ -6,9 +6,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -58,14 +60,32 @@ func OpenFiles(certificateFile, keyFile string) (Source, error) {
 	return source, source.readFiles()
 }
 
-// CheckFiles also refuses a certificate outside its validity period. OpenFiles does not,
-// so that a node with one still starts and stores its copies.
+// CheckFiles also refuses a certificate outside its validity period, and a damaged intermediate.
+// OpenFiles does not, so that a node with one still starts and stores its copies.
 func CheckFiles(certificateFile, keyFile string) error {
 	source := &fileSource{certificateFile: certificateFile, keyFile: keyFile}
 	if err := source.readFiles(); err != nil {
 		return err
 	}
-	return CheckValidity(source.current.Load().Leaf)
+	chain, err := config.ReadTextFile(certificateFile)
+	return errors.Join(err, checkChain(chain), CheckValidity(source.current.Load().Leaf))
+}
+
+// checkChain parses every certificate. tls.X509KeyPair parses only the first, and skips blocks with other labels.
+func checkChain(chain []byte) error {
+	for number := 1; ; number++ {
+		var block *pem.Block
+		switch block, chain = pem.Decode(chain); {
+		case block == nil:
+			return nil
+		case block.Type == "CERTIFICATE":
+			if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+				return fmt.Errorf("PEM block %d is damaged: %w", number, err)
+			}
+		case strings.HasSuffix(block.Type, "CERTIFICATE"):
+			return fmt.Errorf("PEM block %d has the label %q, expected CERTIFICATE", number, block.Type)
+		}
+	}
 }
 
 // CheckValidity returns an error unless the certificate's validity period includes the current time.
@@ -94,7 +114,7 @@ func (s *fileSource) readFiles() error {
 		return fmt.Errorf("load %s and %s: %w", s.certificateFile, s.keyFile, err)
 	}
 	if previous := s.current.Load(); previous != nil && CheckValidity(previous.Leaf) == nil {
-		if err := CheckValidity(certificate.Leaf); err != nil {
+		if err := errors.Join(checkChain(chain), CheckValidity(certificate.Leaf)); err != nil {
 			return fmt.Errorf("%s: %w", s.certificateFile, err)
 		}
 	}
