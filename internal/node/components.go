@@ -360,6 +360,7 @@ func (n *node) openPublicAPI(c *components) error {
 			FindIssuers:   c.writeSets.FindIssuers,
 
 			GetLatestCheckpoint: c.writeSets.LatestCheckpoint,
+			GetDiskLatency:      (&diskLatencyMeter{syncDisk: n.syncLatencyProbe}).getLatency,
 		})
 	}
 	c.publicHandlers = public.Handlers{
