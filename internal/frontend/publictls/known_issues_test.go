@@ -1,0 +1,34 @@
+package publictls
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// Waiting and GetExpiry are all that the status shows of a Source. See journal/bug-acme-status.md.
+func TestFailedOrderForAnAddedDomainIsReported(t *testing.T) {
+	authority := httptest.NewServer(http.NotFoundHandler())
+	defer authority.Close()
+	node := peertest.New(t, 1).Peers[0]
+	options := ACMEOptions{
+		ACME: config.ACME{Domain: pki.NodeDNSName("n1"), DirectoryURL: authority.URL}, File: filepath.Join(t.TempDir(), "acme.pem"), Server: node.Server,
+	}
+	former := testutil.Must(tls.LoadX509KeyPair(node.Credentials.Files.CertificateFile, node.Credentials.Files.KeyFile))
+	(&acmeSource{options: options}).installCertificate(&former)
+	options.AdditionalDomains = []string{"new.example"}
+	source := testutil.Must(NewACME(options)).(*acmeSource)
+	source.renewCertificate(t.Context())
+	require.Error(t, source.current.Load().Leaf.VerifyHostname("new.example"))
+	isReported := len(source.Waiting()) > 0 || source.GetExpiry().Before(former.Leaf.NotAfter)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+}
