@@ -98,6 +98,20 @@ func (c *Connection) isBeingImported(ctx context.Context, log *ct.Log) bool {
 	return err == nil && record.Head.Lifecycle == protocol.Importing && !c.queryStorageNodes(ctx, log).FindLatestHead(record.Head).IsCreated()
 }
 
+// hasLostReservation reports whether an imported shard has left only promises, and no lock record. A restarted
+// node then waits for the record. The sequencer reserves the shard again only if it can prove that it is not created.
+func (c *Connection) hasLostReservation(ctx context.Context, log *ct.Log) bool {
+	if !slices.Contains(c.Config.ImportedShards, log.Name) {
+		return false
+	}
+	record, err := c.ReadLockRecord(ctx, log)
+	if err != nil || record.Exists() {
+		return false
+	}
+	reports := c.queryStorageNodes(ctx, log)
+	return record.MayBeCreated(reports) && !reports.FindLatestHead(record.Head).IsCreated()
+}
+
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
 // shard is permanently halted.
@@ -109,6 +123,9 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 		}
 	}
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
+		if len(known) == 0 && c.hasLostReservation(ctx, log) {
+			_ = c.Sequencer.ReserveImport(ctx, log.Name) // Recover reports the resulting state.
+		}
 		if err = c.Sequencer.Recover(ctx, log.Name, newest.Note); err == nil {
 			_, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
 		} else if errors.Is(err, sequencer.ErrAlreadyExists) && c.isBeingImported(ctx, log) {
