@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -89,7 +90,7 @@ func (r *Registry) keepCache(ctx context.Context) error {
 		changed := r.Changed()
 		if r.Synced() {
 			nodes := r.Nodes()
-			if err := r.writeCache(slices.Clone(nodes)); err != nil {
+			if err := r.writeCache(); err != nil {
 				r.options.Logger.Warn("cannot cache the membership table", "error", err)
 			}
 			r.waitForRemoval(ctx, nodes, r.getProbeInterval()+20*r.getSpread())
@@ -124,15 +125,19 @@ func listDraining(nodes []topology.Node) (names []topology.NodeName) {
 	return names
 }
 
-func (r *Registry) writeCache(nodes []topology.Node) error {
+func (r *Registry) writeCache() error {
+	// The published table may be older than the removals, and then lack a node that has joined again.
+	r.mutex.Lock()
+	nodes, history := r.table.listNodes(r.self, time.Now()), maps.Clone(r.removals)
+	r.mutex.Unlock()
 	removals, counts := map[topology.NodeName]bool{}, map[topology.NodeName]int{}
-	for name, state := range r.copyRemovals() {
+	for name, state := range history {
 		removals[name], counts[name] = state.isRemoved, state.count
 	}
 	drainCounts := map[topology.NodeName]int{}
 	for i, node := range nodes {
 		nodes[i].Fault, nodes[i].LogIDPrefixes = "", nil // They would be outdated, and fail the checksum in an earlier release.
-		// The published table may be older, and a flag must have its own count.
+		// The row may have changed since, and a flag must have its own count.
 		if known := r.getRow(node.Name); known.DrainCount > 0 {
 			nodes[i].Draining, drainCounts[node.Name] = known.Draining, known.DrainCount
 		}

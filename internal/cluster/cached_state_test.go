@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +28,20 @@ func TestRestartedNodeKeepsADownNodeWithoutARecordDown(t *testing.T) {
 	c.downAfter = testDownAfter
 	c.nodes[3] = c.startNode(c.peers.Peers[3], "")
 	c.waitForState(c.nodes, "n4", topology.StateReady)
+}
+
+// The published table trails the lock's, so it may lack a node whose tombstone has already ended.
+func TestCacheHasANodeThatJoinedAgainBeforeItIsPublished(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 4, testDownAfter)
+	registry, err := c.newRegistry(c.peers.Peers[0], "")
+	require.NoError(t, err)
+	rejoined := record{Node: c.peers.Peers[3].Node, RemovalCount: 1, revision: 1}
+	registry.table.applyRecord(rejoined, false)
+	registry.removals.applyRecord(rejoined)
+	require.NoError(t, registry.writeCache())
+
+	known, err := registry.loadKnownNodes()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(known, func(cached record) bool { return cached.Name == "n4" }))
 }
