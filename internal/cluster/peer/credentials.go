@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/pki"
 )
@@ -84,16 +85,28 @@ func (c *Credentials) reload() *keyMaterial {
 	return c.current
 }
 
+// getVerificationTime returns the time at which peers' certificates must be valid. A clock that precedes the own certificate
+// is wrong, and the middle of that certificate's validity replaces it. A clock after its end may be right, so expiry still applies.
+func (m *keyMaterial) getVerificationTime() time.Time {
+	now, own := time.Now(), m.keyPair.Leaf
+	if now.Before(own.NotBefore) {
+		return own.NotBefore.Add(own.NotAfter.Sub(own.NotBefore) / 2)
+	}
+	return now
+}
+
 // Certificate returns the current certificate.
 func (c *Credentials) Certificate() *x509.Certificate { return c.reload().keyPair.Leaf }
 
 // ClientTLSConfig returns the configuration for a server that must present serverName,
 // which is a pki.NodeDNSName or a pki.RoleDNSName. It keeps the CAs of the time of the call.
 func (c *Credentials) ClientTLSConfig(serverName string) *tls.Config {
+	material := c.reload()
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.reload().keyPair, nil },
-		RootCAs:                     c.reload().authorities,
+		RootCAs:                     material.authorities,
+		Time:                        material.getVerificationTime,
 		ServerName:                  serverName,
 		DynamicRecordSizingDisabled: true,
 	}
@@ -108,6 +121,7 @@ func (c *Credentials) ServerTLSConfig() *tls.Config {
 			MinVersion:                  tls.VersionTLS13,
 			Certificates:                []tls.Certificate{material.keyPair},
 			ClientCAs:                   material.authorities,
+			Time:                        material.getVerificationTime,
 			ClientAuth:                  tls.RequireAndVerifyClientCert,
 			SessionTicketsDisabled:      true,
 			DynamicRecordSizingDisabled: true,

@@ -1,0 +1,63 @@
+package peer_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+func runHandshake(client, server *tls.Config) error {
+	clientEnd, serverEnd := net.Pipe()
+	serverErrs := make(chan error, 1)
+	go func() {
+		defer serverEnd.Close()
+		serverErrs <- tls.Server(serverEnd, server).Handshake()
+	}()
+	// An alert would otherwise block on the unbuffered pipe.
+	err := errors.Join(clientEnd.SetDeadline(time.Now().Add(time.Minute)), tls.Client(clientEnd, client).Handshake(), clientEnd.Close())
+	return errors.Join(err, <-serverErrs)
+}
+
+// connectWithClocks connects in both directions between two nodes whose clocks show ownTime and peerTime.
+// The certificates are new, and the peer's is the later one.
+func connectWithClocks(t *testing.T, ownTime, peerTime time.Time) (err error) {
+	cluster := peertest.New(t, 1)
+	time.Sleep(time.Second) // The resolution of a certificate's validity.
+	own, other := cluster.Peers[0].Credentials, cluster.Add("n2").Credentials
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(ownTime))
+		otherClient, otherServer := other.ClientTLSConfig(pki.NodeDNSName("n1")), testutil.Must(other.ServerTLSConfig().GetConfigForClient(nil))
+		readPeerClock := func() time.Time { return peerTime }
+		otherClient.Time, otherServer.Time = readPeerClock, readPeerClock
+		err = errors.Join(runHandshake(own.ClientTLSConfig(pki.NodeDNSName("n2")), otherServer), runHandshake(otherClient, own.ServerTLSConfig()))
+	})
+	return err
+}
+
+func TestNodeWithAResetClockAuthenticatesItsPeers(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, connectWithClocks(t, time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), time.Now()))
+}
+
+func TestExpiredCertificatesAreRefused(t *testing.T) {
+	t.Parallel()
+	lateTime := time.Now().AddDate(4, 0, 0)
+	require.ErrorContains(t, connectWithClocks(t, lateTime, lateTime), "expired")
+}
+
+// See journal/bug-reset-clock-stops-cluster.md.
+func TestNodeWithAClockPastTheCertificatesAuthenticatesItsPeers(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, connectWithClocks(t, time.Now().AddDate(1, 0, 0), time.Now()))
+	err := connectWithClocks(t, time.Now().AddDate(4, 0, 0), time.Now())
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
