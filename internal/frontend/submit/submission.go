@@ -100,8 +100,8 @@ func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
 	var previousErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		logged, err := s.logOnce(ctx)
-		// The step that the deadline interrupts is not the cause of the retries.
-		if previousErr != nil && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		// The step that the deadline interrupts is not the cause of the retries. A batch's timer may fire before that of ctx.
+		if deadline, _ := ctx.Deadline(); previousErr != nil && errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(deadline) {
 			return receipt{}, previousErr
 		}
 		previousErr = err
