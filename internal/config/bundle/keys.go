@@ -54,6 +54,9 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 		isRetired := i >= len(plan.Shards)
 		isNew := !isRetired && d.isNewKey(shard.Name)
 		err := d.prepareLogKey(&keys, shard, plan.AgeRecipients, !isRetired && !slices.Contains(plan.ImportedShards, shard.Name))
+		if err == nil && !isRetired {
+			err = d.recordImport(shard.Name, slices.Contains(plan.ImportedShards, shard.Name))
+		}
 		if err == nil && isNew {
 			err = d.markKeyUnused(keys.Logs[i].ID, plan.Operators)
 		}
@@ -69,10 +72,22 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 	return retiredShards, errors.Join(d.encryptLogKeys(plan.AgeRecipients), d.writeShardSettings(plan), d.MergeUnusedKeys(plan.Operators))
 }
 
+// HasImportedKey reports whether the last run that listed the shard had `imported: true`.
+func (d Directory) HasImportedKey(shard ct.ShardName) bool {
+	return !d.isMissing(formatImportPath(shard))
+}
+
+func formatImportPath(shard ct.ShardName) string { return "log-keys/" + string(shard) + ".imported" }
+
+func (d Directory) recordImport(shard ct.ShardName, isImported bool) error {
+	if isImported {
+		return durable.WriteFile(d.join(formatImportPath(shard)), nil)
+	}
+	return os.RemoveAll(d.join(formatImportPath(shard)))
+}
+
 func (d Directory) writeShardSettings(plan Plan) error {
-	content, err := config.Encode(config.Operator{
-		Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false), ImportedShards: plan.ImportedShards,
-	})
+	content, err := config.Encode(config.Operator{Version: config.Version, Shards: locateKeys(plan.Shards, false), RetiredShards: locateKeys(plan.RetiredShards, false)})
 	if err != nil {
 		return err
 	}

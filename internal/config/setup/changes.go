@@ -57,7 +57,8 @@ func (f *clusterFile) checkChanges(plan bundle.Plan, confirmedShards []string) (
 			}
 		}
 
-		requireOrConfirm(f.Shards[i].isImported() || !slices.Contains(previous.ImportedShards, name), name, prefix+"name",
+		wasImported := directory.HasImportedKey(name) || slices.Contains(previous.ImportedShards, name)
+		requireOrConfirm(f.Shards[i].isImported() || !wasImported, name, prefix+"name",
 			"shard %s must keep `imported: true`, because `tilelog shard create` would fork the old log; if its key has never signed", name)
 
 		earlier, hasEarlier := findShard(slices.Concat(previous.Shards, previous.RetiredShards), name)
