@@ -2,10 +2,12 @@ package fence
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -22,7 +24,7 @@ const sunlightExitTimeout = 30 * time.Second
 // runningSunlight distinguishes Sunlight's database from a replica: Sunlight writes it, and exits when it finds the marker.
 type runningSunlight struct {
 	databaseFile string
-	// markerPrefix is followed by the IDs of the database's writers before the fence, as one line of JSON.
+	// markerPrefix is followed by a writerRecord, as one line of JSON.
 	markerPrefix string
 	exitTimeout  time.Duration
 }
@@ -56,8 +58,8 @@ func (s runningSunlight) listWriters(ctx context.Context, minDuration time.Durat
 	processIDs, err := requireLockHolders(ctx, lock, minDuration, deadline)
 	if err != nil {
 		return nil, err
-	} else if slices.Min(processIDs) < 1 {
-		return nil, fmt.Errorf("a process of another PID namespace writes %s, so its exit would not be visible; run the command in that namespace, or on the host", s.databaseFile)
+	} else if slices.Min(processIDs) <= 1 {
+		return nil, fmt.Errorf("process 1, whose exit would kill this command, or a process of another PID namespace writes %s; run the command on the container's host", s.databaseFile)
 	}
 	// Only an exit after the fence is evidence. A kernel that cannot report one fails here, before the fence.
 	processIDs = slices.DeleteFunc(processIDs, func(processID int) bool {
@@ -71,37 +73,69 @@ func (s runningSunlight) listWriters(ctx context.Context, minDuration time.Durat
 	return processIDs, err
 }
 
+// writerRecord lists the processes that wrote the database before the fence.
+type writerRecord struct {
+	// Namespace identifies the boot and the PID namespace in which IDs are valid.
+	Namespace string `json:"namespace"`
+	IDs       []int  `json:"ids"`
+	HasExited bool   `json:"has_exited,omitempty"`
+}
+
+func readNamespace() (string, error) {
+	bootID, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	namespace, err := os.Readlink("/proc/self/ns/pid")
+	return fmt.Sprintf("%s %s", bytes.TrimSpace(bootID), namespace), errors.Join(bootErr, err)
+}
+
+func (s runningSunlight) formatMarker(writers writerRecord) string {
+	encoded, _ := json.Marshal(writers) // Strings and integers have an encoding.
+	return fmt.Sprintf("%s%s\n", s.markerPrefix, encoded)
+}
+
 // findWriters returns the processes that write the database, or that wrote it before an unfinished cutover.
-func (s runningSunlight) findWriters(ctx context.Context, log *ct.Log) (processIDs []int, _ error) {
+func (s runningSunlight) findWriters(ctx context.Context, log *ct.Log) (writers writerRecord, _ error) {
+	namespace, namespaceErr := readNamespace()
 	row, err := s.readRow(ctx, log)
-	if err != nil {
-		return nil, err
+	if err := errors.Join(namespaceErr, err); err != nil {
+		return writers, err
 	}
-	if list, isPending := bytes.CutPrefix(row, []byte(s.markerPrefix)); isPending {
-		err := json.NewDecoder(bytes.NewReader(list)).Decode(&processIDs)
-		return processIDs, err
+	encoded, isPending := bytes.CutPrefix(row, []byte(s.markerPrefix))
+	if !isPending {
+		// A backup tool, or the Sunlight of other logs, may write the database too.
+		processIDs, err := s.listWriters(ctx, observationDuration, time.Now().Add(DefaultMinCheckpointAge))
+		return writerRecord{Namespace: namespace, IDs: processIDs}, err
 	}
-	// A backup tool, or the Sunlight of other logs, may write the database too.
-	return s.listWriters(ctx, observationDuration, time.Now().Add(DefaultMinCheckpointAge))
+	if err := json.NewDecoder(bytes.NewReader(encoded)).Decode(&writers); err != nil || writers.HasExited || writers.Namespace == namespace {
+		return writers, err
+	}
+	// The IDs mean nothing here, so only the absence of every writer shows the exit.
+	processIDs, err := s.listWriters(ctx, 0, time.Now().Add(observationDuration))
+	if writers.HasExited = errors.Is(err, errNoLockHolder); writers.HasExited {
+		return writers, nil
+	}
+	return writers, cmp.Or(err, fmt.Errorf("a cutover in another PID namespace or boot has not seen Sunlight exit, and the processes %v still write %s, so that file may be a replica; "+
+		"if it is the log's own, stop them and repeat the command", processIDs, s.databaseFile))
 }
 
 func (s runningSunlight) applyFence(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
-	processIDs, err := s.findWriters(ctx, log)
+	writers, err := s.findWriters(ctx, log)
 	if err != nil {
 		return FinalTree{}, err
 	}
-	list, _ := json.Marshal(processIDs) // Integers have an encoding.
-	final, err := newSunlightFence(s.databaseFile, fmt.Sprintf("%s%s\n", s.markerPrefix, list))(ctx, log, source, verify)
-	if err != nil {
-		return FinalTree{}, err
+	final, err := newSunlightFence(s.databaseFile, s.formatMarker(writers))(ctx, log, source, verify)
+	if err != nil || writers.HasExited {
+		return final, err
 	}
-	if hasExited, err := waitForAnyExit(ctx, processIDs, s.exitTimeout); hasExited || err != nil {
+	if writers.HasExited, err = waitForAnyExit(ctx, writers.IDs, s.exitTimeout); err != nil {
+		return FinalTree{}, err
+	} else if writers.HasExited {
+		_, err = markSunlightLock(ctx, s.databaseFile, log, s.formatMarker(writers))
 		return final, err
 	}
 	// A later exit must not admit a repetition.
 	_, err = markSunlightLock(ctx, s.databaseFile, log, Marker)
 	return FinalTree{}, errors.Join(fmt.Errorf("none of the processes %v that write %s has exited within %v of the fence, as Sunlight does, so that file may be a replica, "+
-		"whose import would fork the log; repeat the command with the files that the log uses, or stop the log and add --final-checkpoint", processIDs, s.databaseFile, s.exitTimeout), err)
+		"whose import would fork the log; repeat the command with the files that the log uses, or stop the log and add --final-checkpoint", writers.IDs, s.databaseFile, s.exitTimeout), err)
 }
 
 // waitForAnyExit reports whether one of the processes has exited within timeout.
