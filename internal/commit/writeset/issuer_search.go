@@ -3,14 +3,11 @@ package writeset
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"math"
+	"hash/maphash"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
@@ -23,11 +20,9 @@ import (
 const (
 	// Any client can cause a search, so all searches of a node share issuerScanBytesPerSecond.
 	issuerScanBytesPerSecond = 64 << 20
-	issuerPageBytes          = 256 << 10
+	issuerPageBytes          = 32 << 10
 	// issuerSearchDelay is the hedge delay. It exceeds the scan of 10,000 issuers.
-	issuerSearchDelay   = 300 * time.Millisecond
-	searchCacheBytes    = 4 << 20
-	searchOverheadBytes = 256
+	issuerSearchDelay = 300 * time.Millisecond
 	// A CA can issue any number of issuers with one subject, and each costs the caller a lookup.
 	maxFoundIssuerCount, maxFoundIssuerBytes = 64, 1 << 20
 )
@@ -71,79 +66,93 @@ type issuerPager interface {
 	ReadIssuerPage(offset int64, maxBytes int) (issuers [][]byte, next int64, isLast bool, err error)
 }
 
-// issuerSearcher scans the members' issuers, in memory that does not grow with their number. It
-// caches the progress for each subject, so that a later request reads only the remaining issuers.
+// issuerSearcher reads each member's issuers once, from the first search on, and keeps 4 bytes
+// for each. A search then reads only the pages that have the hash of its subject.
 type issuerSearcher struct {
-	// reads admits one page of one search at a time.
-	reads *semaphore.Weighted
-
-	mutex     sync.Mutex
-	searches  *simplelru.LRU[searchID, issuerSearch]
-	byteCount int
+	seed maphash.Seed
+	// lock guards pages, and admits one read at a time. The elements of pages are never modified.
+	lock  *semaphore.Weighted
+	pages map[issuerPager][]issuerPage
 }
 
-type searchID struct {
-	pager       issuerPager
-	subjectHash [sha256.Size]byte
+// issuerPage describes the issuers at the offsets [start, end).
+type issuerPage struct {
+	start, end    int64
+	subjectHashes []uint32
 }
 
-// issuerSearch has the results before offset. Its slices are shared, and never modified.
+// issuerSearch collects the issuers of one subject.
 type issuerSearch struct {
-	offset    int64
 	issuers   [][]byte
 	keyHashes []certificate.KeyHash
 	byteCount int
 }
 
 func newIssuerSearcher() *issuerSearcher {
-	s := &issuerSearcher{reads: semaphore.NewWeighted(1)}
-	// NewLRU fails only for a size below 1.
-	s.searches, _ = simplelru.NewLRU(math.MaxInt, func(_ searchID, evicted issuerSearch) { s.byteCount -= evicted.byteCount + searchOverheadBytes })
-	return s
+	return &issuerSearcher{seed: maphash.MakeSeed(), lock: semaphore.NewWeighted(1), pages: map[issuerPager][]issuerPage{}}
 }
 
-func (s *issuerSearcher) findBySubject(ctx context.Context, pager issuerPager, subject []byte) ([][]byte, error) {
-	id := searchID{pager, sha256.Sum256(subject)}
-	s.mutex.Lock()
-	search, _ := s.searches.Get(id)
-	s.mutex.Unlock()
-	defer func() { s.storeSearch(id, search) }()
-	for {
-		if isLast, err := s.scanPage(ctx, pager, subject, &search); isLast || err != nil {
-			return search.issuers, err
+func (s *issuerSearcher) hashSubject(subject []byte) uint32 {
+	return uint32(maphash.Bytes(s.seed, subject))
+}
+
+func (s *issuerSearcher) findBySubject(ctx context.Context, pager issuerPager, subject []byte) (_ [][]byte, err error) {
+	var pages []issuerPage
+	for isComplete := false; !isComplete; {
+		if pages, isComplete, err = s.indexNextPage(ctx, pager); err != nil {
+			return nil, err
 		}
 	}
+	var search issuerSearch
+	hash := s.hashSubject(subject)
+	for _, page := range pages {
+		if len(search.issuers) == maxFoundIssuerCount || !slices.Contains(page.subjectHashes, hash) {
+			continue
+		}
+		if err := s.lock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		issuers, _, _, err := readPacedPage(pager, page.start, int(page.end-page.start))
+		if s.lock.Release(1); err != nil {
+			return nil, err
+		}
+		for _, der := range issuers {
+			search.addIfMatching(der, subject)
+		}
+	}
+	return search.issuers, nil
 }
 
-func (s *issuerSearcher) scanPage(ctx context.Context, pager issuerPager, subject []byte, search *issuerSearch) (isLast bool, _ error) {
-	if err := s.reads.Acquire(ctx, 1); err != nil {
-		return false, err
+// indexNextPage returns all pages so far. isComplete means that no issuer follows them.
+func (s *issuerSearcher) indexNextPage(ctx context.Context, pager issuerPager) (pages []issuerPage, isComplete bool, _ error) {
+	if err := s.lock.Acquire(ctx, 1); err != nil {
+		return nil, false, err
 	}
-	defer s.reads.Release(1)
-	page, next, isLast, err := pager.ReadIssuerPage(search.offset, issuerPageBytes)
-	if err != nil {
-		return false, err
+	defer s.lock.Release(1)
+	var page issuerPage
+	if pages = s.pages[pager]; len(pages) > 0 {
+		page.start = pages[len(pages)-1].end
 	}
-	for _, der := range page {
-		search.addIfMatching(der, subject)
+	issuers, end, isLast, err := readPacedPage(pager, page.start, issuerPageBytes)
+	if len(issuers) == 0 {
+		return pages, isLast, err
 	}
-	// The pause holds the permit for a few milliseconds, even if ctx has ended.
-	time.Sleep(time.Duration(next-search.offset) * time.Second / issuerScanBytesPerSecond)
-	search.offset = next
-	return isLast, nil
+	for _, der := range issuers {
+		if issuer, err := certificate.ParseLenient(der); err == nil {
+			page.subjectHashes = append(page.subjectHashes, s.hashSubject(issuer.Subject))
+		}
+	}
+	page.end = end
+	s.pages[pager] = append(pages, page)
+	return s.pages[pager], isLast, nil
 }
 
-func (s *issuerSearcher) storeSearch(id searchID, search issuerSearch) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if stored, _ := s.searches.Peek(id); stored.offset >= search.offset {
-		return
+// readPacedPage pauses for about a millisecond, even if the request has ended.
+func readPacedPage(pager issuerPager, offset int64, maxBytes int) (issuers [][]byte, next int64, isLast bool, err error) {
+	if issuers, next, isLast, err = pager.ReadIssuerPage(offset, maxBytes); err == nil {
+		time.Sleep(time.Duration(next-offset) * time.Second / issuerScanBytesPerSecond)
 	}
-	s.searches.Remove(id)
-	s.searches.Add(id, search)
-	for s.byteCount += search.byteCount + searchOverheadBytes; s.byteCount > searchCacheBytes; {
-		s.searches.RemoveOldest()
-	}
+	return issuers, next, isLast, err
 }
 
 func (s *issuerSearch) addIfMatching(der, subject []byte) {
@@ -151,7 +160,7 @@ func (s *issuerSearch) addIfMatching(der, subject []byte) {
 		return
 	}
 	if issuer, err := certificate.ParseLenient(der); err == nil && bytes.Equal(issuer.Subject, subject) && !slices.Contains(s.keyHashes, issuer.HashKey()) {
-		s.issuers, s.keyHashes = append(slices.Clip(s.issuers), bytes.Clone(der)), append(slices.Clip(s.keyHashes), issuer.HashKey())
+		s.issuers, s.keyHashes = append(s.issuers, der), append(s.keyHashes, issuer.HashKey())
 		s.byteCount += len(der)
 	}
 }
