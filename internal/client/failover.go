@@ -25,11 +25,7 @@ func runWithFailover[Value any](
 			logs = append(logs, other)
 		}
 	}
-	// When ctx ends, each operation still reports why it was retrying.
-	result, err := hedge.Read(context.WithoutCancel(ctx), logs, failoverDelay, func(hedgeContext context.Context, log Log) (answer, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(hedgeContext, cancel)()
+	result, err := hedgeAddresses(ctx, logs, func(ctx context.Context, log Log) (answer, error) {
 		value, err := operation(ctx, log)
 		if err != nil && (ctx.Err() != nil || !isFinal(err)) {
 			return answer{}, err
@@ -40,4 +36,15 @@ func runWithFailover[Value any](
 		return result.value, err
 	}
 	return result.value, result.err
+}
+
+// hedgeAddresses is hedge.Read with failoverDelay, but fails only after every operation has returned. When ctx
+// ends, each therefore still reports why it was retrying.
+func hedgeAddresses[Address, Value any](ctx context.Context, addresses []Address, operation func(context.Context, Address) (Value, error)) (Value, error) {
+	return hedge.Read(context.WithoutCancel(ctx), addresses, failoverDelay, func(hedgeContext context.Context, address Address) (Value, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(hedgeContext, cancel)()
+		return operation(ctx, address)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,27 @@ func TestClientsSwitchToAnotherURL(t *testing.T) {
 			require.Equal(t, logged.Hash(), entry.Leaf.Hash())
 		})
 	}
+}
+
+func TestCatalogReadSwitchesFromASilentURL(t *testing.T) {
+	t.Parallel()
+	log, isOvertaken := startLog(t, nil), make(chan bool, 1)
+	working := findLogViaNodes(t, log, log).nodeURLs[0]
+	var isAbandoned, isAskedInTime atomic.Bool
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+		isAbandoned.Store(true)
+		isOvertaken <- isAskedInTime.Load()
+	}))
+	defer silent.Close()
+	second := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		time.Sleep(100 * time.Millisecond) // The silent node notices an earlier timeout meanwhile.
+		isAskedInTime.Store(!isAbandoned.Load())
+		http.Redirect(response, request, working+request.URL.Path, http.StatusFound)
+	}))
+	defer second.Close()
+	testutil.Must(CatalogSource{NodeURLs: []string{silent.URL, second.URL}}.ReadCatalog(t.Context()))
+	require.True(t, <-isOvertaken, "the second node was asked only after the first request's timeout")
 }
 
 func TestFinalAnswerDoesNotWaitForAnotherURL(t *testing.T) {

@@ -141,17 +141,23 @@ func (s CatalogSource) ReadCatalog(ctx context.Context) (catalog Catalog, err er
 	if len(s.NodeURLs) == 0 {
 		return ReadCatalog(ctx, s.Location, "")
 	}
-	var errs []error
-	for _, nodeURL := range s.NodeURLs {
-		candidate, err := ReadCatalog(ctx, s.Location, nodeURL)
-		if err == nil && candidate.Unreadable == nil {
-			return candidate, nil
-		}
+	indexes, candidates, errs := make([]int, len(s.NodeURLs)), make([]Catalog, len(s.NodeURLs)), make([]error, len(s.NodeURLs))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	complete, err := hedgeAddresses(ctx, indexes, func(ctx context.Context, i int) (Catalog, error) {
+		candidates[i], errs[i] = ReadCatalog(ctx, s.Location, s.NodeURLs[i])
+		return candidates[i], cmp.Or(errs[i], candidates[i].Unreadable)
+	})
+	if err == nil {
+		return complete, nil
+	}
+	for _, candidate := range candidates {
 		transientError := cmp.Or(catalog.transientError, candidate.transientError)
 		if len(candidate.Logs)+len(candidate.InactiveOrigins) > len(catalog.Logs)+len(catalog.InactiveOrigins) {
 			catalog = candidate
 		}
-		catalog.transientError, errs = transientError, append(errs, err)
+		catalog.transientError = transientError
 	}
 	if len(catalog.Logs) > 0 {
 		return catalog, nil
