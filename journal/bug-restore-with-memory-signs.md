@@ -28,7 +28,8 @@ of the mirror and the lock needed `recover`. The end of a suspension now follows
 **Third fix.** A sequencer node that started after the restore had seen no suspension, and signed if the mirror was silent. Members now read their clocks every second, and report a suspension in their polls.
 A sequencer node keeps each member's first report, and acts as if it had been suspended if more than f members were. Later reports do not count, because a node that kept running shows that not every machine was restored.
 The age of the last heartbeat could not replace the timer: it is also high after an outage of all sequencer nodes, which must not need the mirror. All cases of
-`TestRestartedSequencerNodeWaitsForTheMirrorOfSuspendedMembers` signed before. It was tested only in the simulation, and members of earlier releases report nothing.
+`TestRestartedSequencerNodeWaitsForTheMirrorOfSuspendedMembers` signed before. Members of earlier releases report nothing.
+An independent tester of that fix forked the log with one member that was suspended 6 s before the others, because its report covered only its own head. It now covers every head from over 4 s before the report.
 
 **Remaining cases.** If no clock advances before the next batch, the restored processes are identical to the originals. No real hypervisor was tested.
 

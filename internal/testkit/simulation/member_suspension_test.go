@@ -27,6 +27,13 @@ func TestRestartedSequencerNodeWaitsForTheMirrorOfSuspendedMembers(t *testing.T)
 			w.schedule(30*time.Second, w.restartSequencerPair)
 			w.pauseAllHosts()
 		},
+		"restart of one member, and another suspended earlier": func(w *world) {
+			w.hosts[3].pausedUntil = w.elapsed + 6*time.Second + time.Minute
+			w.runFor(6 * time.Second)
+			w.pauseAllHosts()
+			w.restartSequencerPair()
+			w.hosts[2].restart()
+		},
 		"restart of one member": func(w *world) {
 			w.pauseAllHosts()
 			w.restartSequencerPair()

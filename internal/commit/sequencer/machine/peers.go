@@ -180,7 +180,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 				p.reports[s.signer.Name] = report
 				s.observe(report.Promised, report.GetLatestHead())
 				s.observeRestriction(report)
-				s.observeSuspension(report)
+				s.observeSuspension(report, p.clock)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -22,13 +23,15 @@ func (m *Machine) detectSuspension() {
 
 // observeSuspension keeps only a member's first report, which concerns the time before this process watched
 // it. If the member is suspended later, this process either is too, or shows that not every machine was restored.
-func (s *shard) observeSuspension(report protocol.Report) {
+func (s *shard) observeSuspension(report protocol.Report, memberTime time.Time) {
 	if _, isKnown := s.memberSuspensions[report.Member]; isKnown {
 		return
 	}
 	s.memberSuspensions[report.Member] = time.Time{}
 	if report.WasSuspended {
-		s.memberSuspensions[report.Member] = report.Head.GetMaxSuspendedHeadTime()
+		// The second bound covers the heads of members that were suspended later than this one.
+		bounds := []time.Time{report.Head.GetMaxSuspendedHeadTime(), memberTime.Add(-protocol.MaxCommitGap)}
+		s.memberSuspensions[report.Member] = slices.MaxFunc(bounds, time.Time.Compare)
 	}
 }
 
