@@ -21,18 +21,24 @@ const CosignedPath = "checkpoint.witnessed"
 
 type cosignatureServer struct {
 	evidencepb.UnimplementedCosignaturesServer
-	shards map[ct.ShardName]*shard
+	service *Service
 }
 
 // Register lets other nodes read the cosignatures that this node has collected.
 func (s *Service) Register(server grpc.ServiceRegistrar) {
-	evidencepb.RegisterCosignaturesServer(server, cosignatureServer{shards: s.shards})
+	evidencepb.RegisterCosignaturesServer(server, cosignatureServer{service: s})
 }
 
 func (s cosignatureServer) ReadCheckpoint(_ context.Context, request *evidencepb.ReadCheckpointRequest) (*evidencepb.ReadCheckpointResponse, error) {
 	response := new(evidencepb.ReadCheckpointResponse)
-	if state := s.shards[ct.ShardName(request.Shard)]; state != nil {
-		response.Note, response.HasWitnesses = state.collector.BuildNote(), len(state.sizeReaders) > 0
+	name := ct.ShardName(request.Shard)
+	state := s.service.shards[name]
+	if response.HasWitnesses = state != nil && len(state.sizeReaders) > 0; !response.HasWitnesses {
+		return response, nil
+	}
+	// Until its takeover ends, the node may still have the cosignatures of a former term.
+	if _, isSequencer := s.service.options.GetServedHead(name); isSequencer {
+		response.Note = state.collector.BuildNote()
 	}
 	return response, nil
 }
