@@ -16,3 +16,6 @@ Every run issued receipts without it, and none forked after a rollback of the lo
 the third would tell an emptied one that the shard does not exist, which would then report `ready` without the tree. The simulation covers the replacement; the Spin model does not.
 
 **Test.** `TestCutoverReplacesLostMember`, `TestReplacedMemberCannotCommitItsImportedHead`, `TestCutoverSurvivesMemberLostAfterFirstHead`. `TestCutoverWithoutSpareHostSurvivesLostMember` is an expected failure.
+
+**Open: a hung disk.** An independent tester of these fixes froze a member's file system during a cutover. That member still answers polls, so by reading neither replacement counts it as lost,
+and the cutover waits although a spare host is free. No fix was tried. `TestCutoverSurvivesMemberWithAHungDisk` is an expected failure.
