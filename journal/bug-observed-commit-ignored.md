@@ -8,11 +8,14 @@ kept running and had seen the lost commits. A cold start after a rollback of all
 **Cause.** The node used its latest head only to choose whom to ask, and to log a rollback of the lock.
 
 **Fix.** Each sequencer node keeps the greatest committed size of any authentic head. No takeover adopts a smaller tree than its node had seen before the fences. A cold start also
-compares the sizes of the standbys that answer its survey of the outside evidence, and `recover` waits up to 1 s for all of them.
+compares the sizes of the standbys that answer its survey of the outside evidence, and waits up to 1 s for all of them.
+
+**Wrong guess.** At first only `recover` waited for all. An independent tester of the fix forked the log, because the three restored members were a majority of the standbys and answered first
+(`TestColdStartWaitsForTheAnswerOfARunningStandby`).
 
 **Limits.** The size is only in memory, and trails the last commit by up to 2 s. It is not stored as a restriction, because it has no root and no signature. A pinned shard is exempt,
 because a rebuilt one may be smaller. Submit and read nodes are not asked; `recover --checkpoint` covers what they have served.
 
-**Cost.** A takeover that another one overtakes between its fence and its survey can report this refusal once, although nothing was lost.
+**Cost.** A standby that neither answers nor refuses delays a cold start by 1 s, and a creation by 2 s. A takeover that another one overtakes between its fence and its survey can report this refusal once, although nothing was lost.
 
 **Tests.** `TestRecoverRefusesATailBehindAnObservedCommit` and `TestColdStartRefusesATailBehindAnObservedCommit` forked before.

@@ -45,6 +45,8 @@ type host struct {
 	clockOffset time.Duration
 	// responseDelay precedes the handling of each response, as on a host that is short of CPU time.
 	responseDelay time.Duration
+	// statusDelay precedes the host's answers to QueryNodeStatus.
+	statusDelay time.Duration
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.
 	writesUntilFault int
 	// onDiskFault, if not nil, replaces the delayed restart after the next disk fault.

@@ -113,7 +113,7 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 // QueryNodeStatus draws no random number, so that it does not change the schedule of a seed.
 func (p *process) QueryNodeStatus(node topology.NodeName, timeout time.Duration, callback func(machine.NodeStatus, error)) {
 	w, to, finish := p.world, p.resolveName(node), withTimeout(p, timeout, callback)
-	w.schedule(time.Millisecond, func() {
+	w.schedule(time.Millisecond+to.statusDelay, func() {
 		if to.isRunning() && !to.refusesConnections && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
 			finish(to.process.machine.ReportNodeStatus(), nil)
 		}

@@ -47,3 +47,19 @@ func TestColdStartRefusesATailBehindAnObservedCommit(t *testing.T) {
 	}
 	w.expectNoSignature()
 }
+
+// The restored members are a majority of the standbys, and answer before D.
+func TestColdStartWaitsForTheAnswerOfARunningStandby(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 4, "ABCD", "ABC")
+	w.hosts[3].statusDelay = 100 * time.Millisecond
+	o := &operator{world: w}
+	o.takeBackup()
+	w.expectReceipts(3)
+	w.runFor(3 * time.Second)
+	o.restoreLock(o.backups[0])
+	for _, h := range w.hosts[:3] {
+		h.rollBack(o.backups[0].disks[h])
+	}
+	w.expectNoSignature()
+}

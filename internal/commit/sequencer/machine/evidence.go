@@ -87,7 +87,7 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
 	t.needsOutsideEvidence = true
-	survey := t.surveyStandbys(adopted)
+	survey := t.surveyStandbys(adopted, t.hasRunningMember(reports, adopted))
 	if err := t.checkSurveyedSources(survey, adopted, t.hasRunningMember(reports, adopted)); err != nil {
 		return err
 	}

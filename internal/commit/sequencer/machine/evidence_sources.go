@@ -60,9 +60,9 @@ func (s sourceSurvey) checkMissingSources() error {
 	return nil
 }
 
-// surveyStandbys ends once f+1 nodes have answered and a majority has no further source.
-// An operator's recovery waits for every answer.
-func (t *term) surveyStandbys(head protocol.Head) sourceSurvey {
+// surveyStandbys waits for every answer, because any standby may have seen a lost commit. Beside a running
+// member, it ends once f+1 nodes have answered and a majority has no further source.
+func (t *term) surveyStandbys(head protocol.Head, hasRunningMember bool) sourceSurvey {
 	m := t.machine
 	standbys, _ := policy.ListStandbys(slices.DeleteFunc(slices.Clone(t.env.Nodes()), func(node topology.Node) bool { return node.Draining }))
 	survey := sourceSurvey{
@@ -81,7 +81,7 @@ func (t *term) surveyStandbys(head protocol.Head) sourceSurvey {
 		})
 	}
 	t.waitUntil(2*pollTimeout, func() bool {
-		return pendingCount == 0 || t.cause != CauseOperatorRecovery && len(survey.answers) > len(head.Membership.Current)/2 &&
+		return pendingCount == 0 || hasRunningMember && len(survey.answers) > len(head.Membership.Current)/2 &&
 			survey.hasMajority(func(other EvidenceSources) bool { return len(survey.listMissingSources(other)) == 0 })
 	})
 	return survey
@@ -89,7 +89,7 @@ func (t *term) surveyStandbys(head protocol.Head) sourceSurvey {
 
 // checkOwnEvidenceSources is checkSurveyedSources for a shard that no member has yet.
 func (t *term) checkOwnEvidenceSources(head protocol.Head) error {
-	return t.checkSurveyedSources(t.surveyStandbys(head), head, false)
+	return t.checkSurveyedSources(t.surveyStandbys(head, false), head, false)
 }
 
 // checkSurveyedSources keeps this node's file from deciding alone which sources a cold start asks.
