@@ -27,9 +27,10 @@ takes up to 11 s. The command must see Sunlight's process ID. A replica still pa
 **Test.** `TestCutoverRefusesSynchronizedCopy`, `TestSynchronizedCopyIsNotTakenForTheSource`, `TestOpenReplicaIsNotTakenForTheSource`, `TestWrittenReplicaIsNotTakenForTheSource`.
 
 **A read-only import without a fence** accepted a source that runs but never republishes, as TesseraCT can be configured to. If the source is its directory, the import now
-polls `publish.lock`, and fails (`TestObservationDetectsRunningTesseraCTThatNeverRepublishes`).
+watches `publish.lock` with inotify for `--min-checkpoint-age`, and fails if a process opens it for writing (`TestObservationDetectsRunningTesseraCTThatNeverRepublishes`). That wait is its cost.
+The first version polled the lock, and only during the observation, which takes 5 s for an old checkpoint. An independent tester passed it in 4 of 4 runs.
 
-**Still open** through a URL or a bucket. That import has only the published objects, and they are the same bytes for a stopped source
+**Still open** through a URL, a bucket or a network file system. That import has only the published objects, and they are the same bytes for a stopped source
 and for one that logs its next entry after the import. The shard signs no checkpoint of its own, so it serves a prefix of the source: no two checkpoints conflict, but it lacks the source's later receipts.
 A request to the submission URL was rejected: silence there proves nothing, and an answer may come from a read-only log, or in a rebuild from the cluster itself.
 Requiring `--source-address` was rejected too, because the machine of a lost log refuses no connection.

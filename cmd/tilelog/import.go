@@ -130,8 +130,8 @@ func newImportCutoverCommand() *cobra.Command {
 		case key.File != "":
 			cutover.ApplyFence, cutover.AdoptsFinalCheckpoint, checkFence = key.Apply, true, key.Check
 		case *readOnly:
-			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old.\n", *minCheckpointAge)
-			cutover.ApplyFence, cutover.IsPinned = fence.RefuseRunningTesseraCT(flags.Arg(1), fence.NewObservationFence(*minCheckpointAge)), true
+			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old, and first watches a TesseraCT directory for that long.\n", *minCheckpointAge)
+			cutover.ApplyFence, cutover.IsPinned = fence.RefuseRunningTesseraCT(flags.Arg(1), *minCheckpointAge, fence.NewObservationFence(*minCheckpointAge)), true
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}

@@ -1,42 +1,55 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
+	"os"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// RefuseRunningTesseraCT returns observe, which now fails if location is the storage directory of a running
-// TesseraCT. That process takes its lock at each checkpoint interval, even if it publishes nothing.
-func RefuseRunningTesseraCT(location string, observe Fence) Fence {
-	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (final FinalTree, _ error) {
-		group, ctx := errgroup.WithContext(ctx)
-		pollContext, stopPolling := context.WithCancel(ctx)
-		group.Go(func() (err error) {
-			defer stopPolling()
-			final, err = observe(ctx, log, source, verify)
-			return err
-		})
-		group.Go(func() error {
-			lock := getPublicationLock(location)
-			switch processIDs, err := lock.listHolders(pollContext, 0, time.Now().Add(math.MaxInt64)); {
-			case err == nil:
-				return fmt.Errorf("processes %v lock %s, so the source is still running; stop it first, or fence it with --tesseract-directory", processIDs, lock.path)
-			case errors.Is(err, fs.ErrNotExist), errors.Is(err, context.Canceled): // A URL or a bucket has no such file.
-				return nil
-			default:
-				return err
-			}
-		})
-		err := group.Wait()
-		return final, err
+// RefuseRunningTesseraCT precedes observe by a check of location, if that is TesseraCT's storage directory. A running
+// TesseraCT opens its lock file for writing at each checkpoint interval, even if it publishes nothing, so duration must exceed that interval.
+func RefuseRunningTesseraCT(location string, duration time.Duration, observe Fence) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
+		path := getPublicationLock(location).path
+		// A URL or a bucket has no such file.
+		if isWritten, err := waitForWriter(ctx, path, duration); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return FinalTree{}, fmt.Errorf("watch %s: %w", path, err)
+		} else if isWritten {
+			return FinalTree{}, fmt.Errorf("a process has opened %s for writing, so the source is still running; stop it first, or fence it with --tesseract-directory", path)
+		}
+		return observe(ctx, log, source, verify)
 	}
+}
+
+// waitForWriter reports whether a process on this machine closes a writable descriptor of path within timeout.
+func waitForWriter(ctx context.Context, path string, timeout time.Duration) (bool, error) {
+	if _, err := os.Stat(path); err != nil {
+		return false, err
+	}
+	descriptor, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		return false, err
+	}
+	events := os.NewFile(uintptr(descriptor), "inotify")
+	defer func() { _ = events.Close() }()
+	if _, err := unix.InotifyAddWatch(descriptor, path, unix.IN_CLOSE_WRITE); err != nil {
+		return false, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = events.Close() })()
+	if err = events.SetReadDeadline(time.Now().Add(timeout)); err == nil {
+		_, err = events.Read(make([]byte, unix.SizeofInotifyEvent+unix.NAME_MAX+1))
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return false, nil
+	}
+	return err == nil, cmp.Or(ctx.Err(), err)
 }
