@@ -10,6 +10,9 @@ skipped in all three steps made every later `apply` fail.
 reads that file only when it starts, so it would pass after an interruption between an installation and its restart.
 The trust check is omitted for a node that is down, has a revision from the directory's history, and whose peers accept the directory's certificate: the installation disconnects nothing.
 
+**A regression.** At first, "down" meant that the node did not answer the workstation. Another tester skipped a running node in `prepare` and took `switch`: the workstation then failed
+to authenticate it, although its peers still did. `apply` restarted it last, and writes stopped for 5 s. The membership table must now say that it is down, and such a node is restarted with its new bundle.
+
 **Elsewhere.** `--rotate-certificates` can be repeated at will. `init --rotate-ca` knows no hosts; the runbook says how to undo it.
 
 **Cost.** A step that comes with other changes restarts the nodes twice.

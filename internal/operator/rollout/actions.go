@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"reflect"
@@ -83,9 +84,10 @@ func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {
 }
 
 // mayRunOutdatedConfig reports whether a node that does not answer may be running, outside
-// the cluster, with the config.yaml that this run has replaced.
+// the cluster, with the config.yaml or the CAs that this run has replaced.
 func (r *rollout) mayRunOutdatedConfig(h *host) bool {
-	if r.cluster == nil || h.installedConfig.Name == "" || reflect.DeepEqual(h.installedConfig, h.nextConfig) {
+	isUnchanged := reflect.DeepEqual(h.installedConfig, h.nextConfig) && bytes.Equal(h.installed.AuthorityPEM, h.next.AuthorityPEM)
+	if r.cluster == nil || h.installedConfig.Name == "" || isUnchanged {
 		return false
 	}
 	row, err := r.cluster.Table.FindNode(h.name)

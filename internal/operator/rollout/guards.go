@@ -73,10 +73,14 @@ func (r *rollout) checkShards(ctx context.Context) error {
 }
 
 // isDisconnected reports whether the node may have missed a CA rotation of this directory: it has an
-// earlier revision of the directory, and is down while other nodes accept the directory's certificate.
+// earlier revision of the directory, and is down for the other nodes, which accept the directory's certificate.
 func (r *rollout) isDisconnected(h *host) bool {
 	history, err := r.directory.ReadHistory()
-	return err == nil && slices.Contains(history, h.installed.Revision) && r.cluster != nil && r.getMember(h).State == topology.StateDown
+	if err != nil || !slices.Contains(history, h.installed.Revision) || r.cluster == nil || r.getMember(h).State != topology.StateDown {
+		return false
+	}
+	row, err := r.cluster.Table.FindNode(h.name)
+	return err != nil || row.State == topology.StateDown
 }
 
 // minHaltDuration exceeds every failover, and the skew of the workstation's clock.
