@@ -13,7 +13,8 @@ compares the sizes of the standbys that answer its survey of the outside evidenc
 **Wrong guess.** At first only `recover` waited for all. An independent tester of the fix forked the log, because the three restored members were a majority of the standbys and answered first
 (`TestColdStartWaitsForTheAnswerOfARunningStandby`).
 
-**Limits.** The size is only in memory, and trails the last commit by up to 2 s. It is not stored as a restriction, because it has no root and no signature. A pinned shard is exempt,
+**Limits.** A standby that does not answer within 1 s counts as absent, because a cold start must not depend on every standby. The tester's script, which delays each write of that standby, still forked in one
+of five runs on a busy machine. That takeover took 1.2 s, which suggests this timeout. The size is only in memory, and trails the last commit by up to 2 s. It is not stored as a restriction, because it has no root and no signature. A pinned shard is exempt,
 because a rebuilt one may be smaller. Submit and read nodes are not asked; `recover --checkpoint` covers what they have served.
 
 **Cost.** A standby that neither answers nor refuses delays a cold start by 1 s, and a creation by 2 s. A takeover that another one overtakes between its fence and its survey can report this refusal once, although nothing was lost.
