@@ -7,6 +7,9 @@ and a third of the clients got its self-signed certificate.
 
 **Fix.** Every node with `public_tls` answers the challenge of any other public node, whatever its own settings.
 
+A second tester found that the order still waited 2 minutes for each node whose name sorts earlier, 246 s in all. Nodes with files or another domain no longer have a turn.
+`TestOrderWaitsOnlyForNodesWithTheSameDomain` saw no order within a minute before.
+
 **First installation.** `/health` fails until `shard create`, which follows `apply`, so a balancer with that check forwards no challenge. The manual had the wrong order for ACME, and now starts with a balancer that checks `/health/tiles`.
 
 **Cost.** A handshake for `acme-tls/1` now causes calls to the other nodes with files too, one round at a time. The first node still presents its placeholder until its order completes.

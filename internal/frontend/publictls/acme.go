@@ -146,7 +146,7 @@ func (s *acmeSource) Run(ctx context.Context) error {
 			nextOrderTime, orderDelay = time.Time{}, minOrderDelay
 			continue
 		}
-		isJoined, rank := s.options.IsJoined(), slices.Index(s.listPublicNodes(), s.options.Name)
+		isJoined, rank := s.options.IsJoined(), s.computeRank(ctx)
 		switch newest, now := s.fetchKeyPair(ctx, &publictlspb.KeyPairRequest{}), time.Now(); {
 		case expiresLater(newest, s.issued.Load()):
 			s.installCertificate(newest)

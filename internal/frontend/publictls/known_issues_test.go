@@ -23,7 +23,7 @@ func TestFailedOrderForAnAddedDomainIsReported(t *testing.T) {
 	options := ACMEOptions{
 		ACME: config.ACME{Domain: pki.NodeDNSName("n1"), DirectoryURL: authority.URL}, File: filepath.Join(t.TempDir(), "acme.pem"), Server: node.Server,
 	}
-	former := testutil.Must(tls.LoadX509KeyPair(node.Credentials.Files.CertificateFile, node.Credentials.Files.KeyFile))
+	former := testutil.Must(tls.LoadX509KeyPair(node.Credentials.CertificateFile, node.Credentials.KeyFile))
 	(&acmeSource{options: options}).installCertificate(&former)
 	options.AdditionalDomains = []string{"new.example"}
 	source := testutil.Must(NewACME(options)).(*acmeSource)

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -32,6 +34,23 @@ func (s *acmeSource) listPublicNodes() (names []topology.NodeName) {
 		}
 	}
 	return names
+}
+
+// computeRank returns this node's turn to order. Nodes that are known to have certificate files, or
+// a certificate for other domains, have none: a rolling change restarts them only after the order.
+func (s *acmeSource) computeRank(ctx context.Context) int {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	names := s.listPublicNodes()
+	rank := slices.Index(names, s.options.Name)
+	for _, name := range names[:max(0, rank)] {
+		response, err := publictlspb.NewCertificatesClient(s.options.Pool.Conn(name, peer.Read)).GetKeyPair(ctx, &publictlspb.KeyPairRequest{})
+		offered := parseKeyPair(response.GetPem())
+		if status.Code(err) == codes.Unimplemented || offered != nil && CheckValidity(offered.Leaf) == nil && s.decodeKeyPair(response.GetPem()) == nil {
+			rank--
+		}
+	}
+	return rank
 }
 
 func (s *acmeSource) encodeKeyPair(certificate *tls.Certificate) ([]byte, error) {
