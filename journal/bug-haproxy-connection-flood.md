@@ -1,4 +1,4 @@
-# One address took all of HAProxy's handshakes (fixed; open for dozens of addresses)
+# One address took all of HAProxy's handshakes (fixed; open for several addresses)
 
 **Found by** an independent tester of [the limit on handshakes](bug-haproxy-handshakes-prolong-outage.md). Beside 3,000 empty connections a second, 55 of a CA's 100 submissions were late. No release had the limit.
 
@@ -13,9 +13,7 @@ After a stall, a CA that exceeds that rate gets closed connections instead of ti
 
 **Test.** `TestHAProxyLimitsTheConnectionsOfEachAddress`.
 
-**Several addresses.** Two could still take the whole rate. Once all addresses have opened 5,400 connections in 6 s, HAProxy now closes those of each address that has opened 100.
-The accept queue then drains, and other addresses are served. A CA that opens over 16 connections a second competes with the flood for the rest, and a CA with several addresses
-gets closed connections above 900 a second. `TestHAProxyReservesHandshakesForAddressesWithFewConnections` failed before.
+**A limit for all addresses was undone.** Once all had opened 5,400 connections in 6 s, HAProxy closed those of each address that had opened 100. An independent tester then lost 40% of a CA's burst of 3,000
+beside 40 monitors that each opened 15 a second, against none before. Its gain had not shown in a real flood on a busy machine. `TestHAProxyAcceptsABurstBesideOtherAddresses` fails with that rule.
 
-**Open.** Sixty addresses can still take the whole rate, and no rule by address can tell them from ordinary clients. `maxsslrate` stays, because without it an ordinary stall did not end.
-`TestHAProxyServesAClientBesideAFloodFromSeveralAddresses` is an expected failure.
+**Open.** Two addresses can still take the whole rate. `maxsslrate` stays, because without it an ordinary stall did not end. `TestHAProxyServesAClientBesideAFloodFromSeveralAddresses` is an expected failure.

@@ -54,21 +54,17 @@ func TestHAProxyRetriesAReadBeforeItsDocumentedLimit(t *testing.T) {
 	require.Less(t, timeout, maxReadDuration)
 }
 
-func TestHAProxyReservesHandshakesForAddressesWithFewConnections(t *testing.T) {
+// The limit of an address does not depend on the connections of others, such as monitors.
+func TestHAProxyAcceptsABurstBesideOtherAddresses(t *testing.T) {
 	t.Parallel()
-	const totalLimit, reservedCount, attemptCount = 12, 3, 8
-	url := startEditedHAProxy(t, strings.NewReplacer("sc2_gpc0_rate ge 5400", "sc2_gpc0_rate ge 12", "sc1_gpc0_rate ge 100", "sc1_gpc0_rate ge 3",
-		"(6s)", "(1h)", "expire 10s", "expire 1h", "    use_backend writes", "    http-request return status 200\n    use_backend writes"))
-	for index, expectedCount := range []int{attemptCount, totalLimit - attemptCount, reservedCount, reservedCount} {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, byte(2 + index)}}}
+	url := startEditedHAProxy(t, strings.NewReplacer("(6s)", "(1h)", "expire 10s", "expire 1h", "    use_backend writes", "    http-request return status 200\n    use_backend writes"))
+	for index, connectionCount := range []int{3000, 2500} {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, byte(3 + index)}}}
 		client := http.Client{Timeout: harness.RecoveryTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
-		responseCount := 0
-		for range attemptCount {
-			if response, err := client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))); err == nil {
-				require.NoError(t, response.Body.Close())
-				responseCount++
-			}
+		for range connectionCount {
+			response, err := client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
 		}
-		require.Equal(t, expectedCount, responseCount, "address %d", index)
 	}
 }
