@@ -17,7 +17,13 @@ import (
 
 func TestHAProxyWaitsForTheRestOfALargeSubmission(t *testing.T) {
 	t.Parallel()
-	const bodyBytes, firstPartBytes = 20_000, 17_000
+	t.Run("a large body", func(t *testing.T) { requirePausedUpload(t, 0, 20_000) })
+	t.Run("a large header", func(t *testing.T) { requirePausedUpload(t, 3000, 14_000) })
+}
+
+// requirePausedUpload pauses before the last 100 bytes, once HAProxy has forwarded the request.
+func requirePausedUpload(t *testing.T, headerBytes, bodyBytes int) {
+	firstPartBytes := bodyBytes - 100
 	isForwarded := make(chan struct{}, 1)
 	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 600ms", "timeout server 50ms", "1800ms", "1m", "timeout connect 600ms", "timeout connect 1m"),
 		func(_ http.ResponseWriter, request *http.Request) {
@@ -38,7 +44,8 @@ func TestHAProxyWaitsForTheRestOfALargeSubmission(t *testing.T) {
 		_, _ = writer.Write(make([]byte, bodyBytes-firstPartBytes))
 	}()
 	request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/shard/ct/v1/add-chain", reader))
-	request.ContentLength = bodyBytes
+	request.ContentLength = int64(bodyBytes)
+	request.Header.Set("User-Agent", strings.Repeat("x", headerBytes))
 	response, err := (&http.Client{Timeout: harness.RecoveryTimeout}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
