@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func openMarker(t *testing.T, directory string) *Marker {
@@ -88,6 +90,9 @@ func TestReadErrorsLeaveMarkerIntact(t *testing.T) {
 		_, err := Open(m.directory, "wal")
 		require.ErrorIs(t, err, unix.EIO)
 	}
+	// A node with one bad sector should nevertheless start.
+	_, err := Open(m.directory, "wal")
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	runScript(t, parent, "mv -T intact data/marker")
 	require.False(t, openMarker(t, m.directory).WasCopied, "the error was transient")
 }
