@@ -2,6 +2,7 @@ package manual
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,13 @@ func TestShardIsNotCreatedAgainAfterEveryDiskIsLost(t *testing.T) {
 	// The backup cannot show that a key has remained unused.
 	s.requireRefusal("tilelog shard create 2027h1 --confirm 2027h2 --operator ../restored/operator", usedKeyRefusal)
 	s.runScript("tilelog shard create 2027h1 --confirm 2027h1 --operator ../restored/operator; tilelog shard create 2028h1 --operator operators/on-call")
-	require.Regexp(t, `(?s)2027h1 +active.*2027h2 +not-created.*2028h1 +active`, s.runScript("tilelog shard list"))
+	expected := regexp.MustCompile(`(?s)2027h1 +active.*2027h2 +not-created.*2028h1 +active`)
+	s.waitUntil(func() error {
+		if output := s.runScript("tilelog shard list"); !expected.MatchString(output) {
+			return fmt.Errorf("the shards are %s, expected %s", output, expected)
+		}
+		return nil
+	})
 }
 
 func TestShardIsNotImportedAgainAfterEveryDiskIsLost(t *testing.T) {

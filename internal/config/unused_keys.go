@@ -12,7 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// UnusedKeysDirectory, in an operator directory, has an empty marker file for each log key from its
+// UnusedKeysDirectory is in an operator directory. It has an empty marker file for each log key from its
 // first `tilelog init` until a command sees its shard. It is not in the key backup, which predates the creation.
 const UnusedKeysDirectory = "unused-keys"
 

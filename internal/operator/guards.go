@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 var errNotMember = errors.New("it is not a member of the cluster; `tilelog status` lists the members")
@@ -57,17 +58,13 @@ func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) erro
 	if err := c.checkWriteSetSizeIsCurrent(others); err != nil {
 		return err
 	}
-	size := c.Config.WriteSetSize
-	requiredHosts := map[topology.Role]int{
-		topology.RoleStorage:   size,
-		topology.RoleLock:      max(min(size, 3), countLockNodes(nodes)/2+1),
-		topology.RoleSequencer: min(size, 2),
-		topology.RoleSubmit:    1,
-		topology.RoleRead:      1,
-	}
 	for _, role := range node.Roles {
-		if count := countEligibleHosts(others, role); count < requiredHosts[role] {
-			return fmt.Errorf("%d other running hosts have the %s role, and %d are required; add a node first", count, role, requiredHosts[role])
+		requiredCount := diagnosis.GetMinHostCount(role, c.Config.WriteSetSize)
+		if role == topology.RoleLock {
+			requiredCount = max(requiredCount, countLockNodes(nodes)/2+1)
+		}
+		if count := countEligibleHosts(others, role); count < requiredCount {
+			return fmt.Errorf("%d other running hosts have the %s role, and %d are required; add a node first", count, role, requiredCount)
 		}
 	}
 	return nil

@@ -147,7 +147,8 @@ func (c *Connection) listMissingCopies(ctx context.Context, name topology.NodeNa
 		segments, err = c.Segments.InspectNode(ctx, name)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the segment catalog: %w", err)
+		// The lock may be electing a leader, or be stalled.
+		return problemList{fmt.Sprintf("the segment catalog is unreadable: %v", err)}, nil
 	}
 	return checkRemainingCopies(segments, c.Segments.GetRequiredCopies())
 }

@@ -63,9 +63,16 @@ func TestClockThatRejectsCertificatesIsNamed(t *testing.T) {
 func TestDrainedAndStoppedNodeIsNoProblem(t *testing.T) {
 	cluster := newHealthyCluster()
 	cluster.Nodes = append(cluster.Nodes, Node{Node: topology.Node{Name: "n4", State: topology.StateDown, Draining: true, Roles: config.AllRoles()}})
+	for i := range cluster.Nodes {
+		cluster.Nodes[i].Host = string(cluster.Nodes[i].Name)
+	}
 	report := cluster.BuildReport()
 	require.Empty(t, ListProblems(report.Findings))
 	require.Equal(t, Healthy, report.Health)
+
+	cluster.Nodes[2].Roles = config.DataRoles()
+	require.Regexp(t, "Node n4 does not answer", ListProblems(cluster.BuildReport().Findings), "only two other hosts have the lock role")
+	cluster.Nodes[2].Roles = config.AllRoles()
 
 	// The node has stopped before the end of its drain.
 	cluster.Shards[0].WriteSet = protocol.WriteSet{"n1", "n2", "n4"}

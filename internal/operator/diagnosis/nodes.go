@@ -32,9 +32,36 @@ func (c Cluster) listDownNodes() []topology.NodeName {
 	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown })
 }
 
-// listFailedNodes omits the drained nodes, which may be stopped. DiagnoseRedundancy reports what an incomplete drain has left.
+// GetMinHostCount returns the number of hosts that must keep role when a node is drained.
+func GetMinHostCount(role topology.Role, writeSetSize int) int {
+	switch role {
+	case topology.RoleStorage:
+		return writeSetSize
+	case topology.RoleLock:
+		return min(writeSetSize, 3)
+	case topology.RoleSequencer:
+		return min(writeSetSize, 2)
+	default:
+		return 1
+	}
+}
+
+// isReplaced reports whether node is drained, and enough other hosts have each of its roles.
+func (c Cluster) isReplaced(node Node) bool {
+	return node.Draining && !slices.ContainsFunc(node.Roles, func(role topology.Role) bool {
+		var successors []topology.Node
+		for _, other := range c.Nodes {
+			if other.HasRole(role) && !other.Draining {
+				successors = append(successors, other.Node)
+			}
+		}
+		return topology.CountHosts(successors) < GetMinHostCount(role, c.WriteSetSize)
+	})
+}
+
+// listFailedNodes omits the replaced nodes, which may be stopped. DiagnoseRedundancy reports what an incomplete drain has left.
 func (c Cluster) listFailedNodes() []topology.NodeName {
-	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && !node.Draining })
+	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && !c.isReplaced(node) })
 }
 
 // collectLines returns the nodes for which listLines returns any, and those lines with their node's name.
@@ -70,11 +97,12 @@ func (c Cluster) describeDownNodes(names []topology.NodeName, consequence string
 	for _, name := range names {
 		node := c.findNode(name)
 		detail := fmt.Sprintf("node %s does not answer at %s", name, node.Address)
-		if strings.Contains(node.Error, clockAlertText) {
+		switch {
+		case strings.Contains(node.Error, clockAlertText):
 			detail += ", and takes the operator's certificate for expired or not yet valid; check the node's clock"
-		} else if node.Fault != "" {
+		case node.Fault != "":
 			detail += ", and last reported that it waits for " + node.Fault
-		} else if node.FreeBytes > 0 && node.FreeBytes < minFreeBytes {
+		case node.FreeBytes > 0 && node.FreeBytes < minFreeBytes:
 			detail += fmt.Sprintf(", and last reported only %s of free disk space", humanize.Bytes(node.FreeBytes))
 		}
 		finding.Details = append(finding.Details, detail)
@@ -88,7 +116,7 @@ func (c Cluster) diagnoseDownNodes() []Finding {
 	if names := c.selectShards(func(shard Shard) bool { return len(c.listMissingCopies(shard)) > 0 }); len(names) > 0 {
 		finding.Effect += fmt.Sprintf(" Copies of %s are missing.", c.formatShards(names))
 	}
-	drained := c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && node.Draining })
+	drained := c.selectNodes(func(node Node) bool { return node.State == topology.StateDown && c.isReplaced(node) })
 	return slices.Concat(reportIf(len(finding.Details) > 0, finding), reportIf(len(drained) > 0, Finding{
 		Health: Healthy, Cause: formatClause("Node", drained, "was drained and does", "were drained and do") + " not answer.",
 		Effect: "No new data is placed there.", NextStep: "If a host will not return, follow \"Remove a node\" in the runbook.",

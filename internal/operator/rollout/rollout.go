@@ -85,7 +85,7 @@ func Apply(ctx context.Context, options Options) error {
 		if len(r.SkippedNodes) > 0 {
 			fmt.Fprintf(r.Output, "Not updated: %s. Run this command again without --skip.\n", strings.Join(r.SkippedNodes, ", "))
 		}
-		fmt.Fprintln(r.Output, "The cluster file is applied. Back up this directory.")
+		fmt.Fprintln(r.Output, "The cluster file is applied. Back up this directory, without operator/ and operators/.")
 		return nil
 	})
 }
