@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
@@ -38,13 +39,14 @@ type Connection struct {
 	Index     *dedup.Index
 
 	directory   string
+	connectTime time.Time
 	stopRefresh context.CancelFunc
 }
 
 // Connect loads an operator directory and reads the membership table from a seed.
 // It does not need the lock. The table stays current until Close.
 func Connect(ctx context.Context, directory string) (_ *Connection, err error) {
-	c := &Connection{directory: directory}
+	c := &Connection{directory: directory, connectTime: time.Now()}
 	if c.Config, c.Logs, err = config.LoadOperator(directory); err != nil {
 		return nil, fmt.Errorf("load operator directory: %w", err)
 	}

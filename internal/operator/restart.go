@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -96,10 +97,25 @@ func checkFailureCount(nodes []NodeStatus, restarted NodeStatus) (pending []stri
 	return pending, nil
 }
 
+// voterRemovalTimeout exceeds the 10 s for which a drained node that has stopped remains a voter of the lock.
+const voterRemovalTimeout = 15 * time.Second
+
+// listRestartWaits is CheckRestart, but counts the drained lock nodes that may have stopped just before Connect.
+func (c *Connection) listRestartWaits(nodes []NodeStatus, name topology.NodeName) ([]string, error) {
+	pending, err := CheckRestart(nodes, name)
+	restarted, running := splitNodes(nodes, name)
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return !node.HasRole(topology.RoleLock) })
+	if restarted.HasRole(topology.RoleLock) && countLockNodes(running) <= len(voters)/2 && time.Since(c.connectTime) < voterRemovalTimeout {
+		pending = append(pending, "a drained node that has stopped may still be a voter of the lock")
+	}
+	return pending, err
+}
+
 // WaitUntilRestartIsSafe polls CheckRestart. It then waits for each write set that shrank
 // while a host was down, and has no majority without the named node, to grow again.
 func (c *Connection) WaitUntilRestartIsSafe(ctx context.Context, progress io.Writer, name topology.NodeName) error {
-	if err := waitUntilDone(ctx, progress, func() ([]string, error) { return CheckRestart(c.describeNodes(ctx), name) }); err != nil {
+	err := waitUntilDone(ctx, progress, func() ([]string, error) { return c.listRestartWaits(c.describeNodes(ctx), name) })
+	if err != nil {
 		return err
 	}
 	return retryCommand(ctx, progress, func(ctx context.Context) error {
