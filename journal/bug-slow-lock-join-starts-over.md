@@ -5,10 +5,10 @@
 **Cause.** One timeout of 10 s covered the admission, the start of etcd, the catch-up, the read of the old WAL and the rewrite of the records. After it, the node discarded even a member that already voted.
 A test reproduces that with a slow read. That it caused the failures on busy machines is inferred, not shown.
 
-**Fix.** Each wait has its own timeout, and local disk work has none. A learner that has a leader gets 30 s to catch up. Founding a cluster had the same mistake.
+**Fix.** Each wait has its own timeout, and local disk work has none. Founding a cluster had the same mistake.
 
-**Wrong guess.** The first fix assumed that a learner notices the loss of its leader. It never campaigns, so it kept that leader for all 30 s, as the logs of a failed end-to-end test showed.
-It now gives up after 4.5 s without a message from a leader (`TestLearnerStopsWaitingForAStoppedLeader`).
+**Tried and undone.** A learner with a leader got 30 s to catch up. It never campaigns, so it kept a failed leader for all that time, and a second change made it give up after 4.5 s without a message.
+Two independent testers then saw cold starts under load of over 60 s, and write gaps of 7 to 30 s while lock nodes were added. The cause was not established, so a learner again has 10 s.
 
 **Alternatives.** One longer timeout would keep a node from a cold start for that long, if the cluster lost its quorum during the join.
 

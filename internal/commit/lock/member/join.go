@@ -27,8 +27,6 @@ const (
 	rewriteInterval = 5 * time.Second
 )
 
-var errPromotionTimeout = fmt.Errorf("its leader did not find it caught up within %v", promotionTimeout)
-
 // joinCluster discards the current member, joins leader's cluster as an empty
 // learner, and returns once it votes.
 func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) error {
@@ -65,11 +63,10 @@ func (m *Member) joinCluster(ctx context.Context, leader topology.NodeName) erro
 
 // awaitPromotion asks for promotion until the leader finds learner caught up.
 func (m *Member) awaitPromotion(ctx context.Context, learner *instance) (err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, promotionTimeout, errPromotionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	for lastLeaderTime := time.Now(); ctx.Err() == nil && time.Since(lastLeaderTime) < 2*leaderlessTimeout; time.Sleep(statusInterval) {
-		// A learner never campaigns, so it keeps a failed leader.
-		if !learner.hasLeader() || learner.raftNode.getLeaderSilence() > leaderlessTimeout {
+		if !learner.hasLeader() {
 			continue
 		}
 		lastLeaderTime = time.Now()
@@ -84,7 +81,7 @@ func (m *Member) awaitPromotion(ctx context.Context, learner *instance) (err err
 			}
 		}
 	}
-	return errors.Join(errors.New("the learner was not promoted"), context.Cause(ctx), err)
+	return errors.Join(errors.New("the learner was not promoted"), err)
 }
 
 // changeMembership runs change if this member is the leader.

@@ -35,8 +35,6 @@ const (
 	stepInterval, servingStepInterval = 25 * time.Millisecond, 100 * time.Millisecond
 	// stepTimeout bounds each wait of a join or founding separately, so that a slow start or disk discards no progress.
 	stepTimeout = 10 * time.Second
-	// promotionTimeout bounds a learner's catch-up for as long as it has a leader.
-	promotionTimeout = 3 * stepTimeout
 	// leaderlessTimeout exceeds several rounds of an election. A member then offers a cold start.
 	leaderlessTimeout = 1500 * time.Millisecond
 	// absenceTimeout is how long a cold start waits for the nodes beyond a majority.
