@@ -19,4 +19,4 @@ because a rebuilt one may be smaller. Submit and read nodes are not asked; `reco
 
 **Cost.** A standby that neither answers nor refuses delays a cold start by 1 s, and a creation by 2 s. A takeover that another one overtakes between its fence and its survey can report this refusal once, although nothing was lost.
 
-**Tests.** `TestRecoverRefusesATailBehindAnObservedCommit` and `TestColdStartRefusesATailBehindAnObservedCommit` forked before.
+**Tests.** `TestRecoverRefusesATailBehindAnObservedCommit` and `TestColdStartRefusesATailBehindAnObservedCommit` forked before. `TestColdStartWaitsForAStandbyThatAnswersAfterTheTimeout` is an expected failure.

@@ -158,3 +158,20 @@ func TestOneOfTwoSequencerNodesColdStartsWithTheMirror(t *testing.T) {
 	hasResumed := w.obtainReceipts(1, 5*time.Second)
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasResumed) })
 }
+
+// D has seen the lost commits, but a cold start takes it for absent.
+func TestColdStartWaitsForAStandbyThatAnswersAfterTheTimeout(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 4, "ABCD", "ABC")
+	w.hosts[3].statusDelay = 3 * time.Second
+	o := &operator{world: w}
+	o.takeBackup()
+	w.expectReceipts(3)
+	w.runFor(3 * time.Second)
+	w.expectKnownFork(t, func() {
+		o.restoreLock(o.backups[0])
+		for _, h := range w.hosts[:3] {
+			h.rollBack(o.backups[0].disks[h])
+		}
+	})
+}
