@@ -134,6 +134,24 @@ func TestCutoverSurvivesMemberLostAfterFirstHead(t *testing.T) {
 	}
 }
 
+// No message is held, so C has stored the first head with some seeds. The spare is chosen after 10 s.
+func TestCutoverSurvivesMemberLostWhileStoringFirstHead(t *testing.T) {
+	t.Parallel()
+	hasHeadByAnySeed := false
+	for seed := range uint64(6) {
+		s := startImport(1 + seed)
+		a, c := s.hosts[0], s.hosts[2]
+		s.startCutover(a, func(error) {})
+		s.expect(s.runUntil(time.Minute, func() bool { return a.getReplica().Head().Exists() }), "the first head on A")
+		hasHeadByAnySeed = hasHeadByAnySeed || c.getReplica().Head().Exists()
+		c.crash()
+		s.repeatCutover(a)
+		s.expect(s.obtainReceipts(1, 15*time.Second), "receipts without C")
+		s.requireNoViolation(t, int(seed))
+	}
+	require.True(t, hasHeadByAnySeed)
+}
+
 func TestCutoverWithoutSpareHostSurvivesLostMember(t *testing.T) {
 	t.Parallel()
 	s := reserveImport(newWorld(1, 3, 3))
