@@ -22,7 +22,7 @@ cutover does not skip that check when it is repeated. Any writer's exit counts, 
 **Rejected.** Watching for further checkpoints after the fence would stop submissions for as long as the unknown interval of the synchronization.
 
 **Related code, cost and limits.** The poll uses part of a core while it lasts. It was run against TesseraCT and the `sqlite3` program, but not against Sunlight. A cutover of Sunlight watches the writers for 5 s before the fence, and stops submissions until Sunlight has exited, which by its source code
-takes up to 11 s. The command must see Sunlight's process ID. A replica still passes if a process that has written it for over a second happens to exit in those 30 s.
+takes up to 11 s. The command must see Sunlight's process ID. A replica still passes if a process that has written it for over a second happens to exit in those 30 s (`TestReplicaWhoseWriterExitsIsNotTakenForTheSource`, an expected failure).
 
 **Test.** `TestCutoverRefusesSynchronizedCopy`, `TestSynchronizedCopyIsNotTakenForTheSource`, `TestOpenReplicaIsNotTakenForTheSource`, `TestWrittenReplicaIsNotTakenForTheSource`.
 

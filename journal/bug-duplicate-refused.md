@@ -21,7 +21,7 @@ overload.
 **Without the issuer.** The key of a precertificate covers its issuer's public key. The first fix tried the keys in the node's cache of verified chains, so a node that had not verified that issuer
 since its start still answered 400. The node now asks a member of the write set for the shard's issuers with that name, and answers 503 if none does, as while all members run an earlier release.
 The member [keeps a hash of each issuer's name](bug-issuer-search-flood.md), and reads at most 64 MiB/s for all searches.
-It returns the first 64 keys of one name. An issuer in the request or a root with that name has precedence, so a wrong key there still gives 400.
+It returns the first 64 keys of one name. An issuer in the request or a root with that name has precedence, so a wrong key there still gives 400. `TestLoggedPrecertificateWithARekeyedIssuerGetsItsReceipt` is an expected failure.
 
 **Test.** `TestLoggedCertificateGetsItsReceiptWithARejectedChain`, `TestRejectionNeedsProofThatTheCertificateIsNotLogged`,
 `TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`, `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt`, `TestPrecertificateWithoutItsIssuerIsNotRejectedAfterAFailedSearch`, `TestIssuersAreFoundBySubject`.

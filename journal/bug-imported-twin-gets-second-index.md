@@ -11,6 +11,6 @@
 **Rejected.** Accepting the lowest entry would give [a new precertificate another one's receipt](bug-new-precertificate-gets-other-receipt.md). An index with every entry of a key is another format.
 
 **Cost and limits.** Such a submission gets 503 until the search ends; its duration in a large log was not measured. A node runs one search at a time.
-Only a valid chain starts one, because anyone can derive an unsigned twin of a logged precertificate. With a chain that the log rejects, the later twin therefore gets 400, but no entry.
+Only a valid chain starts one, because anyone can derive an unsigned twin of a logged precertificate. With a chain that the log rejects, the later twin therefore gets 400, but no entry. `TestSecondImportedPrecertificateWithARejectedChainGetsItsReceipt` is an expected failure.
 
 **Test.** `TestSecondImportedPrecertificateWithOneKeyGetsNoNewEntry`, `TestScanFindsEveryEntryOfAKey`.

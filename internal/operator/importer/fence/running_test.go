@@ -170,3 +170,12 @@ func TestLinkToLockFileIsNotTakenForTheSource(t *testing.T) {
 		require.NoError(t, original.Close())
 	}
 }
+
+// See journal/bug-cutover-accepts-synchronized-copy.md.
+func TestReplicaWhoseWriterExitsIsNotTakenForTheSource(t *testing.T) {
+	t.Parallel()
+	log, replica := createSunlightLock(t)
+	startWriter(t, replica, true)
+	_, err := NewRunningSunlight(replica, []byte{1}).ApplyFence(t.Context(), log.Signer.Log, log.ReadObject, acceptTree)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
