@@ -10,4 +10,4 @@
 
 **Elsewhere.** All other files are described by their hash or content.
 
-**Test.** `TestSummaryShowsADamagedKey`, whose descriptions were equal without the fix.
+**Test.** `TestSummaryShowsADamagedKey`, whose descriptions were equal without the fix. `TestSummaryShowsDamageInsideTheArmor` is an expected failure.

@@ -2,6 +2,7 @@ package setup
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"filippo.io/age"
@@ -28,4 +29,17 @@ func TestSummaryShowsADamagedKey(t *testing.T) {
 		require.NotEqual(t, expected.Files[path], damaged.Files[path])
 		require.Equal(t, expected.LogIDs, damaged.LogIDs)
 	}
+}
+
+func TestSummaryShowsDamageInsideTheArmor(t *testing.T) {
+	const path = "log-keys/2027h1.key.pem"
+	enterDirectory(t)
+	require.NoError(t, runInitialize(t))
+	intact := testutil.Must(bundle.Summarize("nodes/n1"))
+	recipient := config.AgeRecipient(testutil.Must(age.GenerateX25519Identity()).Recipient().String())
+	lines := strings.Split(string(testutil.Must(config.EncryptKey(testutil.Must(os.ReadFile("nodes/n1/"+path)), recipient))), "\n")
+	lines[5] = strings.Repeat("A", len(lines[5]))
+	require.NoError(t, os.WriteFile("nodes/n1/"+path, []byte(strings.Join(lines, "\n")), 0o600))
+	damaged := testutil.Must(bundle.Summarize("nodes/n1"))
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, intact.Files[path], damaged.Files[path]) })
 }
