@@ -84,6 +84,9 @@ func startWriter(t *testing.T, database string, exitsAtFence bool) {
 	command := exec.CommandContext(t.Context(), "sqlite3", "-batch", "-bail", "-cmd", ".timeout 60000", database)
 	input, output := testutil.Must(command.StdinPipe()), bufio.NewReader(testutil.Must(command.StdoutPipe()))
 	require.NoError(t, command.Start())
+	// The first read creates the -shm file, which lasts as long as the connection.
+	testutil.Must(fmt.Fprintln(input, "SELECT count(*) FROM checkpoints;"))
+	require.Equal(t, "1\n", testutil.Must(output.ReadString('\n')))
 	// json fails for a fenced row.
 	begin := fmt.Sprintf("BEGIN IMMEDIATE; SELECT count(json(iif(%t AND instr(body, x'%x'), '{', '1'))) FROM checkpoints;", exitsAtFence, Marker)
 	var writer sync.WaitGroup
