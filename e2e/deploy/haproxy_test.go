@@ -102,8 +102,8 @@ func TestLossOfMachineWithBalancerAndSequencerIsNoOutage(t *testing.T) {
 }
 
 // The balancer has no connection for these requests, so their handshakes wait for the stall's end.
+// It is serial, because each receipt must arrive within three attempts of 600 ms.
 func TestHAProxyKeepsHandshakesThroughStall(t *testing.T) {
-	t.Parallel()
 	cluster := startBalancers(t)
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Process().Pause())
