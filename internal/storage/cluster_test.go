@@ -199,9 +199,11 @@ func (n *testNode) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { _ = store.Run(ctx) })
+	// The peer's own cleanup runs first, and replaces n.Server without waiting for the handlers.
+	server := n.Server
 	n.store, n.stopProcess = store, func() {
 		cancel()
-		n.Server.GracefulStop()
+		server.GracefulStop()
 		group.Wait()
 	}
 }
