@@ -29,4 +29,5 @@ func TestStatusNamesAnAlarmOfTheExternalLock(t *testing.T) {
 		}
 		return nil
 	})
+	cluster.waitForAdminText("/overview.json", "NOSPACE", cluster.Nodes...)
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"navarretrust.example/tilelog/internal/base/version"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -58,6 +60,7 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 	var group sync.WaitGroup
 	var shards []diagnosis.Shard
 	var lockErr error
+	var lockAlarms []*etcdserverpb.AlarmMember
 	group.Go(func() { overview.Activity = n.collectActivity(ctx, c) })
 	group.Go(func() { shards = n.readStorageRedundancy(ctx, c) })
 	group.Go(func() {
@@ -65,10 +68,17 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 		defer cancel()
 		_, lockErr = c.lock.Get(ctx, n.keys.Logs[0].ID)
 	})
+	if len(n.config.ExternalLock.Endpoints) > 0 { // The embedded lock clears its own alarms.
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			lockAlarms, _ = c.lock.ListAlarms(ctx) // lockErr reports a lock that does not answer.
+		})
+	}
 	overview.Status = n.readStatus(ctx)
 	group.Wait()
 	cluster := n.newCluster(now, overview.Status, overview.Activity, shards)
-	cluster.LockError = lockErr
+	cluster.LockError, cluster.LockAlarms = lockErr, lockAlarms
 	overview.Report, overview.Redundancy = cluster.BuildReport(), n.listRedundancy(overview.Status, shards)
 	overview.Submissions, overview.Reads = cluster.MergeTraffic()
 	return overview

@@ -2,19 +2,17 @@ package operator
 
 import (
 	"context"
-	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// listLockAlarms describes the alarms of an external lock. The embedded one clears its own.
-func (c *Connection) listLockAlarms(ctx context.Context) (descriptions []string) {
+// listLockAlarms returns the alarms of an external lock. The embedded one clears its own.
+func (c *Connection) listLockAlarms(ctx context.Context) []*etcdserverpb.AlarmMember {
 	if len(c.Config.ExternalLock.Endpoints) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	alarms, _ := c.Lock.ListAlarms(ctx) // ReadStatus reports a lock that does not answer.
-	for _, alarm := range alarms {
-		descriptions = append(descriptions, fmt.Sprintf("etcd member %x has the alarm %s", alarm.MemberID, alarm.Alarm))
-	}
-	return descriptions
+	return alarms
 }

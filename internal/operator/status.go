@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
@@ -160,7 +161,7 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 		segments   map[ct.ShardName]topology.Redundancy
 		partitions []topology.Redundancy
 		lockErr    error
-		lockAlarms []string
+		lockAlarms []*etcdserverpb.AlarmMember
 		group      sync.WaitGroup
 	)
 	startTime := time.Now()

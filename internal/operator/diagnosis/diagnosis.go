@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -32,8 +33,8 @@ type Cluster struct {
 	Nodes        []Node
 	// LockError is set if a read of the lock failed.
 	LockError error
-	// LockAlarms describes the alarms of an external lock.
-	LockAlarms []string
+	// LockAlarms has the alarms of an external lock.
+	LockAlarms []*etcdserverpb.AlarmMember
 	// UnknownShardError is set if a node serves a shard that the operator directory lacks.
 	UnknownShardError error
 }

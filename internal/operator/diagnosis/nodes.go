@@ -131,8 +131,12 @@ func (c Cluster) diagnoseLock() []Finding {
 }
 
 func (c Cluster) diagnoseLockAlarms() []Finding {
-	return reportIf(len(c.LockAlarms) > 0, Finding{
-		Health: Degraded, Cause: "The external lock has an alarm.", Details: c.LockAlarms,
+	var details []string
+	for _, alarm := range c.LockAlarms {
+		details = append(details, fmt.Sprintf("etcd member %x has the alarm %s", alarm.MemberID, alarm.Alarm))
+	}
+	return reportIf(len(details) > 0, Finding{
+		Health: Degraded, Cause: "The external lock has an alarm.", Details: details,
 		Effect:   "etcd refuses writes, so a node cannot start, and commits can stop.",
 		NextStep: "For NOSPACE, run `etcdctl defrag` on each member or raise its quota, and then run `etcdctl alarm disarm`.",
 	})
