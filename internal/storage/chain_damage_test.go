@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,9 +36,14 @@ func TestChainThatWasDamagedBeforeItsChecksumIsNotServed(t *testing.T) {
 	require.NoError(t, err)
 	cluster.startAll()
 	node.waitUntilVerified()
-	actual := testutil.Must(segment.DecompressTile(testutil.Must(node.store.ReadTile(t.Context(), testShard, damagedTile))))
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, bytes.Equal(expected, actual), "%s differs from the log's content", damagedTile.Path())
+	// A slow local read is hedged, so some reads return an intact copy.
+	testutil.ExpectFailure(t, func(check require.TestingT) {
+		for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if compressed, err := node.store.ReadTile(t.Context(), testShard, damagedTile); err == nil {
+				actual := testutil.Must(segment.DecompressTile(compressed))
+				require.True(check, bytes.Equal(expected, actual), "%s differs from the log's content", damagedTile.Path())
+			}
+		}
 	})
 }
 

@@ -15,7 +15,7 @@ func TestEmptyNodeServesBeforeItsRepairWithAWriteSetOfFive(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 5)
 	cluster.configure = func(options *storage.Options) {
-		disableRepair(options)
+		waitForSilentPeers(options)
 		options.Pool, options.WriteSetSize = stalledVerificationPool{options.Pool}, 5
 	}
 	writeCopies(0, cluster.nodes[:3]...)

@@ -29,7 +29,8 @@ func (c *testCluster) fillDisks(names ...topology.NodeName) {
 	}
 }
 
-// stalledVerificationPool never answers Verify, so no lost segment is restored.
+// stalledVerificationPool never answers Verify, so no lost segment is restored. Nor does it answer
+// ReadTilePage, because a node whose calls to all holders time out rebuilds the segment from tiles.
 type stalledVerificationPool struct{ remote.Pool }
 
 func (p stalledVerificationPool) Conn(name topology.NodeName, class peer.Class) grpc.ClientConnInterface {
@@ -39,7 +40,7 @@ func (p stalledVerificationPool) Conn(name topology.NodeName, class peer.Class) 
 type stalledVerificationConnection struct{ grpc.ClientConnInterface }
 
 func (c stalledVerificationConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	if method == storagepb.Segments_Verify_FullMethodName {
+	if method == storagepb.Segments_Verify_FullMethodName || method == storagepb.Segments_ReadTilePage_FullMethodName {
 		<-ctx.Done()
 	}
 	return c.ClientConnInterface.Invoke(ctx, method, request, response, options...)

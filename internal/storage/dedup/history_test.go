@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,6 +123,10 @@ func TestIndexWithForeignKeysBeforeOwnKeysAnswersNoMiss(t *testing.T) {
 	c.segments = unusableSegment{c.segments, 1} // The comparison waits.
 	c.startNodes(node)
 	c.waitUntilIndexed(node)
-	isMissed := hasFalseMiss(t, node, foreignIndex)
+	// The node reports no miss until it has compared its last entries, which are its own.
+	isMissed := false
+	for deadline := time.Now().Add(waitTimeout); !isMissed && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		isMissed = hasFalseMiss(t, node, foreignIndex)
+	}
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isMissed) })
 }
