@@ -8,4 +8,4 @@
 
 **Cost.** Such a handshake waits twice.
 
-**Test.** `TestHandshakeSignsInASlotAfterAHelloRetryRequest` found no slot before.
+**Test.** `TestHandshakeSignsInASlotAfterAHelloRetryRequest` found no slot before. `TestKeyExchangeRunsInASlotAfterAHelloRetryRequest` is the expected failure for the key exchange.

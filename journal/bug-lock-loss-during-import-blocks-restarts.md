@@ -5,4 +5,4 @@
 - **Cause:** The members held a promise for the reserved shard, which rightly keeps a node from taking the shard for absent. `recover` rebuilt a record only from a created head.
 - **Fix:** For a shard with `imported: true` that has only promises, `recover` repeats the reservation, with the same proof of absence as `import copy`.
 - **Limits:** After a restore of the lock, this too needs `recover`.
-- **Test:** `TestRecoverRestoresTheReservationOfAnImport`.
+- **Test:** `TestRecoverRestoresTheReservationOfAnImport`. `TestReservationOfAnImportReturnsAfterARestoreOfTheLock` is the expected failure for a restore.

@@ -17,3 +17,4 @@ The Baseline Requirements allow no such signature. A certificate that is already
 
 **Tests.** `TestSignatureThatViolatesItsPSSParametersIsRejected` was an expected failure. `TestPSSSignatureWithoutSaltVerifiesOnlyWithLengthZero` is new.
 The accepted case "RSA-PSS SHA-384" had declared MGF1 with SHA-1 by omission, and so had required the bug. It now declares SHA-384.
+`TestPSSSignatureWithAnotherMaskHashIsAccepted` is the expected failure for two hashes. A fix needs an implementation of RSA-PSS outside `crypto/rsa`.

@@ -14,4 +14,4 @@
 By reading, the node's embedded etcd and its client of the mirror still use the wrong clock, so the other nodes must provide both, and the node does not become `ready`.
 
 **Tests.** `TestNodeWithAResetClockAuthenticatesItsPeers` failed before, and `TestExpiredCertificatesAreRefused` covers the expiry.
-`TestNodeWithAClockPastTheCertificatesAuthenticatesItsPeers` is the expected failure.
+`TestNodeWithAClockPastTheCertificatesAuthenticatesItsPeers` is the expected failure. `TestMemberWithAResetClockAuthenticatesTheRaftPortOfItsPeer` is that of the embedded etcd, whose TLS settings have no field for a clock.

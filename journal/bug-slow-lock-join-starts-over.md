@@ -16,3 +16,4 @@ Two independent testers then saw cold starts under load of over 60 s, and write 
 `TestSchedule13OverlappingColdStartsKeepFreshestState` reached the first limit at a load average of 107 on 8 cores, when polls between the nodes took over 1 s.
 
 **Test.** `TestJoinThatExceedsStepTimeoutKeepsItsMember` saw a second member before.
+The slow cold start has no expected failure: its cause is not established, and a test that delays a join beyond these limits would only restate them.
