@@ -13,7 +13,11 @@ compares the sizes of the standbys that answer its survey of the outside evidenc
 **Wrong guess.** At first only `recover` waited for all. An independent tester of the fix forked the log, because the three restored members were a majority of the standbys and answered first
 (`TestColdStartWaitsForTheAnswerOfARunningStandby`).
 
-**Limits.** A standby that does not answer within 1 s counts as absent, because a cold start must not depend on every standby. The tester's script, which delays each write of that standby, still forked in one
+An independent tester of the core then forked it beside a drained standby: the survey omitted drained nodes, which was meant only for the vote on the outside evidence.
+They are now asked for their sizes (`TestColdStartAsksADrainedStandby`, which forked before). The other callers of `ListStandbys` pass the whole table.
+
+**Limits.** The same tester forked it with a standby that had joined after the snapshot, so that the restored table lacked it (`TestColdStartAsksAStandbyThatTheRestoredTableLacks`, an expected failure).
+A fix needs every cold start to wait for registrations, which only moves the timeout. A standby that does not answer within 1 s counts as absent, because a cold start must not depend on every standby. The tester's script, which delays each write of that standby, still forked in one
 of five runs on a busy machine. That takeover took 1.2 s, which suggests this timeout. The size is only in memory, and trails the last commit by up to 2 s. It is not stored as a restriction, because it has no root and no signature. A pinned shard is exempt,
 because a rebuilt one may be smaller. Submit and read nodes are not asked; `recover --checkpoint` covers what they have served.
 

@@ -63,3 +63,20 @@ func TestColdStartWaitsForTheAnswerOfARunningStandby(t *testing.T) {
 	}
 	w.expectNoSignature()
 }
+
+// D is drained, but still watches the shard.
+func TestColdStartAsksADrainedStandby(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 4, "ABCD", "ABC")
+	w.nodes[3].Draining = true
+	w.runFor(3 * time.Second)
+	o := &operator{world: w}
+	o.takeBackup()
+	w.expectReceipts(3)
+	w.runFor(3 * time.Second)
+	o.restoreLock(o.backups[0])
+	for _, h := range w.hosts[:3] {
+		h.rollBack(o.backups[0].disks[h])
+	}
+	w.expectNoSignature()
+}

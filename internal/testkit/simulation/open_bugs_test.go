@@ -175,3 +175,20 @@ func TestColdStartWaitsForAStandbyThatAnswersAfterTheTimeout(t *testing.T) {
 		}
 	})
 }
+
+// D has seen the lost commits, but joined after the backup, and registers again only after the cold start.
+func TestColdStartAsksAStandbyThatTheRestoredTableLacks(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithRoles(t, 4, "ABCD", "ABC")
+	o := &operator{world: w}
+	o.takeBackup()
+	w.expectReceipts(3)
+	w.runFor(3 * time.Second)
+	w.expectKnownFork(t, func() {
+		o.restoreLock(o.backups[0])
+		w.nodes = w.nodes[:3]
+		for _, h := range w.hosts[:3] {
+			h.rollBack(o.backups[0].disks[h])
+		}
+	})
+}

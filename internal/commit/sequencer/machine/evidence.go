@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 	if conflict := errors.Join(evidence.checkGeneration(adopted), evidence.checkDirectories(reports)); conflict != nil {
 		return newRollbackError(reports, adopted, conflict.Error())
 	}
-	for _, node := range survey.nodes {
+	for _, node := range slices.Sorted(maps.Keys(survey.observedCommitSizes)) {
 		if err := checkObservedCommit(reports, adopted, node, survey.observedCommitSizes[node]); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ type sourceSurvey struct {
 	nodes protocol.WriteSet
 	// answers has nil for a node whose release reports no sources.
 	answers map[topology.NodeName]*EvidenceSources
-	// observedCommitSizes has the shard's element of each answer's NodeStatus.ObservedCommitSizes.
+	// observedCommitSizes has the shard's element of each NodeStatus.ObservedCommitSizes, also of drained standbys.
 	observedCommitSizes map[topology.NodeName]ct.TreeSize
 }
 
@@ -70,12 +70,16 @@ func (t *term) surveyStandbys(head protocol.Head, hasRunningMember bool) sourceS
 		answers:             map[topology.NodeName]*EvidenceSources{m.Name: &m.EvidenceSources},
 		observedCommitSizes: map[topology.NodeName]ct.TreeSize{m.Name: t.minTailSize},
 	}
-	others := slices.DeleteFunc(slices.Clone(survey.nodes), survey.hasAnswered)
+	observers, _ := policy.ListStandbys(t.env.Nodes())
+	others := slices.DeleteFunc(survey.nodes.Union(observers), survey.hasAnswered)
 	pendingCount := len(others)
 	for _, node := range others {
 		t.env.QueryNodeStatus(node, m.extendTimeout(pollTimeout), func(status NodeStatus, err error) {
 			if pendingCount--; err == nil {
-				survey.answers[node], survey.observedCommitSizes[node] = status.EvidenceSources, status.ObservedCommitSizes[t.signer.Name]
+				survey.observedCommitSizes[node] = status.ObservedCommitSizes[t.signer.Name]
+				if slices.Contains(survey.nodes, node) {
+					survey.answers[node] = status.EvidenceSources
+				}
 			}
 			t.shard.advance()
 		})
