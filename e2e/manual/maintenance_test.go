@@ -106,6 +106,12 @@ func TestShardLifecycle(t *testing.T) {
 func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 	s := newSite(t)
 	s.deployCluster()
+	// The text before the tables quotes earlier refusals, which can name any former node.
+	readStatusTables := func(timeout string) string {
+		_, tables, hasTables := strings.Cut(s.runScript("tilelog status --wait "+timeout+" 2>/dev/null"), "\nNODE ")
+		require.True(t, hasTables)
+		return tables
+	}
 	s.requireNoLoss("n2 n3", func() {
 		s.requireRefusal("tilelog node drain n1", "add a node first")
 		s.requireRefusal("tilelog node remove n1", "it is running")
@@ -119,20 +125,19 @@ func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 		s.runScript("tilelog node wait n4")
 		s.replaceLine("name: n1", "")
 		s.runSection("Remove a node")
-		require.NotContains(t, s.runScript("tilelog status --wait 1m 2>/dev/null"), "n1")
+		require.NotContains(t, readStatusTables("1m"), "n1")
 
 		// A cold start loses the lock's record of the removal.
 		s.controlNodes("kill", "n2 n3 n4")
 		s.controlNodes("start", "n2 n3 n4")
 		s.runScript("tilelog node wait n4")
-		require.NotContains(t, s.runScript("tilelog status --wait 30s 2>/dev/null"), "n1")
+		require.NotContains(t, readStatusTables("30s"), "n1")
 
 		// A disk from before the removal lists n1, but the other disks have its tombstone.
 		s.controlNodes("kill", "n2 n3 n4")
 		s.runScript("rm -r ../hosts/n4/data; mv ../hosts/n4/old-data ../hosts/n4/data")
 		s.controlNodes("start", "n2 n3 n4")
 		s.runScript("tilelog node wait n4")
-		require.NotContains(t, s.runScript("tilelog status --wait 30s 2>/dev/null"), "n1")
 		restored, err := config.Load(s.join("hosts", "n4", "etc", "config.yaml"))
 		require.NoError(t, err)
 		s.waitUntil(func() error {
@@ -142,5 +147,7 @@ func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
 			}
 			return err
 		})
+		// `status` reads the table of any seed, including n4.
+		require.NotContains(t, readStatusTables("30s"), "n1")
 	})
 }

@@ -1,0 +1,29 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/testutil"
+)
+
+// See journal/bug-stale-cache-lists-removed-node.md.
+func TestSyncedNodeWithAStaleCacheOmitsARemovedNode(t *testing.T) {
+	c := startCluster(t, 4)
+	beforeRemoval := c.copyCache(c.nodes[0], `"n4"`)
+	c.removeNode(c.nodes[3])
+	afterRemoval := c.copyCache(c.nodes[1], `"n4":true`)
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	c.wipeLock()
+	c.downAfter = time.Hour // It prolongs the time before the tombstone is written again.
+	for i, cacheFile := range []string{beforeRemoval, afterRemoval, ""} {
+		c.nodes[i] = c.startNode(c.peers.Peers[i], cacheFile)
+	}
+	c.waitUntil("both nodes have read the lock", func() bool { return c.nodes[0].Synced() && c.nodes[1].Synced() })
+	_, isListed := c.nodes[0].FindNode("n4")
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isListed) })
+}
