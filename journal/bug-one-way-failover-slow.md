@@ -13,7 +13,7 @@ the standby starts after 700 ms, and would cause elections during short stalls o
 **Test.** `TestLeaderThatHearsNoMajorityFailsProbes` failed before. It adds ticks by hand, because the real window before Raft steps down is too short for a busy machine.
 The tester's case now takes 0.95 and 1.14 s outbound, and 0.51 and 0.88 s inbound.
 
-**Still open.** In a later run of that case, one outbound failover took 1.68 s. Of 13 more at a load average of about 100, three took 1.82 to 1.94 s; the first one's takeover lasted 1.09 s.
+**Still open.** In a later run of that case, one outbound failover took 1.68 s. Of 14 more at load averages of 100 to 200, three took 1.82 to 1.94 s; the first one's takeover lasted 1.09 s.
 The sequencer still answers polls, so once the lock answers again, the standby leaves it 400 ms to resume. In the simulation, the gap is thus the lock's outage plus 420 ms, and exceeds 1.5 s if the election ends after 1.1 s.
 That this wait caused the measured gaps is inferred from their length. Without it, each election of the lock could replace a working sequencer, so it was left.
 `TestWritesResumeInTimeAfterTheSequencersOutboundConnectionsAreBlocked` is the expected failure. It assumes an outage of 1.25 s, with which a sequencer that is cut off both ways is replaced in time.
