@@ -10,6 +10,7 @@
 - **Elsewhere:** A cutover from a stopped source could also be repeated on an emptied cluster, and follows the same rule. A rebuild from the mirror signs nothing, and is exempt. `dev` deletes its markers too.
 - **Cost and limits:** A shard that was listed, but not created, before an upgrade or a restore of the keys needs `--confirm`. A copy of the operator directory keeps its marker if it is read-only, or has not been used since another copy created the shard.
   A directory that is initialized from only a private key takes that key for a new one. `TestSuppliedKeyThatHasSignedPermitsNoSecondCreation` is its expected failure. A mirror still refuses these creations.
+  Giving no marker to a supplied key was rejected: its `imported: false` already states that it has never signed, and every first installation with one would need `--allow-outage` and `--confirm`, which a repetition would then have too.
 - **Open:** Another independent tester restored a backup of the whole directory from before the creation, and forked an emptied cluster. `apply` no longer advises backing up the operator directories, but such a copy still permits it;
   `TestEarlierCopyOfOperatorDirectoryPermitsNoSecondCreation` is an expected failure. Binding the marker to its inode was rejected: operators and importers work with copies, so every creation would need `--confirm`.
 - **Tests:** `TestShardIsNotCreatedAgainAfterEveryDiskIsLost`, `TestShardIsNotImportedAgainAfterEveryDiskIsLost`, `TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode`, `TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade`.
