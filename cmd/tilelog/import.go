@@ -128,10 +128,11 @@ func newImportCutoverCommand() *cobra.Command {
 		case key.File != "" && key.FinalCheckpointFile == "":
 			return errors.New("--source-key needs --final-checkpoint")
 		case key.File != "":
-			cutover.ApplyFence, cutover.AdoptsFinalCheckpoint, checkFence = key.Apply, true, key.Check
+			cutover.ApplyFence, cutover.AdoptsFinalCheckpoint, checkFence = fence.RefuseUnpublishedEntries(flags.Arg(1), key.Apply), true, key.Check
 		case *readOnly:
 			fmt.Fprintf(command.ErrOrStderr(), "The cutover waits until the source's checkpoint is %v old, and first watches a TesseraCT directory for that long.\n", *minCheckpointAge)
-			cutover.ApplyFence, cutover.IsPinned = fence.RefuseRunningTesseraCT(flags.Arg(1), *minCheckpointAge, fence.NewObservationFence(*minCheckpointAge)), true
+			observe := fence.RefuseUnpublishedEntries(flags.Arg(1), fence.NewObservationFence(*minCheckpointAge))
+			cutover.ApplyFence, cutover.IsPinned = fence.RefuseRunningTesseraCT(flags.Arg(1), *minCheckpointAge, observe), true
 		default:
 			return errors.New("a cutover needs a fence: --sunlight-lock, --tesseract-directory or --source-key")
 		}

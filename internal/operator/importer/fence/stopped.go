@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,6 +29,35 @@ func RefuseRunningTesseraCT(location string, duration time.Duration, observe Fen
 		}
 		return observe(ctx, log, source, verify)
 	}
+}
+
+// RefuseUnpublishedEntries makes applyFence, which takes a checkpoint as final, fail if location is TesseraCT's
+// storage directory and has a larger tree. TesseraCT may have returned receipts for the other entries.
+func RefuseUnpublishedEntries(location string, applyFence Fence) Fence {
+	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
+		final, err := applyFence(ctx, log, source, func(ctx context.Context, final FinalTree) error {
+			if err := verifyTreeState(location, final.Size); err != nil {
+				return err
+			}
+			return verify(ctx, final)
+		})
+		if err != nil {
+			return FinalTree{}, err
+		}
+		return final, verifyTreeState(location, final.Size) // A Fence need not call its Verifier.
+	}
+}
+
+func verifyTreeState(location string, finalSize ct.TreeSize) error {
+	path := filepath.Join(location, ".state", "treeState")
+	committed, _, err := readTreeState(path)
+	if errors.Is(err, fs.ErrNotExist) { // A URL, a bucket or another log's directory.
+		return nil
+	} else if err == nil && committed.Size > finalSize {
+		return fmt.Errorf("%s has %d entries, which may all have receipts, but the checkpoint has %d; to import all, fence the source with --tesseract-directory %s --final-checkpoint FILE",
+			path, committed.Size, finalSize, location)
+	}
+	return err
 }
 
 // waitForWriter reports whether a process on this machine closes a writable descriptor of path within timeout.

@@ -67,19 +67,10 @@ func markTreeState(ctx context.Context, stateDirectory, marker string, published
 		}
 	}
 	path := filepath.Join(stateDirectory, "treeState")
-	content, err := os.ReadFile(path)
+	committed, content, err := readTreeState(path)
 	if err != nil {
-		return ct.TreeHead{}, err
+		return committed, err
 	}
-	content = trimMarker(content)
-	var state struct {
-		Size ct.TreeSize `json:"size"`
-		Root []byte      `json:"root"`
-	}
-	if err := json.Unmarshal(content, &state); err != nil || len(state.Root) != ct.HashSize {
-		return ct.TreeHead{}, fmt.Errorf("%s is not JSON with a size and a root", path)
-	}
-	committed := ct.TreeHead{Size: state.Size, Root: ct.Hash(state.Root)}
 	if err := verifyCovers(committed, published); err != nil {
 		return committed, err
 	}
@@ -87,6 +78,23 @@ func markTreeState(ctx context.Context, stateDirectory, marker string, published
 		return committed, err
 	}
 	return committed, durable.WriteFile(path, append([]byte(marker), content...))
+}
+
+// readTreeState also returns the file's content without any marker.
+func readTreeState(path string) (ct.TreeHead, []byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return ct.TreeHead{}, nil, err
+	}
+	content = trimMarker(content)
+	var state struct {
+		Size ct.TreeSize `json:"size"`
+		Root []byte      `json:"root"`
+	}
+	if err := json.Unmarshal(content, &state); err != nil || len(state.Root) != ct.HashSize {
+		return ct.TreeHead{}, nil, fmt.Errorf("%s is not JSON with a size and a root", path)
+	}
+	return ct.TreeHead{Size: state.Size, Root: ct.Hash(state.Root)}, content, nil
 }
 
 // lockFile polls, because a blocking call could not be canceled.
