@@ -17,6 +17,9 @@ func (n *node) openPublicTLS(c *components) (err error) {
 		ACME: n.config.PublicTLS.ACME, Name: n.config.Name, File: n.joinDataPath(acmeFile),
 		Nodes: c.registry.Nodes, IsJoined: c.registry.Synced, Pool: c.pool, Server: c.peerServer,
 	}
+	if options.Domain == "" {
+		publictls.MarkACMEFileUnused(options.File)
+	}
 	switch settings := n.config.PublicTLS; {
 	case settings.IsZero():
 		return nil

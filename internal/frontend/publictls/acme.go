@@ -73,6 +73,7 @@ func NewACME(options ACMEOptions) (Source, error) {
 	accountKey, keyErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	placeholder, placeholderErr := createPlaceholder()
 	s := &acmeSource{options: options, client: &acme.Client{Key: accountKey, DirectoryURL: options.DirectoryURL, UserAgent: "tilelog", HTTPClient: httpclient.Default}}
+	s.restoreUnusedFile()
 	content, _ := os.ReadFile(options.File) // A missing or damaged file is replaced from another node.
 	s.current.Store(s.decodeKeyPair(content))
 	if s.current.CompareAndSwap(nil, placeholder) {
