@@ -194,7 +194,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	case shard == nil:
 		err = refusal.NewUnknownShard(name)
 	case path == getRootsPath:
-		err = h.serveRoots(response, request)
+		err = h.serveRoots(response, request, timing.HeaderTime)
 	default:
 		pending := submission{handler: h, shard: shard, client: client, clientContext: request.Context()}
 		err = h.serveSubmission(response, request, &pending, path == addPreChainPath, timing)

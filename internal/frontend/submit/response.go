@@ -1,14 +1,17 @@
 package submit
 
 import (
+	"context"
 	"encoding/base64"
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/segmentio/encoding/json"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 )
@@ -34,12 +37,17 @@ type rootsResponse struct {
 	body string
 }
 
-func (h *Handler) serveRoots(response http.ResponseWriter, request *http.Request) error {
+func (h *Handler) serveRoots(response http.ResponseWriter, request *http.Request, headerTime time.Time) error {
 	if err := refusal.RequireMethod(response, request, http.MethodGet); err != nil {
 		return err
 	}
+	// After a quick restart, the node is still in a load balancer's rotation.
 	if !h.roots.IsSynchronized() {
-		return roots.ErrNotSynchronized
+		ctx, cancel := context.WithDeadline(request.Context(), headerTime.Add(admission.HoldTimeout))
+		defer cancel()
+		if err := h.roots.WaitUntilSynchronized(ctx); err != nil {
+			return err
+		}
 	}
 	set, cached := h.roots.Current(), h.rootsResponse.Load()
 	if cached == nil || cached.set != set {
