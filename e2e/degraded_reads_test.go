@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -206,7 +207,7 @@ func (cluster fixture) exhaustDescriptors() (restore func()) {
 }
 
 func TestIdleConnectionsToInternalPortsLeaveDescriptorsFree(t *testing.T) {
-	const descriptorCount, connectionCount = 512, 600
+	const descriptorCount, connectionCount, usualPublicCount = 512, 600, 32
 	cluster := startCluster(t, harness.Options{})
 	node := cluster.Nodes[0]
 	node.Command = append([]string{"prlimit", fmt.Sprint("--nofile=", descriptorCount)}, node.Command...)
@@ -216,12 +217,25 @@ func TestIdleConnectionsToInternalPortsLeaveDescriptorsFree(t *testing.T) {
 	for _, address := range listInternalAddresses(node) {
 		cluster.requireAcceptingPort(address)
 	}
-	require.Less(t, testutil.Must(testutil.Must(procfs.NewProc(node.Process().PID())).FileDescriptorsLen()), descriptorCount/2)
+	require.Less(t, countInternalDescriptors(node), descriptorCount/2-usualPublicCount)
 	// A restarted peer needs new connections to the node.
 	cluster.restartNodes(cluster.Nodes[1])
 	cluster.waitUntilReady(cluster.Nodes...)
 	require.NotContains(t, cluster.FormatLogs(1000), syscall.EMFILE.Error())
 	cluster.requireService()
+}
+
+// countInternalDescriptors omits the public port, which may use half of the limit. The load opens a connection for each pending request.
+func countInternalDescriptors(node *harness.Node) int {
+	publicPort := netip.MustParseAddrPort(testutil.Must(config.Load(node.GetConfigFile())).Listen.Public).Port()
+	targets := testutil.Must(testutil.Must(procfs.NewProc(node.Process().PID())).FileDescriptorTargets())
+	isPublic := map[string]bool{}
+	for _, socket := range testutil.Must(testutil.Must(procfs.NewDefaultFS()).NetTCP()) { //nolint:staticcheck // Its replacement is a netlink client.
+		if socket.LocalPort == uint64(publicPort) {
+			isPublic[fmt.Sprintf("socket:[%d]", socket.Inode)] = true
+		}
+	}
+	return len(slices.DeleteFunc(targets, func(target string) bool { return isPublic[target] }))
 }
 
 func listInternalAddresses(node *harness.Node) []string {
