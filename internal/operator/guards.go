@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
 
 var errNotMember = errors.New("it is not a member of the cluster; `tilelog status` lists the members")
@@ -45,8 +44,8 @@ func countLockNodes(nodes []NodeStatus) (count int) {
 }
 
 // checkDrain returns an error unless the other nodes can take over every role of
-// the named one. A drain is voluntary, so the lock and the sequencers must also
-// survive one further failure.
+// the named one. A drain is voluntary, so the remaining hosts must tolerate as many
+// failures as a cluster file requires.
 func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) error {
 	node, others := splitNodes(nodes, name)
 	if node.Name == "" {
@@ -59,7 +58,7 @@ func (c *Connection) checkDrain(nodes []NodeStatus, name topology.NodeName) erro
 		return err
 	}
 	for _, role := range node.Roles {
-		requiredCount := diagnosis.GetMinHostCount(role, c.Config.WriteSetSize)
+		requiredCount := topology.GetMinHostCount(role, c.Config.WriteSetSize)
 		if role == topology.RoleLock {
 			requiredCount = max(requiredCount, countLockNodes(nodes)/2+1)
 		}

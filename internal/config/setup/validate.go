@@ -90,10 +90,6 @@ func (f *clusterFile) validateNodes(p *config.Problems, nodes []config.Node) {
 // validateRedundancy requires that the cluster survives the loss of a host.
 func (f *clusterFile) validateRedundancy(p *config.Problems, nodes []config.Node) {
 	writeSetSize := cmp.Or(f.WriteSetSize, 3)
-	requiredHosts := map[topology.Role]int{topology.RoleSubmit: 2, topology.RoleSequencer: 2, topology.RoleRead: 2, topology.RoleStorage: writeSetSize}
-	if len(f.ExternalLock.Endpoints) == 0 {
-		requiredHosts[topology.RoleLock] = writeSetSize
-	}
 	hostCounts := map[topology.Role]int{}
 	for _, role := range config.AllRoles() {
 		hosts := map[string]bool{}
@@ -104,7 +100,10 @@ func (f *clusterFile) validateRedundancy(p *config.Problems, nodes []config.Node
 			}
 		}
 		hostCounts[role] = len(hosts)
-		p.Require(len(hosts) >= requiredHosts[role], "nodes", "%d hosts have the %s role, expected at least %d", len(hosts), role, requiredHosts[role])
+		if role != topology.RoleLock || len(f.ExternalLock.Endpoints) == 0 {
+			requiredCount := topology.GetMinHostCount(role, writeSetSize)
+			p.Require(len(hosts) >= requiredCount, "nodes", "%d hosts have the %s role, expected at least %d", len(hosts), role, requiredCount)
+		}
 	}
 	p.Require(hostCounts[topology.RoleLock] <= maxLockNodeCount, "nodes", "%d hosts have the lock role, expected 3 or 5; set roles on the others", hostCounts[topology.RoleLock])
 	p.Require(writeSetSize != 1, "write_set_size", "1 tolerates no failure; use `tilelog dev` for development")

@@ -32,20 +32,6 @@ func (c Cluster) listDownNodes() []topology.NodeName {
 	return c.selectNodes(func(node Node) bool { return node.State == topology.StateDown })
 }
 
-// GetMinHostCount returns the number of hosts that must keep role when a node is drained.
-func GetMinHostCount(role topology.Role, writeSetSize int) int {
-	switch role {
-	case topology.RoleStorage:
-		return writeSetSize
-	case topology.RoleLock:
-		return min(writeSetSize, 3)
-	case topology.RoleSequencer:
-		return min(writeSetSize, 2)
-	default:
-		return 1
-	}
-}
-
 // isReplaced reports whether node is drained, and enough other hosts have each of its roles.
 func (c Cluster) isReplaced(node Node) bool {
 	return node.Draining && !slices.ContainsFunc(node.Roles, func(role topology.Role) bool {
@@ -55,7 +41,7 @@ func (c Cluster) isReplaced(node Node) bool {
 				successors = append(successors, other.Node)
 			}
 		}
-		return topology.CountHosts(successors) < GetMinHostCount(role, c.WriteSetSize)
+		return topology.CountHosts(successors) < topology.GetMinHostCount(role, c.WriteSetSize)
 	})
 }
 
