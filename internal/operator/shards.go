@@ -130,7 +130,7 @@ func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
 		return err
 	}
 	if record.Head.Lifecycle != protocol.Retired {
-		return errors.New("the lock has no tombstone for it, so nothing is deleted; take `retired` out of the cluster file, run `tilelog apply`, and retire it first")
+		return errors.New("the lock has no tombstone for it, so nothing is deleted; take `retired` out of the cluster file, run `tilelog apply --allow-outage`, and retire it first")
 	}
 	nodes := c.describeNodes(ctx)
 	if index := slices.IndexFunc(nodes, func(node NodeStatus) bool { return node.hasLog(log) }); index >= 0 {

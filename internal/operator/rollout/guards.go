@@ -13,6 +13,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -81,6 +82,31 @@ func (r *rollout) isDisconnected(h *host) bool {
 	}
 	row, err := r.cluster.Table.FindNode(h.name)
 	return err != nil || row.State == topology.StateDown
+}
+
+// checkSkippedNodes refuses a step of a CA rotation while a skipped lock or storage node runs without
+// the previous step. Its peers would keep their connections, so no later run could update it.
+func (r *rollout) checkSkippedNodes() error {
+	if !r.precedesTrustChange {
+		return nil
+	}
+	for _, member := range r.members {
+		if !slices.Contains(r.SkippedNodes, string(member.Name)) || !member.HasRole(topology.RoleLock) && !member.HasRole(topology.RoleStorage) {
+			continue
+		}
+		if row, err := r.cluster.Table.FindNode(member.Name); member.State == topology.StateDown && (err != nil || row.State == topology.StateDown) {
+			continue
+		}
+		digest, err := config.ComputeRestartDigest(r.directory.ConfigFile(member.Name))
+		if err != nil {
+			return err
+		}
+		if member.RestartDigest != digest {
+			return fmt.Errorf("node %s is skipped, but runs without the pending changes, which include the previous step of the CA rotation; "+
+				"repeat the command without --skip %[1]s, or stop that node", member.Name)
+		}
+	}
+	return nil
 }
 
 // minHaltDuration exceeds every failover, and the skew of the workstation's clock.

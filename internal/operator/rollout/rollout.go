@@ -39,6 +39,8 @@ type Options struct {
 	IsDryRun     bool
 	// ConfirmChanges is called once the changes are printed. An error cancels them.
 	ConfirmChanges func() error
+	// precedesTrustChange marks the run before the step "switch" or "finish" of a CA rotation.
+	precedesTrustChange bool
 }
 
 type rollout struct {
@@ -58,6 +60,7 @@ func Apply(ctx context.Context, options Options) error {
 		fmt.Fprintf(options.Output, "Applying the pending changes before the step %q.\n", options.RotateAuthority)
 		pending := options
 		pending.RotateAuthority, pending.RotateCertificates = "", false
+		pending.precedesTrustChange = options.RotateAuthority != bundle.PrepareRotation
 		if err := Apply(ctx, pending); err != nil {
 			return fmt.Errorf("%w\nThe step %q was not taken", err, options.RotateAuthority)
 		}
@@ -108,8 +111,13 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		}
 	}
 	replaced, err := r.checkRevisions()
-	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), ctx.Err()); err != nil {
+	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), ctx.Err()); err != nil {
 		return false, err
+	}
+	if len(replaced) == 0 {
+		if err := r.supersedeReplicatedRevision(ctx, plan); err != nil {
+			return false, err
+		}
 	}
 	if err := r.supersedeAmbiguousRoots(plan); err != nil {
 		return false, err
@@ -132,6 +140,29 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		return false, err
 	}
 	return true, r.supersedeRevisions(plan, replaced)
+}
+
+// supersedeReplicatedRevision raises the bundles' revision above that of the settings in force, because the
+// write sets ignore a lower one. The directory is then outdated, so ReplacedRevision must name the revision in force.
+func (r *rollout) supersedeReplicatedRevision(ctx context.Context, plan bundle.Plan) error {
+	if len(r.hosts) == 0 {
+		return nil
+	}
+	next := r.hosts[0].next
+	revisions := parallel.Map(maxConcurrentSessions, r.hosts[0].nextConfig.Shards, func(_ int, shard config.Shard) config.Revision {
+		// Without the record, the revision is not raised, and the settings in force remain.
+		record, _ := r.readLockRecord(ctx, next.LogIDs[shard.Name])
+		return config.Revision(record.Head.Settings.Revision)
+	})
+	newest := slices.Max(append(revisions, next.Revision.Number))
+	if newest == next.Revision.Number {
+		return nil
+	}
+	if newest != r.ReplacedRevision {
+		return fmt.Errorf("the shards' settings in force have revision %d, so the nodes ignore those of this directory's revision %d.\n"+
+			"Use the current directory, or check that this one has the intended settings and add --replace-revision %[1]d", newest, next.Revision.Number)
+	}
+	return r.supersedeRevisions(plan, []bundle.Revision{{Number: newest, Digest: "superseded"}})
 }
 
 // supersedeAmbiguousRoots raises an unchanged revision beside which the files of another node still

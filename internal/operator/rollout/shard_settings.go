@@ -2,11 +2,13 @@ package rollout
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -24,6 +26,9 @@ func (r *rollout) checkShardSettings(ctx context.Context) (err error) {
 		if !slices.Contains(r.ConfirmedShards, string(shard.Name)) {
 			logID := r.hosts[0].next.LogIDs[shard.Name]
 			err = errors.Join(err, r.checkFreezeTime(ctx, shard, logID), r.checkRange(ctx, shard, logID), r.checkAddedShard(ctx, shard.Name, logID))
+		}
+		if err == nil && !r.AllowsOutage {
+			err = r.checkReturningShard(ctx, shard.Name, r.hosts[0].next.LogIDs[shard.Name])
 		}
 	}
 	return err
@@ -83,4 +88,28 @@ func (r *rollout) checkAddedShard(ctx context.Context, name ct.ShardName, logID 
 		return errors.Join(fmt.Errorf("shard %s was retired, so it must keep `retired: true`; if its storage was never deleted, add --confirm %[1]s", name), err)
 	}
 	return nil
+}
+
+// checkReturningShard refuses a rolling restart that returns a created shard to service. The shard has a cold
+// start, so the first restarted member would wait for the others, which are restarted only after it serves.
+func (r *rollout) checkReturningShard(ctx context.Context, name ct.ShardName, logID string) error {
+	wasRetired := slices.ContainsFunc(r.hosts, func(h *host) bool { return h.installed.RetiredLogIDs[name] == logID })
+	if !wasRetired || !slices.ContainsFunc(r.hosts, r.needsRestart) {
+		return nil
+	}
+	holderCount := 0
+	for _, member := range r.members {
+		hasShard := slices.ContainsFunc(member.LogIDs, func(id []byte) bool { return base64.StdEncoding.EncodeToString(id) == logID })
+		if hasShard && member.HasRole(topology.RoleStorage) {
+			holderCount++
+		}
+	}
+	if holderCount > r.hosts[0].nextConfig.WriteSetSize/2 {
+		return nil
+	}
+	record, err := r.readLockRecord(ctx, logID)
+	if err == nil && !record.Head.IsCreated() {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("shard %s returns to service with a cold start, so a restarted node does not serve until the others are restarted too; add --allow-outage", name), err)
 }
