@@ -11,6 +11,9 @@
 **Alternatives.** The start of the validity would refuse every peer whose certificate was issued later.
 
 **Still open.** A clock after the end of the certificates looks like their real expiry, and ignoring it would make certificates valid for ever.
+Another independent tester of the core set a clock over 2 years slow, between the start of the node's certificate and that of its peers' later ones, which also blocked the cold start
+(`TestNodeWithASlowClockAuthenticatesAPeerWithALaterCertificate`, an expected failure). Taking the start plus the 2 years of backdating as a lower bound was rejected: the same code loads the certificates
+of an external lock, which are not backdated, so that time can be past their end.
 By reading, the node's embedded etcd and its client of the mirror still use the wrong clock, so the other nodes must provide both, and the node does not become `ready`.
 
 **Tests.** `TestNodeWithAResetClockAuthenticatesItsPeers` failed before, and `TestExpiredCertificatesAreRefused` covers the expiry.
