@@ -68,6 +68,9 @@ func (r *rollout) checkShards(ctx context.Context) error {
 			case nextOrigin == "" && record.Head.IsCreated() && record.Head.Lifecycle != protocol.Retired:
 				return fmt.Errorf("node %s would stop serving shard %s, which exists and is not retired; list it in the cluster file, and restore its key", h.name, shard)
 			}
+			if err := r.checkAbandonedImport(shard, id, record); err != nil && nextOrigin == "" {
+				return err
+			}
 		}
 	}
 	return nil
