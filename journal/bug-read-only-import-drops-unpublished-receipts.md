@@ -15,3 +15,5 @@ Sunlight has no such gap: by its source code, it returns receipts only after it 
 
 **Tests.** `TestCheckpointIsNotFinalBesideALargerTreeState` got no error without the comparison. `TestReadOnlyImportKeepsUnpublishedEntriesOfTesseraCT` checks the refusal,
 and that the command that it names keeps every entry.
+
+**Review.** Both directory checks resolved a URL as a relative path, which fails in a working directory that the user cannot search. They now skip URLs; `TestURLIsNotResolvedInTheWorkingDirectory` failed before.

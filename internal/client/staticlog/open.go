@@ -30,9 +30,12 @@ const (
 	retryTimeout   = 30 * time.Second
 )
 
+// IsDirectory reports whether location is a path, as opposed to a URL of any scheme.
+func IsDirectory(location string) bool { return !strings.Contains(location, "://") }
+
 // Open returns the source for an http or https monitoring prefix, or a directory.
 func Open(location string) (Source, error) {
-	if !strings.Contains(location, "://") {
+	if IsDirectory(location) {
 		if _, err := os.Stat(filepath.Join(location, ct.CheckpointPath)); err != nil {
 			return nil, fmt.Errorf("%q is neither a URL nor a log directory: %w", location, err)
 		}

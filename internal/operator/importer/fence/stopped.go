@@ -19,9 +19,12 @@ import (
 // RefuseRunningTesseraCT precedes observe by a check of location, if that is TesseraCT's storage directory. A running
 // TesseraCT opens its lock file for writing at each checkpoint interval, even if it publishes nothing, so duration must exceed that interval.
 func RefuseRunningTesseraCT(location string, duration time.Duration, observe Fence) Fence {
+	if !staticlog.IsDirectory(location) {
+		return observe
+	}
 	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
 		path := getPublicationLock(location).path
-		// A URL or a bucket has no such file.
+		// Another log's directory has no such file.
 		if isWritten, err := waitForWriter(ctx, path, duration); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return FinalTree{}, fmt.Errorf("watch %s: %w", path, err)
 		} else if isWritten {
@@ -34,6 +37,9 @@ func RefuseRunningTesseraCT(location string, duration time.Duration, observe Fen
 // RefuseUnpublishedEntries makes applyFence, which takes a checkpoint as final, fail if location is TesseraCT's
 // storage directory and has a larger tree. TesseraCT may have returned receipts for the other entries.
 func RefuseUnpublishedEntries(location string, applyFence Fence) Fence {
+	if !staticlog.IsDirectory(location) {
+		return applyFence
+	}
 	return func(ctx context.Context, log *ct.Log, source staticlog.Source, verify Verifier) (FinalTree, error) {
 		final, err := applyFence(ctx, log, source, func(ctx context.Context, final FinalTree) error {
 			if err := verifyTreeState(location, final.Size); err != nil {
@@ -51,7 +57,7 @@ func RefuseUnpublishedEntries(location string, applyFence Fence) Fence {
 func verifyTreeState(location string, finalSize ct.TreeSize) error {
 	path := filepath.Join(location, ".state", "treeState")
 	committed, _, err := readTreeState(path)
-	if errors.Is(err, fs.ErrNotExist) { // A URL, a bucket or another log's directory.
+	if errors.Is(err, fs.ErrNotExist) { // It is another log's directory.
 		return nil
 	} else if err == nil && committed.Size > finalSize {
 		return fmt.Errorf("%s has %d entries, which may all have receipts, but the checkpoint has %d; to import all, fence the source with --tesseract-directory %s --final-checkpoint FILE",

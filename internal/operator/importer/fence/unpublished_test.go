@@ -60,3 +60,13 @@ func TestObservationThroughURLDetectsUnpublishedReceipts(t *testing.T) {
 		testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, err != nil || final.Size == committed.Size) })
 	})
 }
+
+func TestURLIsNotResolvedInTheWorkingDirectory(t *testing.T) {
+	const url = "https://log.example/2027h1"
+	t.Chdir(t.TempDir())
+	// The relative path then fails with an error other than ErrNotExist, as in a directory that the user cannot search.
+	require.NoError(t, os.WriteFile("https:", nil, 0o600))
+	applyFence := func(context.Context, *ct.Log, staticlog.Source, Verifier) (FinalTree, error) { return FinalTree{}, nil }
+	_, err := RefuseRunningTesseraCT(url, 0, RefuseUnpublishedEntries(url, applyFence))(t.Context(), nil, nil, acceptTree)
+	require.NoError(t, err)
+}
