@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"navarretrust.example/tilelog/internal/base/durable"
+	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
@@ -69,7 +71,8 @@ func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
 	if err := durable.WriteFile(n.getTombstonePath(logID), nil); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(n.joinDataPath(walDirectory), string(name)))
+	directory := filepath.Join(n.joinDataPath(walDirectory), string(name))
+	return errors.Join(os.RemoveAll(directory), os.RemoveAll(directory+replica.DamagedSuffix))
 }
 
 // checkTombstones keeps a retired key from signing a second tree, even if the lock has lost its record.

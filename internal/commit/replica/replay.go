@@ -19,8 +19,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// damagedSuffix names the directory to which an unusable WAL is moved.
-const damagedSuffix = ".damaged"
+// DamagedSuffix names the directory to which an unusable WAL is moved.
+const DamagedSuffix = ".damaged"
 
 func (r *Replica) joinPath(name string) string {
 	return filepath.Join(r.options.Directory, string(r.log.Name), name)
@@ -44,8 +44,8 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 	switch {
 	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, errMismatch):
 		s.discardCount.Add(1)
-		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+damagedSuffix, "error", err)
-		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+damagedSuffix), options.FS.Rename(directory, directory+damagedSuffix)); err != nil {
+		options.Logger.Warn("replacing a damaged WAL", "shard", log.Name, "moved_to", directory+DamagedSuffix, "error", err)
+		if err := errors.Join(r.closeFiles(), options.FS.RemoveAll(directory+DamagedSuffix), options.FS.Rename(directory, directory+DamagedSuffix)); err != nil {
 			return nil, err
 		}
 		return s.openReplica(log, true)

@@ -27,5 +27,5 @@ func TestIssuerDamageThatOnlyAFlushFindsReplacesTheWAL(t *testing.T) {
 	}
 	m.openShards(m.logs...)
 	require.True(t, m.Get("shard0").getState().suspect)
-	require.Contains(t, testutil.Must(m.disk.List("/wal")), "shard0"+damagedSuffix)
+	require.Contains(t, testutil.Must(m.disk.List("/wal")), "shard0"+DamagedSuffix)
 }
