@@ -34,9 +34,9 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 		pending = c.listNodeProblems(node)
 		// With too few hosts, full redundancy is left to a later addition.
 		if node.HasRole(topology.RoleStorage) && countEligibleHosts(append(others, node), topology.RoleStorage) >= c.Config.WriteSetSize {
-			for _, shard := range status.Shards {
-				if shard.State != ShardNotCreated {
-					pending = append(pending, c.listShardProblems(shard, now)...)
+			for i, shard := range status.Shards {
+				if problems := c.listShardProblems(shard, now); shard.State != ShardNotCreated && len(problems) > 0 && !c.hasForked(ctx, c.Logs[i]) {
+					pending = append(pending, problems...)
 				}
 			}
 		}
@@ -49,6 +49,9 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
 	nodes := c.describeNodes(ctx)
 	if err := errors.Join(c.checkDrain(nodes, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
+		return fmt.Errorf("refusing to drain node %s: %w", name, err)
+	}
+	if err := c.checkForkedShards(ctx, name); err != nil {
 		return fmt.Errorf("refusing to drain node %s: %w", name, err)
 	}
 	if err := c.setDraining(ctx, name, true); err != nil {
@@ -113,6 +116,9 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 	err := waitUntilDone(ctx, progress, func() ([]string, error) {
 		nodes, shards := c.describeNodes(ctx), c.describeShards(ctx)
 		if err := errors.Join(c.checkRemoval(nodes, shards, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
+			return nil, err
+		}
+		if err := c.checkForkedShards(ctx, name); err != nil {
 			return nil, err
 		}
 		_, remaining = splitNodes(nodes, name)
