@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
@@ -25,7 +26,9 @@ func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, 
 		var pending problemList
 		pending.addIf(err != nil, "the mirror's size is unknown: %v", describeCallError(description.Sequencer, err))
 		switch scrubbedSize := ct.TreeSize(mirror.GetScrubbedSize()); {
+		case err != nil:
 		case !mirror.GetHasMirror():
+			return c.confirmNoMirror(ctx, log, description.Sequencer)
 		case ct.TreeSize(mirror.GetSize()) < finalSize:
 			pending = append(pending, fmt.Sprintf("the mirror has %d of the %d entries; `tilelog status` shows the cause", mirror.GetSize(), finalSize))
 		case scrubbedSize < finalSize:
@@ -36,4 +39,21 @@ func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, 
 		}
 		return pending, nil
 	})
+}
+
+// confirmNoMirror returns an error if another sequencer node has a mirror, because the file of sequencer
+// may be outdated. A node that does not answer is pending, unless it is drained.
+func (c *Connection) confirmNoMirror(ctx context.Context, log *ct.Log, sequencer topology.NodeName) ([]string, error) {
+	var pending problemList
+	for _, node := range c.Table.Nodes() {
+		if node.Name == sequencer || !node.HasRole(topology.RoleSequencer) || node.Draining {
+			continue
+		}
+		mirror, err := connectNode(c.Pool, node.Name).ReadMirrorSize(ctx, &operatorpb.MirrorSizeRequest{Shard: string(log.Name)})
+		if mirror.GetHasMirror() {
+			return nil, fmt.Errorf("node %s has a mirror, but the shard's sequencer %s has none; run `tilelog apply`", node.Name, sequencer)
+		}
+		pending.addIf(err != nil, "the sequencer %s has no mirror, but another node may have one: %v", sequencer, describeCallError(node.Name, err))
+	}
+	return pending, nil
 }

@@ -1,0 +1,9 @@
+# `shard retire` trusted a sequencer without a mirror
+
+- **Found by:** An independent tester of the operator's tools.
+- **Symptom:** The mirror was behind, and only the sequencer's file lacked it, or every node had the runbook's temporary `mirror: none`. `shard retire` did not wait, and its second run deleted the only copies.
+- **Cause:** The command asked only the sequencer whether a mirror exists.
+- **Fix:** If the sequencer has none, the other sequencer nodes are asked. One with a mirror causes a refusal, and the command waits for one that does not answer, unless it is drained.
+- **Open:** If no node has the mirror, the command cannot tell a temporary removal from a permanent one. The head shows that the shard had a mirror, but a refusal for that needs a new flag for permanent removals, which was not attempted. The runbook warns of it.
+- **Cost:** Without a mirror, the first run needs every sequencer node that is not drained. The second run already needed every node.
+- **Tests:** `TestRetirementFailsIfOnlyAnotherNodeHasTheMirror`; `TestRetirementWaitsForATemporarilyRemovedMirror` is an expected failure.
