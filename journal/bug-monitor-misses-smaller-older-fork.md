@@ -6,6 +6,6 @@ Each run exited 1, but 6 of 30 said only that the tree was behind the saved chec
 **Cause.** A saved checkpoint has no source of tiles. If the fork's URL answers first, its comparison is abandoned, and a single run does not repeat it.
 With only the fork's URL, no tiles can prove the conflict.
 
-**Open.** No fix was tried, for lack of time. Repeating the abandoned comparisons at the end of a run should suffice.
+**Fix.** A single run repeats the abandoned comparisons at its end, with the same checkpoints, because a load balancer could answer a second request from another tree. A continuous monitor compares again in its next round.
 
-**Test.** `TestMonitorRecordsAnOlderForkThatAnswersFirst` is an expected failure. It also shows that the next round of a continuous monitor detects the fork.
+**Test.** `TestRunOnceRecordsAnOlderForkThatAnswersFirst` got only the error about the saved checkpoint before.

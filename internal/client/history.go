@@ -20,6 +20,9 @@ import (
 // ErrInconsistent reports proof that a log has misbehaved.
 var ErrInconsistent = errors.New("the log has signed conflicting checkpoints")
 
+// errBehindSaved means that no endpoint has served the saved tree yet, whose tiles a comparison needs.
+var errBehindSaved = errors.New("is behind the saved checkpoint")
+
 // The suffixes of a log's state files, which hold signed notes.
 const latestSuffix, conflictSuffix = ".checkpoint", ".conflict"
 
@@ -122,7 +125,7 @@ func compareViews(ctx context.Context, previous, next view) error {
 	case smaller.Size == larger.Size, smaller.Timestamp > larger.Timestamp:
 		return staticlog.ErrFork
 	case larger.source == nil:
-		return fmt.Errorf("tree size %d is behind the saved checkpoint of size %d", smaller.Size, larger.Size)
+		return fmt.Errorf("tree size %d %w of size %d", smaller.Size, errBehindSaved, larger.Size)
 	}
 	tree, err := staticlog.OpenTree(ctx, larger.source, larger.TreeHead, func(*staticlog.ObjectError) {})
 	if err != nil {

@@ -120,7 +120,7 @@ func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ e
 	if err == nil {
 		err = errors.Join(
 			e.runCheck(ctx, "freshness", func(context.Context) error { return e.checkFreshness(checkpoint) }),
-			e.runCheck(ctx, "consistency", func(ctx context.Context) error { return e.monitor.history.addView(ctx, view{checkpoint, e.source}) }),
+			e.checkConsistency(ctx, checkpoint),
 			e.runCheck(ctx, "tiles", func(ctx context.Context) error { return e.checkNewestTiles(ctx, checkpoint) }))
 	}
 	if !e.isActive() {
@@ -133,6 +133,10 @@ func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ e
 		}))
 	}
 	return checkpoint, err
+}
+
+func (e *Endpoint) checkConsistency(ctx context.Context, checkpoint ct.Checkpoint) error {
+	return e.runCheck(ctx, "consistency", func(ctx context.Context) error { return e.monitor.history.addView(ctx, view{checkpoint, e.source}) })
 }
 
 // runCheck counts the result, and logs it if it has changed.

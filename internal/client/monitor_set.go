@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // defaultCatalogInterval is how soon the monitor notices a new or retired shard.
@@ -71,11 +72,12 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	lines, errs := make([]string, len(endpoints)), make([]error, len(endpoints))
+	checkpoints := make([]ct.Checkpoint, len(endpoints))
 	var rounds sync.WaitGroup
 	for i, endpoint := range endpoints {
 		rounds.Go(func() {
 			checkpoint, err := endpoint.RunChecks(ctx)
-			errs[i] = err
+			checkpoints[i], errs[i] = checkpoint, err
 			if err == nil {
 				lines[i] = fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
 			} else if isNotCreated(err) && !endpoint.monitor.history.hasCheckpoint() {
@@ -84,6 +86,14 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 		})
 	}
 	rounds.Wait()
+	// Another endpoint may since have served the saved tree, whose tiles can prove a conflict.
+	for i, endpoint := range endpoints {
+		if errors.Is(errs[i], errBehindSaved) {
+			if err := endpoint.checkConsistency(ctx, checkpoints[i]); errors.Is(err, ErrInconsistent) {
+				errs[i] = err
+			}
+		}
+	}
 	_, err = io.WriteString(output, strings.Join(lines, ""))
 	return errors.Join(errors.Join(errs...), catalog.Unreadable, err)
 }

@@ -1,28 +1,70 @@
 package client
 
 import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// See journal/bug-monitor-misses-smaller-older-fork.md.
-func TestMonitorRecordsAnOlderForkThatAnswersFirst(t *testing.T) {
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(content []byte) (int, error) {
+	f(content)
+	return len(content), nil
+}
+
+func TestRunOnceRecordsAnOlderForkThatAnswersFirst(t *testing.T) {
 	original, directory := startLog(t, nil), t.TempDir()
 	original.GrowTo(500)
 	fork := startLog(t, original.Signer)
 	fork.GrowTo(10)
 	fork.appendCertificate(t, "fork")
 	require.NoError(t, runChecks(t, newTestMonitor(t, original, directory), original))
+	saved, older := original.LatestCheckpoint(tilestest.Shard), fork.LatestCheckpoint(tilestest.Shard).TreeHead
+	older.Timestamp = saved.Timestamp - 1
 
-	restarted, older := newTestMonitor(t, original, directory), view{Checkpoint: fork.LatestCheckpoint(tilestest.Shard)}
-	older.Timestamp = restarted.history.latest.Timestamp - 1
-	require.ErrorContains(t, restarted.history.addView(t.Context(), older), "is behind the saved checkpoint")
-	err := runChecks(t, restarted, original)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, err, ErrInconsistent) })
+	forkFailed := make(chan struct{})
+	signalFailure := sync.OnceFunc(func() { close(forkFailed) })
+	startServer := func(log *testLog, getCheckpoint func() []byte) string {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			switch path.Base(request.URL.Path) {
+			case metadata.OperatorListPath:
+				_, _ = response.Write(log.encodeMetadata(log.Signer.Origin, metadata.ReadOnly))
+			case ct.CheckpointPath:
+				_, _ = response.Write(getCheckpoint())
+			default:
+				log.ServeHTTP(response, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	urls := []string{
+		startServer(original, func() []byte { <-forkFailed; return saved.Note }),
+		startServer(fork, func() []byte { return testutil.Must(fork.Signer.SignCheckpoint(older)).Note }),
+	}
+	defer signalFailure()
+	logger := slog.New(slog.NewTextHandler(writerFunc(func(line []byte) {
+		if bytes.Contains(line, []byte("is behind the saved checkpoint")) {
+			signalFailure()
+		}
+	}), nil))
 
-	require.ErrorIs(t, restarted.history.addView(t.Context(), older), ErrInconsistent, "the next round detects the fork")
+	options := MonitorOptions{StateDirectory: directory, Registerer: prometheus.NewRegistry(), Logger: logger}
+	require.ErrorIs(t, NewMonitorSet(CatalogSource{NodeURLs: urls}, options).RunOnce(t.Context(), io.Discard), ErrInconsistent)
+	require.Len(t, testutil.Must(filepath.Glob(filepath.Join(directory, "*"+conflictSuffix))), 1)
 }
