@@ -14,15 +14,15 @@ import (
 )
 
 // startMirrorWithoutTiles starts a mirror that refuses every request for a tile.
-func (cluster fixture) startMirrorWithoutTiles() (_ config.OutsideEvidence, shardURL string) {
-	mirror, shardURL, _ := cluster.startMirror()
+func (cluster fixture) startMirrorWithoutTiles() config.OutsideEvidence {
+	mirror, _, _ := cluster.startMirror()
 	cluster.interceptMirror(&mirror, func(request *http.Request) int {
 		if strings.Contains(request.URL.Path, "/tile/") {
 			return http.StatusForbidden
 		}
 		return http.StatusOK
 	})
-	return config.OutsideEvidence{Mirror: mirror}, shardURL
+	return config.OutsideEvidence{Mirror: mirror}
 }
 
 // waitUntilAllNodesAreReady allows two minutes, because these tests assert no recovery time.
@@ -30,10 +30,10 @@ func (cluster fixture) waitUntilAllNodesAreReady() {
 	testutil.WaitUntil(cluster.t, 2*time.Minute, "every node is ready", func() bool { return harness.WaitUntilReady(cluster.t.Context(), cluster.Nodes...) == nil })
 }
 
-func (cluster fixture) repeatShardCommand(name string) {
+func (cluster fixture) repeatShardCommand(name string, flags ...string) {
 	shard := cluster.Target.Logs[0].Name
 	cluster.waitUntil(func() error {
-		_, err := cluster.runOperator(harness.RecoveryTimeout, "shard", name, shard, "--confirm", shard)
+		_, err := cluster.runOperator(harness.RecoveryTimeout, append([]string{"shard", name, shard, "--confirm", shard}, flags...)...)
 		return err
 	})
 }
@@ -45,7 +45,7 @@ func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
 	cluster.repeatShardCommand("freeze")
 	_, standby, _ := cluster.findRoles()
 	configuration := testutil.Must(config.Load(standby.GetConfigFile()))
-	configuration.OutsideEvidence, _ = cluster.startMirrorWithoutTiles()
+	configuration.OutsideEvidence = cluster.startMirrorWithoutTiles()
 	require.NoError(t, configuration.Save(standby.GetConfigFile()))
 	cluster.restartNodes(standby)
 	cluster.waitUntilAllNodesAreReady()
@@ -54,10 +54,9 @@ func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
 	cluster.waitForOperatorOutput("mirror", "shard", "retire", shard, "--confirm", shard)
 }
 
-// See journal/bug-retire-trusts-sequencer-without-mirror.md.
-func TestRetirementWaitsForATemporarilyRemovedMirror(t *testing.T) {
+func TestRetirementFailsIfTheMirrorWasRemoved(t *testing.T) {
 	cluster := startEvidenceCluster(t)
-	evidence, shardURL := cluster.startMirrorWithoutTiles()
+	evidence := cluster.startMirrorWithoutTiles()
 	cluster.configureEvidence(evidence)
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.waitUntilAllNodesAreReady()
@@ -67,9 +66,8 @@ func TestRetirementWaitsForATemporarilyRemovedMirror(t *testing.T) {
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.waitUntilAllNodesAreReady()
 
-	cluster.repeatShardCommand("retire")
-	_, err := cluster.FetchBody(t.Context(), shardURL+"tile/data/000.p/1")
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err, "the shard is retired, and the mirror lacks its entries")
-	})
+	shard := cluster.Target.Logs[0].Name
+	cluster.waitForOperatorOutput("has had a mirror", "shard", "retire", shard, "--confirm", shard)
+	require.NotContains(t, testutil.Must(cluster.runOperator(harness.RecoveryTimeout, "shard", "list")), "retired")
+	cluster.repeatShardCommand("retire", "--without-mirror")
 }

@@ -4,6 +4,7 @@
 - **Symptom:** The mirror was behind, and only the sequencer's file lacked it, or every node had the runbook's temporary `mirror: none`. `shard retire` did not wait, and its second run deleted the only copies.
 - **Cause:** The command asked only the sequencer whether a mirror exists.
 - **Fix:** If the sequencer has none, the other sequencer nodes are asked. One with a mirror causes a refusal, and the command waits for one that does not answer, unless it is drained.
-- **Open:** If no node has the mirror, the command cannot tell a temporary removal from a permanent one. The head shows that the shard had a mirror, but a refusal for that needs a new flag for permanent removals, which was not attempted. The runbook warns of it.
+  If no node has the mirror, a temporary removal looks like a permanent one. The head shows that the shard has had a mirror, so the command refuses unless it has `--without-mirror`.
+- **Limits:** A mirror that was removed before the upgrade to this release may have left no trace in the head.
 - **Cost:** Without a mirror, the first run needs every sequencer node that is not drained. The second run already needed every node.
-- **Tests:** `TestRetirementFailsIfOnlyAnotherNodeHasTheMirror`; `TestRetirementWaitsForATemporarilyRemovedMirror` is an expected failure.
+- **Tests:** `TestRetirementFailsIfOnlyAnotherNodeHasTheMirror` and `TestRetirementFailsIfTheMirrorWasRemoved`, in which the shard was retired before.

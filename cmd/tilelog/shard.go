@@ -112,8 +112,9 @@ func newShardRetireCommand() *cobra.Command {
 		Long: `Retire a frozen shard. The first run records the tombstone. Then set "retired: true"
 in the cluster file and run "tilelog apply". The second run deletes the shard's storage.`,
 	}, "every entry of the shard will be deleted")
+	isMirrorAbandoned := command.Flags().Bool("without-mirror", false, "retire a shard whose mirror was removed from the cluster file, even if that mirror lacks entries")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
-		outcome, err := advanceRetirement(command, connection, ct.ShardName(arguments[0]))
+		outcome, err := advanceRetirement(command, connection, ct.ShardName(arguments[0]), *isMirrorAbandoned)
 		if err != nil {
 			return fmt.Errorf("retire shard %s: %w", arguments[0], err)
 		}
@@ -122,7 +123,7 @@ in the cluster file and run "tilelog apply". The second run deletes the shard's 
 	})
 }
 
-func advanceRetirement(command *cobra.Command, connection *operator.Connection, name ct.ShardName) (outcome string, _ error) {
+func advanceRetirement(command *cobra.Command, connection *operator.Connection, name ct.ShardName, isMirrorAbandoned bool) (outcome string, _ error) {
 	for _, log := range connection.RetiredLogs {
 		if log.Name == name {
 			return "is deleted from every node", connection.DeleteShard(command.Context(), log)
@@ -132,7 +133,7 @@ func advanceRetirement(command *cobra.Command, connection *operator.Connection, 
 	if err != nil {
 		return "", err
 	}
-	retirement, err := connection.RetireShard(command.Context(), command.ErrOrStderr(), log)
+	retirement, err := connection.RetireShard(command.Context(), command.ErrOrStderr(), log, isMirrorAbandoned)
 	if err != nil {
 		return "", err
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // waitUntilMirrored returns once the mirror of the shard's sequencer, if it has one, serves finalSize entries.
-// Its checkpoint does not show that, because a bucket can lose older objects.
-func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, log *ct.Log, finalSize ct.TreeSize) error {
+// Its checkpoint does not show that, because a bucket can lose older objects. A shard whose mirror was removed requires isMirrorAbandoned.
+func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, log *ct.Log, finalSize ct.TreeSize, isMirrorAbandoned bool) error {
 	scrubID := "" // It is set once the mirror has the final checkpoint.
 	return waitUntilDone(ctx, progress, func() ([]string, error) {
 		description, err := c.describeShard(ctx, progress, log)
@@ -27,6 +27,9 @@ func (c *Connection) waitUntilMirrored(ctx context.Context, progress io.Writer, 
 		pending.addIf(err != nil, "the mirror's size is unknown: %v", describeCallError(description.Sequencer, err))
 		switch scrubbedSize := ct.TreeSize(mirror.GetScrubbedSize()); {
 		case err != nil:
+		case !mirror.GetHasMirror() && description.Head.HasHadMirror() && !isMirrorAbandoned:
+			return nil, fmt.Errorf("it has had a mirror, which may lack entries, but its sequencer %s has none; restore outside_evidence.mirror and run `tilelog apply`, "+
+				"or add --without-mirror to delete the entries without a copy", description.Sequencer)
 		case !mirror.GetHasMirror():
 			return c.confirmNoMirror(ctx, log, description.Sequencer)
 		case ct.TreeSize(mirror.GetSize()) < finalSize:

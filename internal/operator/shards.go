@@ -106,7 +106,7 @@ func (c *Connection) FreezeShard(ctx context.Context, progress io.Writer, log *c
 }
 
 // RetireShard makes a frozen shard's lock record a tombstone, which DeleteShard requires.
-func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *ct.Log) (config.Retirement, error) {
+func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *ct.Log, isMirrorAbandoned bool) (config.Retirement, error) {
 	description, err := c.describeShard(ctx, progress, log)
 	if err != nil {
 		return config.Retirement{}, err
@@ -114,7 +114,7 @@ func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *c
 	if !description.Frozen {
 		return config.Retirement{}, errors.New("it is not frozen; run `tilelog shard freeze` first")
 	}
-	if err := c.waitUntilMirrored(ctx, progress, log, description.Checkpoint.Size); err != nil {
+	if err := c.waitUntilMirrored(ctx, progress, log, description.Checkpoint.Size, isMirrorAbandoned); err != nil {
 		return config.Retirement{}, err
 	}
 	err = retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Retire(ctx, log.Name) })

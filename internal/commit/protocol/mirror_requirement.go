@@ -23,6 +23,11 @@ type MirrorRequirement struct {
 	StartTimestamp ct.Timestamp
 }
 
+// HasHadMirror reports whether a sequencer of the shard has ever had a mirror.
+func (h Head) HasHadMirror() bool {
+	return h.MirrorRequirement.StartTimestamp != 0 || h.Generation.Number != 0
+}
+
 // Advance returns the requirement of the next head, which has timestamp. committedTimestamp
 // is that of the last committed head, and hasMirror describes the sequencer's file.
 func (r MirrorRequirement) Advance(timestamp, committedTimestamp ct.Timestamp, hasMirror bool) MirrorRequirement {

@@ -105,7 +105,7 @@ func (t *term) checkSurveyedSources(survey sourceSurvey, head protocol.Head, has
 	// One of f+1 files is correct. Beside a running member, f sequencer nodes may be down even
 	// if fewer files remain, unless the head shows that the own file may have lost the mirror.
 	toleratedCount, availableCount := len(head.Membership.Current)/2, len(survey.nodes)
-	if hasRunningMember && (m.HasMirror || head.MirrorRequirement.StartTimestamp == 0 && head.Generation.Number == 0) {
+	if hasRunningMember && (m.HasMirror || !head.HasHadMirror()) {
 		availableCount -= toleratedCount
 	}
 	if t.cause == CauseOperatorRecovery || len(survey.answers) >= min(toleratedCount+1, availableCount) {
