@@ -11,7 +11,7 @@ The tester's script then had no error in 18 restarts and 6,084 requests.
 
 **Cost.** On a node that has not reached the lock since its start, the 503 takes 1.5 s, and the request counts as a read in progress meanwhile.
 
-**Open.** The large submission. Serving for a further 700 ms before the shutdown would probably prevent it, but changes the timing of every restart, and there was no time to test that.
+**Open.** The large submission. Serving for a further 700 ms before the shutdown would probably prevent it, but changes the timing of every restart, and that has not been tested.
 `TestHAProxyAnswersLargeSubmissionToAStoppingNode` is an expected failure. Its backend only imitates a stopping node, so a fix in the node needs another test.
 
 **Test.** `TestGetRootsWaitsForTheFirstReadOfTheLock` got the refusal after 0 s of virtual time without the wait.

@@ -13,4 +13,5 @@ its cached row, and `status` takes the table of the first seed that answers. The
 - An operator command cannot drop a row that another seed lacks: a seed with an empty disk lacks every node that is down, and the guards count those.
 - Delaying `ready` by 10 s after every cold start with an absent node costs more than the listing does, and does not correct `status` before then.
 
-**Tests.** `TestSyncedNodeWithAStaleCacheOmitsARemovedNode` is an expected failure. The end-to-end test has the same two assertions as before, in the other order. It searches only the tables of `status`, because the text above them quotes earlier refusals.
+**Tests.** `TestSyncedNodeWithAStaleCacheOmitsARemovedNode` is an expected failure. The end-to-end test is weaker than before, as an independent reviewer found: it checks `status` only after the stale node has read the removal.
+The expected failure asserts the earlier moment, for the membership table. The former searches only the tables of `status`, because the text above them quotes earlier refusals.

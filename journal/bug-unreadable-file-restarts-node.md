@@ -11,6 +11,6 @@ and [replaces an unreadable WAL](bug-unreadable-wal-restart-loop.md) only after 
 **Cost.** After a transient read error, the node lacks its copy of the records until the lock answers, as with a damaged file.
 
 **Open.** The WAL of a retired or removed shard. Discarding it without a check is unsafe, because the shard may return and a transient fault can hit every member. Keeping it unopened
-changes what the replica set tells other members about the shard, and there was no time to test that. `TestUnreadableWALOfAFormerShardDoesNotPreventTheStart` is an expected failure.
+changes what the replica set tells other members about the shard, and that has not been tested. `TestUnreadableWALOfAFormerShardDoesNotPreventTheStart` is an expected failure.
 
 **Test.** `TestRestartWithUnreadableState` got the read error from `NewManager` before.

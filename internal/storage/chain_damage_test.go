@@ -37,14 +37,17 @@ func TestChainThatWasDamagedBeforeItsChecksumIsNotServed(t *testing.T) {
 	cluster.startAll()
 	node.waitUntilVerified()
 	// A slow local read is hedged, so some reads return an intact copy.
+	readCount := 0
 	testutil.ExpectFailure(t, func(check require.TestingT) {
 		for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 			if compressed, err := node.store.ReadTile(t.Context(), testShard, damagedTile); err == nil {
+				readCount++
 				actual := testutil.Must(segment.DecompressTile(compressed))
 				require.True(check, bytes.Equal(expected, actual), "%s differs from the log's content", damagedTile.Path())
 			}
 		}
 	})
+	require.Positive(t, readCount)
 }
 
 // damageChain changes the first entry of a data tile, but not its leaf hash.
