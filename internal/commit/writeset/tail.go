@@ -19,7 +19,7 @@ import (
 const readTimeout = 2 * time.Second
 
 // listReadOrder returns the members to read from: the local one if it follows the
-// log, then those that answered the last query, fastest first, then the rest.
+// log, then those that answered the last query, readable and fastest first, then the rest.
 func (s *shard) listReadOrder() (members []topology.NodeName) {
 	add := func(member topology.NodeName) {
 		if !slices.Contains(members, member) {
@@ -31,9 +31,11 @@ func (s *shard) listReadOrder() (members []topology.NodeName) {
 	}
 	last := s.getLastResult()
 	writeSet := last.head.Membership.Members()
-	for _, report := range last.reports {
-		if report.Readable && slices.Contains(writeSet, report.Member) {
-			add(report.Member)
+	for _, isReadable := range []bool{true, false} {
+		for _, report := range last.reports {
+			if report.Readable == isReadable && slices.Contains(writeSet, report.Member) {
+				add(report.Member)
+			}
 		}
 	}
 	if len(writeSet) == 0 {
