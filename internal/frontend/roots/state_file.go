@@ -19,13 +19,10 @@ type stateFile struct {
 	Sealed  map[string][]byte `json:"records"`
 }
 
-// loadState treats damaged or unreadable content as absent, since the lock has another copy.
+// loadState treats damaged content as absent, since the lock has another copy.
 func (m *Manager) loadState() (records, error) {
 	content, err := os.ReadFile(m.options.StatePath)
 	if errors.Is(err, fs.ErrNotExist) {
-		return records{}, nil
-	} else if pathErr, isPathError := errors.AsType[*fs.PathError](err); isPathError && pathErr.Op == "read" {
-		m.options.Logger.Warn("ignoring the unreadable root state file", "path", m.options.StatePath, "error", err)
 		return records{}, nil
 	} else if err != nil {
 		return nil, err
