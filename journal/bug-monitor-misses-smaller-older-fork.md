@@ -7,5 +7,6 @@ Each run exited 1, but 6 of 30 said only that the tree was behind the saved chec
 With only the fork's URL, no tiles can prove the conflict.
 
 **Fix.** A single run repeats the abandoned comparisons at its end, with the same checkpoints, because a load balancer could answer a second request from another tree. A continuous monitor compares again in its next round.
+An independent tester of that fix found that a consistent, lagging URL still failed 27 of 120 runs, because only a conflict was used. It now passes if no other check has failed (`TestRunOncePassesALaggingCopyThatAnswersFirst`).
 
 **Test.** `TestRunOnceRecordsAnOlderForkThatAnswersFirst` got only the error about the saved checkpoint before.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,6 +139,10 @@ func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ e
 
 func (e *Endpoint) checkConsistency(ctx context.Context, checkpoint ct.Checkpoint) error {
 	return e.runCheck(ctx, "consistency", func(ctx context.Context) error { return e.monitor.history.addView(ctx, view{checkpoint, e.source}) })
+}
+
+func (e *Endpoint) hasFailingCheck() bool {
+	return slices.Contains(slices.Collect(maps.Values(e.isFailing)), true)
 }
 
 // runCheck counts the result, and logs it if it has changed.

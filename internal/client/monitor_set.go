@@ -79,23 +79,29 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 			checkpoint, err := endpoint.RunChecks(ctx)
 			checkpoints[i], errs[i] = checkpoint, err
 			if err == nil {
-				lines[i] = fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
+				lines[i] = formatSuccess(endpoint, checkpoint)
 			} else if isNotCreated(err) && !endpoint.monitor.history.hasCheckpoint() {
 				lines[i], errs[i] = fmt.Sprintf("not created %s\n", endpoint.URL()), nil
 			}
 		})
 	}
 	rounds.Wait()
-	// Another endpoint may since have served the saved tree, whose tiles can prove a conflict.
+	// Another endpoint may since have served the saved tree, whose tiles decide the comparison.
 	for i, endpoint := range endpoints {
 		if errors.Is(errs[i], errBehindSaved) {
 			if err := endpoint.checkConsistency(ctx, checkpoints[i]); errors.Is(err, ErrInconsistent) {
 				errs[i] = err
+			} else if !endpoint.hasFailingCheck() {
+				lines[i], errs[i] = formatSuccess(endpoint, checkpoints[i]), nil
 			}
 		}
 	}
 	_, err = io.WriteString(output, strings.Join(lines, ""))
 	return errors.Join(errors.Join(errs...), catalog.Unreadable, err)
+}
+
+func formatSuccess(endpoint *Endpoint, checkpoint ct.Checkpoint) string {
+	return fmt.Sprintf("ok %s tree size %d\n", endpoint.URL(), checkpoint.Size)
 }
 
 // Run starts a round every interval until ctx ends. It adds new logs, and stops checking those

@@ -33,12 +33,27 @@ func TestRunOnceRecordsAnOlderForkThatAnswersFirst(t *testing.T) {
 	fork := startLog(t, original.Signer)
 	fork.GrowTo(10)
 	fork.appendCertificate(t, "fork")
+	require.ErrorIs(t, runOnceWithOlderTreeFirst(t, directory, original, fork, fork.LatestCheckpoint(tilestest.Shard).TreeHead), ErrInconsistent)
+	require.Len(t, testutil.Must(filepath.Glob(filepath.Join(directory, "*"+conflictSuffix))), 1)
+}
+
+func TestRunOncePassesALaggingCopyThatAnswersFirst(t *testing.T) {
+	log := startLog(t, nil)
+	log.GrowTo(10)
+	older := log.LatestCheckpoint(tilestest.Shard).TreeHead
+	log.GrowTo(500)
+	require.NoError(t, runOnceWithOlderTreeFirst(t, t.TempDir(), log, log, older))
+}
+
+// runOnceWithOlderTreeFirst saves the checkpoint of original in directory, and then checks two URLs.
+// The one of original answers only after the other, which serves older from olderLog, has failed.
+func runOnceWithOlderTreeFirst(t *testing.T, directory string, original, olderLog *testLog, older ct.TreeHead) error {
 	require.NoError(t, runChecks(t, newTestMonitor(t, original, directory), original))
-	saved, older := original.LatestCheckpoint(tilestest.Shard), fork.LatestCheckpoint(tilestest.Shard).TreeHead
+	saved := original.LatestCheckpoint(tilestest.Shard)
 	older.Timestamp = saved.Timestamp - 1
 
-	forkFailed := make(chan struct{})
-	signalFailure := sync.OnceFunc(func() { close(forkFailed) })
+	olderFailed := make(chan struct{})
+	signalFailure := sync.OnceFunc(func() { close(olderFailed) })
 	startServer := func(log *testLog, getCheckpoint func() []byte) string {
 		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			switch path.Base(request.URL.Path) {
@@ -54,8 +69,8 @@ func TestRunOnceRecordsAnOlderForkThatAnswersFirst(t *testing.T) {
 		return server.URL
 	}
 	urls := []string{
-		startServer(original, func() []byte { <-forkFailed; return saved.Note }),
-		startServer(fork, func() []byte { return testutil.Must(fork.Signer.SignCheckpoint(older)).Note }),
+		startServer(original, func() []byte { <-olderFailed; return saved.Note }),
+		startServer(olderLog, func() []byte { return testutil.Must(olderLog.Signer.SignCheckpoint(older)).Note }),
 	}
 	defer signalFailure()
 	logger := slog.New(slog.NewTextHandler(writerFunc(func(line []byte) {
@@ -65,6 +80,5 @@ func TestRunOnceRecordsAnOlderForkThatAnswersFirst(t *testing.T) {
 	}), nil))
 
 	options := MonitorOptions{StateDirectory: directory, Registerer: prometheus.NewRegistry(), Logger: logger}
-	require.ErrorIs(t, NewMonitorSet(CatalogSource{NodeURLs: urls}, options).RunOnce(t.Context(), io.Discard), ErrInconsistent)
-	require.Len(t, testutil.Must(filepath.Glob(filepath.Join(directory, "*"+conflictSuffix))), 1)
+	return NewMonitorSet(CatalogSource{NodeURLs: urls}, options).RunOnce(t.Context(), io.Discard)
 }
