@@ -50,6 +50,8 @@ func TestNodeCommandsEndBesideAForkedShard(t *testing.T) {
 		return err
 	})
 	cluster.waitForOperatorOutput("has forked, so its write set cannot change", "node", "drain", removed.Name)
+	other := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(node *harness.Node) bool { return !slices.Contains(members, node.Name) })]
+	cluster.waitForOperatorOutput("has forked, so its write set cannot change", "node", "drain", other.Name)
 	cluster.killNodes(removed)
 	cluster.waitForOperatorOutput("has forked, so its write set cannot change", "node", "remove", removed.Name)
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -17,11 +15,11 @@ func (c *Connection) hasForked(ctx context.Context, log *ct.Log) bool {
 	return record.ForkReason != ""
 }
 
-// checkForkedShards returns an error if the named node is in the write set of a forked shard, which no sequencer
-// will change. If the lock does not answer, it returns nil, and the caller waits for that write set.
-func (c *Connection) checkForkedShards(ctx context.Context, name topology.NodeName) error {
+// checkForkedShards returns an error if a listed shard has forked: no sequencer will change its write set, or show
+// that it does not depend on a node. If the lock does not answer, it returns nil, and the caller waits for that write set.
+func (c *Connection) checkForkedShards(ctx context.Context) error {
 	return errors.Join(parallel.Map(maxConcurrentCalls, c.Logs, func(_ int, log *ct.Log) error {
-		if record, _ := c.ReadLockRecord(ctx, log); record.ForkReason != "" && slices.Contains(record.Head.Membership.Members(), name) {
+		if c.hasForked(ctx, log) {
 			return fmt.Errorf("shard %s has forked, so its write set cannot change; first follow \"The log has forked\" in the runbook", log.Name)
 		}
 		return nil

@@ -51,7 +51,7 @@ func (c *Connection) DrainNode(ctx context.Context, progress io.Writer, name top
 	if err := errors.Join(c.checkDrain(nodes, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
 		return fmt.Errorf("refusing to drain node %s: %w", name, err)
 	}
-	if err := c.checkForkedShards(ctx, name); err != nil {
+	if err := c.checkForkedShards(ctx); err != nil {
 		return fmt.Errorf("refusing to drain node %s: %w", name, err)
 	}
 	if err := c.setDraining(ctx, name, true); err != nil {
@@ -118,7 +118,7 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 		if err := errors.Join(c.checkRemoval(nodes, shards, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
 			return nil, err
 		}
-		if err := c.checkForkedShards(ctx, name); err != nil {
+		if err := c.checkForkedShards(ctx); err != nil {
 			return nil, err
 		}
 		_, remaining = splitNodes(nodes, name)
