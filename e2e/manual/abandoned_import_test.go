@@ -1,6 +1,7 @@
 package manual
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ func TestAbandonedImportRequiresAllowOutage(t *testing.T) {
 	s.replaceLine("name: 2027h1", s.runScript("tilelog import describe 2027h1 ../source"))
 	s.runScript(applyCommand + "; tilelog import copy 2027h1 ../source")
 
+	withImport := s.clusterFile
 	s.setClusterFile(original)
 	s.replaceLine("name: 2027h1", "")
 	s.waitForApplyRefusal("--dry-run --confirm 2027h1", "shard 2027h1 has an unfinished import")
@@ -33,4 +35,17 @@ func TestAbandonedImportRequiresAllowOutage(t *testing.T) {
 		_, err := s.tryScript(applyCommand + " --dry-run --confirm 2027h1 --allow-outage")
 		return err
 	})
+
+	// A rolling restart that lists the shard again cannot complete either. See journal/bug-apply-hangs-after-abandoned-import.md.
+	s.runScript(applyCommand + " --confirm 2027h1 --allow-outage")
+	s.setClusterFile(withImport)
+	const refusal = "shard 2027h1 returns to service"
+	var output string
+	s.waitUntil(func() (err error) {
+		if output, err = s.tryScript(applyCommand + " --dry-run --confirm 2027h1"); strings.Contains(output, refusal) {
+			return nil
+		}
+		return err
+	})
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, refusal) })
 }
