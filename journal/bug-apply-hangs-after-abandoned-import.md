@@ -15,6 +15,6 @@ within 0.4 s, and the run with `--allow-outage` exited 0.
 **Open.** An independent tester of the fix listed the shard again, and `apply` waited in the same way, until it was repeated with `--allow-outage`. Its restart of all nodes had emptied the lock, so `apply` cannot tell that shard
 from a new one by its record. The test ends with that expected failure.
 
-**Not examined.** By the code, `retired: true` with `--confirm` waits in the same way for a shard that has stopped without a fork.
+**Elsewhere.** That tester showed the same wait for `retired: true` with `--confirm` on a shard that has stopped without a fork. It gets the same refusal (`TestRetirementOfAStoppedShardRequiresAllowOutage`).
 
 **Test.** `TestAbandonedImportRequiresAllowOutage` got no refusal without the check.

@@ -125,6 +125,8 @@ func (r *rollout) checkRetirement(shard ct.ShardName, record protocol.LockRecord
 		return fmt.Errorf("shard %s has `retired: true`, but is in service; delete that field, and follow \"Retire a shard\" in the runbook", shard)
 	case !slices.Contains(r.ConfirmedShards, string(shard)):
 		return fmt.Errorf("shard %s has `retired: true`, but the lock has no tombstone for it; if it must never sign again, add --confirm %[1]s", shard)
+	case !r.AllowsOutage:
+		return fmt.Errorf("shard %s has no tombstone, so a node that restarts without it does not serve until the others are restarted too; add --allow-outage", shard)
 	}
 	return nil
 }
