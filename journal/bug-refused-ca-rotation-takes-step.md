@@ -18,3 +18,6 @@ to authenticate it, although its peers still did. `apply` restarted it last, and
 **Cost.** A step that comes with other changes restarts the nodes twice.
 
 **Test.** `TestAuthorityRotationSurvivesUnreachableHosts`. Without the first `apply`, `ca-next` existed after the refusal.
+
+**Open.** An independent tester of the later fixes stopped a skipped node. The run for the pending changes had no restart to check, so `switch` was taken before its own restarts were refused.
+No fix was tried; checking every restart in that first run should suffice. `TestSwitchThatIsRefusedForAStoppedNodeIsNotTaken` is the expected failure.

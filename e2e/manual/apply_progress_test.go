@@ -33,6 +33,21 @@ func TestRotationKeepsTheOldAuthorityForASkippedRunningNode(t *testing.T) {
 	s.runScript("test -d ca-previous; rm ../hosts/n3/unreachable; " + applyCommand + " --dry-run")
 }
 
+// See journal/bug-refused-ca-rotation-takes-step.md.
+func TestSwitchThatIsRefusedForAStoppedNodeIsNotTaken(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.runScript(applyCommand + " --rotate-ca prepare")
+	s.controlNodes("stop", "n3")
+	s.waitUntil(func() error {
+		if output, err := s.tryScript(applyCommand + " --yes --rotate-ca switch --skip n3"); err == nil || !strings.Contains(output, "could interrupt the log") {
+			return errors.Join(errors.New("the restarts are not refused"), err)
+		}
+		return nil
+	})
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoDirExists(t, s.join("workstation", "ca-previous")) })
+}
+
 func TestReturnOfARetiredShardRequiresAllowOutage(t *testing.T) {
 	s := newSite(t)
 	s.deployCluster()
@@ -68,6 +83,15 @@ func TestApplySupersedesTheRevisionOfTheSettingsInForce(t *testing.T) {
 	s.replaceLine("name: 2027h2", "  - {name: 2027h2, freeze_at: 2090-01-01}\n")
 	s.runScript("echo 1 superseded > revisions; tilelog init cluster.yaml; for node in n1 n2 n3; do cp -a nodes/$node/. ../hosts/$node/etc; done")
 	s.waitForApplyRefusal("--dry-run", "add --replace-revision 11")
+	// See journal/bug-dry-run-records-replaced-revision.md.
+	s.waitUntil(func() error {
+		if output, err := s.tryScript(applyCommand + " --dry-run --replace-revision 11"); err != nil || !strings.Contains(output, "To install") {
+			return errors.Join(errors.New("the dry run lists no installation"), err)
+		}
+		return nil
+	})
+	revisions := s.readFile(s.join("workstation", "revisions"))
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, revisions, "11 superseded") })
 	s.waitUntil(func() error {
 		output, err := s.tryScript(applyCommand + " --replace-revision 11")
 		require.NoError(t, err)
