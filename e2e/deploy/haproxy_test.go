@@ -51,6 +51,7 @@ func TestHAProxyHidesNodeFailures(t *testing.T) {
 		response := submitChain()
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 		require.Equal(t, "1", response.Header.Get("Retry-After"))
+		require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
 		require.Equal(t, expectedBody, string(response.Body))
 	}
 	for _, node := range cluster.Nodes {
