@@ -364,7 +364,8 @@ func (n *node) openPublicAPI(c *components) error {
 		})
 	}
 	c.publicHandlers = public.Handlers{
-		Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), ObserveHealthCheck: n.recordHealthCheck, CheckShard: n.newShardGuard(c),
+		Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), CheckShard: n.newShardGuard(c),
+		Health: public.HealthOptions{ObserveCheck: n.recordHealthCheck},
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -34,13 +33,10 @@ const (
 	// and never sends a POST on a closing connection.
 	idleTimeout    = 120 * time.Second
 	maxHeaderBytes = 16 << 10
-
-	healthEndpoint refusal.Endpoint = "health"
 )
 
 var (
-	anyOrigin   = []string{"*"}
-	healthPaths = []string{"/health", "/health/read", "/health/tiles"}
+	anyOrigin = []string{"*"}
 
 	errHeaderTooLarge = refusal.HeaderTooLarge.Errorf("the request header exceeds %d bytes", maxHeaderBytes)
 	errNoSubmitRole   = refusal.RoleMissing.Errorf("this node does not have the submit role")
@@ -56,8 +52,7 @@ type Handlers struct {
 	Routes map[string]http.Handler
 	// CheckShard, if set, fails for a shard that may exist although this node's configuration lacks it.
 	CheckShard func(context.Context, ct.ShardName) error
-	// ObserveHealthCheck, if set, is called for each request to a health endpoint.
-	ObserveHealthCheck func(*http.Request)
+	Health     HealthOptions
 }
 
 // Server serves the same handlers with net/http for HTTP/2 and with fasthttp, which
@@ -156,7 +151,7 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 	allowAnyOrigin(response)
 	fullPath := r.prefixes.ResolvePath(request.Host, request.URL.Path)
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
-	isSubmission, isHealthCheck := submit.IsEndpoint(path) || fullPath == "/health", slices.Contains(healthPaths, fullPath)
+	isSubmission, isHealthCheck := submit.IsEndpoint(path) || fullPath == submitHealthPath, isHealthPath(fullPath)
 	switch {
 	case isSubmission && request.Method == http.MethodPost:
 		request.Body = &submissionBody{request.Body, occupied}
@@ -188,12 +183,8 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		r.refusals.Write(response, refusal.OtherEndpoint, errNoSubmitRole)
 	case !isSubmission && r.Read == nil:
 		r.refusals.Write(response, refusal.OtherEndpoint, errNoReadRole)
-	case fullPath == "/health":
-		r.serveHealth(response, request, r.Submit.CheckHealth)
-	case fullPath == "/health/read":
-		r.serveHealth(response, request, r.Read.CheckHealth)
-	case fullPath == "/health/tiles":
-		r.serveHealth(response, request, func(context.Context) error { return nil })
+	case isHealthCheck:
+		r.serveHealth(response, request, fullPath)
 	case isSubmission:
 		return r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
@@ -240,16 +231,4 @@ func servePreflight(response http.ResponseWriter) {
 	response.Header().Set("Access-Control-Allow-Headers", "*")
 	response.Header().Set("Access-Control-Max-Age", "86400")
 	response.WriteHeader(http.StatusNoContent)
-}
-
-func (r *router) serveHealth(response http.ResponseWriter, request *http.Request, checkHealth func(context.Context) error) {
-	if r.ObserveHealthCheck != nil {
-		r.ObserveHealthCheck(request)
-	}
-	if err := checkHealth(request.Context()); err != nil {
-		r.refusals.Write(response, healthEndpoint, err)
-		return
-	}
-	response.Header().Set("Cache-Control", "no-store")
-	_, _ = io.WriteString(response, "ok\n")
 }
