@@ -21,7 +21,19 @@ overload.
 **Without the issuer.** The key of a precertificate covers its issuer's public key. The first fix tried the keys in the node's cache of verified chains, so a node that had not verified that issuer
 since its start still answered 400. The node now asks a member of the write set for the shard's issuers with that name, and answers 503 if none does, as while all members run an earlier release.
 The member [keeps a hash of each issuer's name](bug-issuer-search-flood.md), and reads at most 64 MiB/s for all searches.
-It returns the first 64 keys of one name. An issuer in the request or a root with that name has precedence, so a wrong key there still gives 400. `TestLoggedPrecertificateWithARekeyedIssuerGetsItsReceipt` is an expected failure.
+It returns the first 64 keys of one name.
+
+**With a rekeyed issuer.** At first, any certificate with the issuer's name in the request or the roots prevented the search, so a wrong key there gave 400. Now the search follows when those keys find no entry.
+There were three options for an ordinary rejection, such as a precertificate for another shard:
+
+| Option | Cost of each rejection |
+|---|---|
+| Always search | One more call to a member, whose searches share 64 MiB/s, or about 2,000 pages a second. Misrouted precertificates would get 503 and be retried. |
+| Verify the leaf's signature with the submitted key | A verification with an uncertified key, outside the processor queue |
+| Compare the leaf's authority key identifier with the submitted issuer's subject key identifier (chosen) | Two scans of extensions |
+
+A CA that gives two keys one name and one key identifier, against RFC 5280, still gets 400 with the wrong one.
 
 **Test.** `TestLoggedCertificateGetsItsReceiptWithARejectedChain`, `TestRejectionNeedsProofThatTheCertificateIsNotLogged`,
-`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`, `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt`, `TestPrecertificateWithoutItsIssuerIsNotRejectedAfterAFailedSearch`, `TestIssuersAreFoundBySubject`.
+`TestLoggedPrecertificateWithoutItsIssuerGetsItsReceipt`, `TestLoggedPrecertificateOfUncachedIssuerGetsItsReceipt`, `TestPrecertificateWithoutItsIssuerIsNotRejectedAfterAFailedSearch`, `TestIssuersAreFoundBySubject`,
+`TestLoggedPrecertificateWithARekeyedIssuerGetsItsReceipt`, `TestLoggedIssuersAreSearchedUnlessTheKeyIdentifierMatches`.

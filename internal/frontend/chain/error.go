@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 
 // Reason is the stable code of a rejection, suitable as a metric label.
@@ -49,4 +50,22 @@ func wrapParseError(index int, err error) error {
 		return newError(ReasonUnsupportedAlgorithm, index, "%v", err)
 	}
 	return newError(ReasonMalformed, index, "malformed certificate: %v", err)
+}
+
+// newIssuerMismatch rejects the certificate at index, whose subject is not the issuer name of its predecessor.
+func newIssuerMismatch(index int, subject, issuer []byte) error {
+	subjectText, isSubjectDecoded := certificate.DecodeName(subject)
+	if issuerText, ok := certificate.DecodeName(issuer); ok && isSubjectDecoded && subjectText == issuerText {
+		return newError(ReasonIssuerMismatch, index, "subject %s and the issuer of chain[%d] differ only in their ASN.1 encoding, and must match byte for byte",
+			certificate.FormatName(subject), index-1)
+	}
+	return newError(ReasonIssuerMismatch, index, "subject %s is not the issuer %s of chain[%d]; order the chain from leaf to root",
+		certificate.FormatName(subject), certificate.FormatName(issuer), index-1)
+}
+
+func describeReencodedRoot(set *roots.Set, issuer []byte) string {
+	if !set.HasReencodedSubject(issuer) {
+		return ""
+	}
+	return " (an accepted root has this name in another ASN.1 encoding, and names must match byte for byte)"
 }

@@ -28,13 +28,14 @@ func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool, f
 		if hasPoison, err := leaf.CheckPoison(); err != nil || !hasPoison {
 			return
 		}
-		for _, signer := range v.listPossibleIssuers(leaf, chain[1:], findLogged) {
-			issuers := []*certificate.Certificate{signer}
+		for signer := range v.listPossibleIssuers(leaf, chain[1:], findLogged) {
+			issuers := slices.Values([]*certificate.Certificate{signer})
 			if signer.HasExtendedKeyUsage(certificate.UsagePrecertificateSigning) {
 				issuers = v.listPossibleIssuers(signer, chain[1:], findLogged)
 			}
-			for _, tbs := range leaf.ListTBSEncodings(signer) {
-				for _, issuer := range issuers {
+			encodings := leaf.ListTBSEncodings(signer)
+			for issuer := range issuers {
+				for _, tbs := range encodings {
 					if !yield(ct.Entry{IsPrecertificate: true, Certificate: tbs, IssuerKeyHash: issuer.HashKey(), Precertificate: leaf.DER}) {
 						return
 					}
@@ -60,9 +61,30 @@ func (s *Submission) ListOtherEncodings() []ct.Leaf {
 	}))
 }
 
-// listPossibleIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
-// If there is none, it returns the log's issuers with that name.
-func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte, findLogged func(subject []byte) [][]byte) (issuers []*certificate.Certificate) {
+// listPossibleIssuers yields the result of listKnownIssuers, and then the log's other issuers with that name.
+// Their search needs another node, so it is omitted if a known issuer has the key identifier that subject names.
+func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submitted [][]byte, findLogged func(subject []byte) [][]byte) iter.Seq[*certificate.Certificate] {
+	return func(yield func(*certificate.Certificate) bool) {
+		known := v.listKnownIssuers(subject, submitted)
+		for _, issuer := range known {
+			if !yield(issuer) {
+				return
+			}
+		}
+		if slices.ContainsFunc(known, subject.NamesKeyOf) {
+			return
+		}
+		for _, der := range findLogged(subject.Issuer) {
+			isKnown := slices.ContainsFunc(known, func(issuer *certificate.Certificate) bool { return bytes.Equal(issuer.DER, der) })
+			if parsed, err := certificate.ParseLenient(der); err == nil && !isKnown && !yield(parsed) {
+				return
+			}
+		}
+	}
+}
+
+// listKnownIssuers returns the first other certificate in submitted that has the name of subject's issuer, and the accepted roots with that name.
+func (v *Validator) listKnownIssuers(subject *certificate.Certificate, submitted [][]byte) (issuers []*certificate.Certificate) {
 	for _, der := range submitted {
 		if parsed, err := certificate.ParseLenient(der); err == nil && bytes.Equal(parsed.Subject, subject.Issuer) && !bytes.Equal(der, subject.DER) {
 			issuers = append(issuers, parsed)
@@ -71,14 +93,6 @@ func (v *Validator) listPossibleIssuers(subject *certificate.Certificate, submit
 	}
 	for _, root := range v.roots.Current().FindBySubject(subject.Issuer) {
 		issuers = append(issuers, root.Certificate)
-	}
-	if len(issuers) > 0 {
-		return issuers
-	}
-	for _, der := range findLogged(subject.Issuer) {
-		if parsed, err := certificate.ParseLenient(der); err == nil {
-			issuers = append(issuers, parsed)
-		}
 	}
 	return issuers
 }

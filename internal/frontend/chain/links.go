@@ -59,8 +59,8 @@ func (s *Submission) parseIssuers(leaf link) error {
 		s.unverified = append(s.unverified, issuer)
 	}
 	if last := len(s.chain) - 1; len(s.roots.FindBySubject(s.unverified[last].Issuer)) == 0 {
-		return newError(ReasonUnknownRoot, last, "unknown root: issuer %s is not an accepted root; see get-roots",
-			certificate.FormatName(s.unverified[last].Issuer))
+		return newError(ReasonUnknownRoot, last, "unknown root: issuer %s is not an accepted root%s; see get-roots",
+			certificate.FormatName(s.unverified[last].Issuer), describeReencodedRoot(s.roots, s.unverified[last].Issuer))
 	}
 	return nil
 }
@@ -85,8 +85,7 @@ func newRootChain(root roots.Root) *issuerChain {
 
 func (s *Submission) checkIssuerName(index int, issuer *certificate.Certificate) error {
 	if expected := s.unverified[index-1].Issuer; !bytes.Equal(issuer.Subject, expected) {
-		return newError(ReasonIssuerMismatch, index, "subject %s is not the issuer %s of chain[%d]; order the chain from leaf to root",
-			certificate.FormatName(issuer.Subject), certificate.FormatName(expected), index-1)
+		return newIssuerMismatch(index, issuer.Subject, expected)
 	}
 	return nil
 }
@@ -143,6 +142,6 @@ func (s *Submission) verifySignature(index int) (*issuerChain, error) {
 			return newRootChain(root), nil
 		}
 	}
-	return nil, newError(ReasonUnknownRoot, index, "unknown root: signature does not verify with the key of any accepted root named %s",
-		certificate.FormatName(current.Issuer))
+	return nil, newError(ReasonUnknownRoot, index, "unknown root: signature does not verify with the key of any accepted root named %s%s",
+		certificate.FormatName(current.Issuer), describeReencodedRoot(s.roots, current.Issuer))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -21,10 +23,31 @@ func TestLoggedPrecertificateWithARekeyedIssuerGetsItsReceipt(t *testing.T) {
 	f.setRoots(root)
 	issuer, rekeyed := chaintest.IssueCA(root, "issuer"), chaintest.IssueCA(root, "issuer")
 	leaf := chaintest.Issue(issuer, "leaf", chaintest.WithExtensions(chaintest.Poison))
-	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, issuer))
-	response := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf, rekeyed))
+	expected := f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, issuer)).body
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, rekeyed)).body)
+	f.setRoots(rekeyed)
+	require.Equal(t, expected, f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf)).body)
 	require.Equal(t, 1, f.GetSize())
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode, response.body) })
+}
+
+// See journal/bug-root-with-post-quantum-signature.md.
+func TestLoggedPrecertificateOfARootWithAnMLDSASignatureGetsItsReceipt(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	anchor := chaintest.IssueCA(root, "anchor", func(c *chaintest.Certificate) {
+		c.Algorithm.Algorithm = asn1.ObjectIdentifier{2, 16, 840, 1, 101, 3, 4, 3, 17}
+	})
+	f.setRoots(root, anchor)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(anchor, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	f.expectRefusal("POST", addPreChainPath, encodeCertificates(leaf, anchor), newRejection(chain.ReasonUnsupportedAlgorithm))
+	entry := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(certificate.Parse(leaf.DER)).RemovePoison(), Precertificate: leaf.DER,
+		IssuerKeyHash: sha256.Sum256(anchor.PublicKeyInfo.FullBytes), Chain: []ct.Fingerprint{ct.NewIssuer(anchor.DER).Fingerprint},
+	}
+	f.AppendLeaves([]ct.Leaf{testutil.Must(entry.Encode())}, []ct.Issuer{ct.NewIssuer(anchor.DER)})
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, anchor))
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf))
+	require.Equal(t, 1, f.GetSize())
 }
 
 // See journal/bug-imported-twin-gets-second-index.md.

@@ -62,8 +62,14 @@ func parseRootBlock(blockType string, der []byte) ([]byte, error) {
 	if len(der) > maxRecordBytes {
 		return nil, fmt.Errorf("root certificate has %d bytes, expected at most %d", len(der), maxRecordBytes)
 	}
-	_, err := parseRoot(der)
-	return der, err
+	root, err := parseRoot(der)
+	if err != nil {
+		return nil, err
+	}
+	if err := root.CheckSignatureScheme(); err != nil {
+		return nil, fmt.Errorf("root %s: %w", certificate.FormatName(root.Subject), err)
+	}
+	return der, nil
 }
 
 func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {

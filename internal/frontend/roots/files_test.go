@@ -75,6 +75,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		sameSubject = append(sameSubject, chaintest.IssueCA(nil, "A"))
 	}
 	edRoot := chaintest.IssueCA(rootA, "Ed25519", chaintest.WithKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+	mlDSARoot := chaintest.IssueCA(rootA, "cross-signed", func(c *chaintest.Certificate) { c.Algorithm.Algorithm = []int{2, 16, 840, 1, 101, 3, 4, 3, 17} })
 	for _, c := range []struct {
 		files    Files
 		expected string
@@ -93,6 +94,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{Files{Roots: createFiles(t, a+b[:50]+b[54:])}, secondBlock + "malformed root"},
 		{Files{Roots: createFiles(t, strings.ReplaceAll(a, "CERTIFICATE", "PRIVATE KEY"))}, `"PRIVATE KEY"`},
 		{Files{Roots: createFiles(t, chaintest.EncodePEM(edRoot))}, `"CN=Ed25519": unsupported`},
+		{Files{Roots: createFiles(t, chaintest.EncodePEM(mlDSARoot))}, `"CN=cross-signed": unsupported signature algorithm 2.16.840.1.101.3.4.3.17`},
 		{Files{Roots: createFiles(t, chaintest.EncodePEM(sameSubject...))}, "more than 16 root keys"},
 		{Files{Roots: createFiles(t, a), BlockedKeys: createFiles(t, a)}, "every root is blocked"},
 		{Files{Roots: createFiles(t, a), BlockedKeys: createFiles(t, "")}, "read blocked keys"},

@@ -15,8 +15,8 @@ import (
 // maxKeysPerSubject bounds the verifications needed to find an omitted root.
 const maxKeysPerSubject = 16
 
-// Root is an accepted root certificate. Its own signature, validity period and
-// constraints are not checked.
+// Root is an accepted root certificate. Its own signature is labeled RSA or ECDSA.
+// That signature, its validity period and its constraints are not verified.
 type Root struct {
 	*certificate.Certificate
 	Key *certificate.PublicKey
@@ -29,14 +29,16 @@ type Set struct {
 	certificates [][]byte
 	byDER        map[string]Root
 	// bySubject holds one root per distinct key.
-	bySubject   map[string][]Root
-	blockedKeys map[certificate.KeyHash]bool
+	bySubject map[string][]Root
+	// subjectsByText maps the result of certificate.DecodeName to the keys of bySubject.
+	subjectsByText map[string][]string
+	blockedKeys    map[certificate.KeyHash]bool
 }
 
-// NewSet builds a set from DER certificates, which it retains. It omits
-// duplicates and roots whose key is in blockedKeys.
+// NewSet builds a set from DER certificates, which it retains. It omits duplicates, roots whose key is in
+// blockedKeys, and roots whose signature is neither RSA nor ECDSA, which an earlier release may have stored.
 func NewSet(certificates [][]byte, blockedKeys []certificate.KeyHash) (*Set, error) {
-	set := &Set{byDER: map[string]Root{}, bySubject: map[string][]Root{}, blockedKeys: map[certificate.KeyHash]bool{}}
+	set := &Set{byDER: map[string]Root{}, bySubject: map[string][]Root{}, subjectsByText: map[string][]string{}, blockedKeys: map[certificate.KeyHash]bool{}}
 	for _, hash := range blockedKeys {
 		set.blockedKeys[hash] = true
 	}
@@ -76,10 +78,13 @@ func parseRoot(der []byte) (Root, error) {
 }
 
 func (s *Set) add(root Root) error {
-	if s.IsBlocked(root.Certificate) {
+	if s.IsBlocked(root.Certificate) || root.CheckSignatureScheme() != nil {
 		return nil
 	}
 	others := s.bySubject[string(root.Subject)]
+	if text, ok := certificate.DecodeName(root.Subject); ok && len(others) == 0 {
+		s.subjectsByText[text] = append(s.subjectsByText[text], string(root.Subject))
+	}
 	if !slices.ContainsFunc(others, func(other Root) bool { return bytes.Equal(other.PublicKeyInfo, root.PublicKeyInfo) }) {
 		if len(others) == maxKeysPerSubject {
 			return fmt.Errorf("more than %d root keys have the subject %s", maxKeysPerSubject, certificate.FormatName(root.Subject))
@@ -126,6 +131,12 @@ func (s *Set) Find(der []byte) (root Root, found bool) {
 
 // FindBySubject returns one root for each key that has the given DER subject.
 func (s *Set) FindBySubject(subject []byte) []Root { return s.bySubject[string(subject)] }
+
+// HasReencodedSubject reports whether the subject of a root differs from the DER name only in its encoding.
+func (s *Set) HasReencodedSubject(name []byte) bool {
+	text, ok := certificate.DecodeName(name)
+	return ok && slices.ContainsFunc(s.subjectsByText[text], func(subject string) bool { return subject != string(name) })
+}
 
 // IsBlocked reports whether the fingerprint of c, or any encoding of its key, is on the blocklist.
 func (s *Set) IsBlocked(c *certificate.Certificate) bool {

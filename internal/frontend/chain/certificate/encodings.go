@@ -59,7 +59,6 @@ func reencodeTBS(poisonedTBS []byte, signer *ctx509.Certificate) (encodings [][]
 
 // convertSigningCertificate returns the fields of c that ctx509.BuildPrecertTBS reads.
 func (c *Certificate) convertSigningCertificate() *ctx509.Certificate {
-	const oidAuthorityKeyID OID = "\x55\x1d\x23" // 2.5.29.35
 	signer := &ctx509.Certificate{RawIssuer: c.Issuer, ExtKeyUsage: []ctx509.ExtKeyUsage{ctx509.ExtKeyUsageCertificateTransparency}}
 	for e, ok := c.readExtension(0); ok; e, ok = c.readExtension(e.end) {
 		if OID(e.id) == oidAuthorityKeyID {

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -18,9 +19,11 @@ const (
 )
 
 const (
+	oidSubjectKeyID     OID = "\x55\x1d\x0e"                             // 2.5.29.14
 	oidKeyUsage         OID = "\x55\x1d\x0f"                             // 2.5.29.15
 	oidSubjectAltName   OID = "\x55\x1d\x11"                             // 2.5.29.17
 	oidBasicConstraints OID = "\x55\x1d\x13"                             // 2.5.29.19
+	oidAuthorityKeyID   OID = "\x55\x1d\x23"                             // 2.5.29.35
 	oidExtendedKeyUsage OID = "\x55\x1d\x25"                             // 2.5.29.37
 	oidPoison           OID = "\x2b\x06\x01\x04\x01\xd6\x79\x02\x04\x03" // 1.3.6.1.4.1.11129.2.4.3
 
@@ -100,6 +103,14 @@ func (c *Certificate) HasExtendedKeyUsage(usage OID) bool {
 		}
 	}
 	return false
+}
+
+// NamesKeyOf reports whether the certificate's authority key identifier is the subject key identifier of issuer.
+func (c *Certificate) NamesKeyOf(issuer *Certificate) bool {
+	var authorityID cryptobyte.String
+	authority, _ := c.findExtension(oidAuthorityKeyID, asn1.SEQUENCE)
+	subjectID, _ := issuer.findExtension(oidSubjectKeyID, asn1.OCTET_STRING)
+	return len(subjectID) > 0 && authority.ReadASN1(&authorityID, asn1.Tag(0).ContextSpecific()) && bytes.Equal(authorityID, subjectID)
 }
 
 // FindAlternativeNames returns the concatenated GeneralName elements of the

@@ -7,6 +7,7 @@ import (
 	_ "crypto/sha512"
 	"errors"
 	"fmt"
+	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -33,6 +34,8 @@ const (
 	arcX962  OID = "\x2a\x86\x48\xce\x3d"             // 1.2.840.10045
 	arcSHA2  OID = "\x60\x86\x48\x01\x65\x03\x04\x02" // 2.16.840.1.101.3.4.2
 	arcOIW   OID = "\x2b\x0e\x03\x02"                 // 1.3.14.3.2
+
+	arcNISTSignatures OID = "\x60\x86\x48\x01\x65\x03\x04\x03" // 2.16.840.1.101.3.4.3
 
 	oidMGF1 = arcPKCS1 + "\x08"
 	oidPSS  = arcPKCS1 + "\x0a"
@@ -72,7 +75,7 @@ type Signature struct {
 // ParseSignature checks the signature's algorithm and encoding.
 func (c *Certificate) ParseSignature() (Signature, error) {
 	if !bytes.Equal(c.innerAlgorithm, c.outerAlgorithm) {
-		return Signature{}, errors.New("inner and outer signature algorithms differ")
+		return Signature{}, c.describeAlgorithmMismatch()
 	}
 	if len(c.signatureBits) == 0 || c.signatureBits[0] != 0 {
 		return Signature{}, errors.New("signatureValue is empty or has padding bits")
@@ -93,6 +96,41 @@ func (c *Certificate) ParseSignature() (Signature, error) {
 		}
 	}
 	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:], saltLength: saltLength}, nil
+}
+
+func (c *Certificate) describeAlgorithmMismatch() error {
+	inner, outer := readAlgorithmID(c.innerAlgorithm), readAlgorithmID(c.outerAlgorithm)
+	if inner != outer {
+		return fmt.Errorf("inner and outer signature algorithms differ: %s and %s", formatOID([]byte(inner)), formatOID([]byte(outer)))
+	}
+	return fmt.Errorf("inner and outer signature algorithms are both %s, but differ in the encoding of their parameters", formatOID([]byte(inner)))
+}
+
+// readAlgorithmID returns an empty OID if the content of an AlgorithmIdentifier is malformed.
+func readAlgorithmID(identifier cryptobyte.String) OID {
+	var id cryptobyte.String
+	if !identifier.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) {
+		return ""
+	}
+	return OID(id)
+}
+
+// CheckSignatureScheme fails unless the signature is labeled RSA or ECDSA. It is for a root, whose
+// signature is never verified, so unlike ParseSignature it accepts hashes such as MD5 and SHA-3.
+func (c *Certificate) CheckSignatureScheme() error {
+	for _, id := range []OID{readAlgorithmID(c.innerAlgorithm), readAlgorithmID(c.outerAlgorithm)} {
+		if !id.isRSAOrECDSA() {
+			return fmt.Errorf("%w signature algorithm %s, expected RSA or ECDSA", ErrUnsupported, formatOID([]byte(id)))
+		}
+	}
+	return nil
+}
+
+func (id OID) isRSAOrECDSA() bool {
+	const oidOIWMD5WithRSA, firstSHA3, lastSHA3 = arcOIW + "\x03", arcNISTSignatures + "\x09", arcNISTSignatures + "\x10"
+	_, isVerifiable := signatureAlgorithms[id]
+	return isVerifiable || strings.HasPrefix(string(id), string(arcPKCS1)) || id == oidOIWMD5WithRSA ||
+		len(id) == len(firstSHA3) && firstSHA3 <= id && id <= lastSHA3
 }
 
 // parsePSSParameters returns the hash and the salt length in RSASSA-PSS-params (RFC 4055, section 3.1). The hash
