@@ -60,6 +60,7 @@ func newLoadCommand() *cobra.Command {
 	flags.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "when an unanswered attempt moves to the next endpoint")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", options.RetryTimeout, "how long a submission is retried")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "how long to wait for pending submissions at the end")
+	flags.BoolVar(&options.FollowWeights, "follow-weights", true, "split the traffic by the weights that the endpoints' health checks announce, instead of equally")
 	flags.StringVar(&options.RecordFile, "record", "", "new `file` for the record (default load-TIME-PID.history, beside the cluster file if there is one)")
 	flags.BoolVar(&noRecord, "no-record", false, "write no record; the responses then cannot be verified")
 	flags.StringVar(&reportFile, "json", "", "also write the report, with time series, to this `file`")

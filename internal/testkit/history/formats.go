@@ -59,19 +59,30 @@ func ParseTreeHead(checkpoint []byte) (origin string, tree tlog.Tree, err error)
 // chainDigest covers pre_certificate and certificate_chain. loggedTBS is nil for
 // a certificate, and fingerprints are concatenated.
 func DigestEntry(leaf, loggedTBS, issuerKeyHash, fingerprints []byte) (key, chainDigest []byte) {
-	var signed, unsigned cryptobyte.Builder
-	addLeaf := func(child *cryptobyte.Builder) { child.AddBytes(leaf) }
-	if loggedTBS == nil {
-		signed.AddUint16(0)
-		signed.AddUint24LengthPrefixed(addLeaf)
-	} else {
-		signed.AddUint16(1)
-		signed.AddBytes(issuerKeyHash)
-		signed.AddUint24LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(loggedTBS) })
-		unsigned.AddUint24LengthPrefixed(addLeaf)
+	digests := make([]byte, 0, 2*sha256.Size)
+	hash := sha256.New()
+	prefix := make([]byte, 3)
+	writeVector := func(lengthBytes int, content []byte) {
+		prefix[0], prefix[1], prefix[2] = byte(len(content)>>16), byte(len(content)>>8), byte(len(content))
+		hash.Write(prefix[len(prefix)-lengthBytes:])
+		hash.Write(content)
 	}
-	unsigned.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(fingerprints) })
-	return Digest(signed.BytesOrPanic()), Digest(unsigned.BytesOrPanic())
+	if loggedTBS == nil {
+		hash.Write([]byte{0, 0})
+		writeVector(3, leaf)
+	} else {
+		hash.Write([]byte{0, 1})
+		hash.Write(issuerKeyHash)
+		writeVector(3, loggedTBS)
+	}
+	digests = hash.Sum(digests)
+	hash.Reset()
+	if loggedTBS != nil {
+		writeVector(3, leaf)
+	}
+	writeVector(2, fingerprints)
+	digests = hash.Sum(digests)
+	return digests[:sha256.Size:sha256.Size], digests[sha256.Size:]
 }
 
 // Digest returns the SHA-256 of content.

@@ -76,8 +76,9 @@ func (r *run) generateLeaves(ctx context.Context, leafCount int64, emit func(*le
 	group, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
+			generator := new(testca.Generator)
 			for number := sequence.Add(1); number <= leafCount && ctx.Err() == nil; number = sequence.Add(1) {
-				next, err := r.issueLeaf(number, now)
+				next, err := r.issueLeaf(generator, number, now)
 				if err == nil {
 					err = emit(next)
 				}
@@ -91,8 +92,8 @@ func (r *run) generateLeaves(ctx context.Context, leafCount int64, emit func(*le
 	return group.Wait()
 }
 
-// issueLeaf is a pure function of the options, number and now.
-func (r *run) issueLeaf(number int64, now time.Time) (*leaf, error) {
+// issueLeaf is a function of the options, number and now, except for an ECDSA signature.
+func (r *run) issueLeaf(generator *testca.Generator, number int64, now time.Time) (*leaf, error) {
 	random := rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "choices %d %d", r.options.Seed, number))))
 	rank, mix := drawZipf(random, testca.IssuersPerKeyType), keyMixes[r.options.KeyMix]
 	result := &leaf{
@@ -132,7 +133,7 @@ func (r *run) issueLeaf(number int64, now time.Time) (*leaf, error) {
 		result.Subordinate = subordinate.Chain[0]
 		signer, fingerprints = subordinate, append(history.Digest(result.Subordinate), fingerprints...)
 	}
-	issued, err := signer.IssueLeaf(options)
+	issued, err := generator.IssueLeaf(signer, options)
 	if err != nil {
 		return nil, err
 	}

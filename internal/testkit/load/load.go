@@ -28,6 +28,9 @@ type run struct {
 	issuers []issuer
 	start   time.Time
 
+	// readWeights is nil unless the run follows weights.
+	submitWeights, readWeights weights
+
 	workload     *workload
 	statistics   *statistics
 	events       chan *history.Event // nil without a record
@@ -56,6 +59,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer cancel()
 	// A failure of the leaf supply or of the record ends the run.
 	group, ctx := errgroup.WithContext(ctx)
+	r.startWeightPolls(ctx)
 	r.workload = r.startWorkload(ctx, group)
 	r.start = time.Now()
 	if err := r.startRecorder(ctx, group); err != nil {

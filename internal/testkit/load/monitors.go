@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -24,8 +26,12 @@ const (
 
 var readerKinds = []string{readerTailing, readerBulk, readerPoller, readerProbe}
 
-// probesPerIssuerRead is how many probes there are for each that also reads an issuer.
-const probesPerIssuerRead = 7
+const (
+	// probesPerIssuerRead is how many probes there are for each that also reads an issuer.
+	probesPerIssuerRead = 7
+	// A tailing monitor uses one more connection for each tilesPerConnection new tiles.
+	tilesPerConnection, maxMonitorConnections = 32, 32
+)
 
 // startReaders spreads the readers of each kind evenly over logs, endpoints and
 // phases, where a phase is a fraction of the poll interval or of the log.
@@ -34,6 +40,7 @@ func (r *run) startReaders(ctx context.Context) {
 		for i := range count {
 			r.background.Go(func() {
 				monitor := r.newReader(kind, i, i)
+				monitor.weights = r.readWeights
 				read(monitor, ctx, float64(i)/float64(count))
 				monitor.counters.addFinishedReader(monitor.entryCount)
 			})
@@ -52,7 +59,9 @@ func (r *reader) pollCheckpoints(ctx context.Context, phase float64, visit func(
 	interval := r.options.PollInterval
 	for next := time.Duration(phase * float64(interval)); r.sleepUntil(ctx, next); next = max(next+interval, time.Since(r.start)) {
 		if size, ok := r.readTreeSize(ctx); ok {
-			r.advanceEndpoint()
+			if r.weights == nil {
+				r.advanceEndpoint()
+			}
 			visit(size)
 		}
 	}
@@ -62,12 +71,29 @@ func (r *reader) followTail(ctx context.Context, phase float64) {
 	position := int64(-1)
 	r.pollCheckpoints(ctx, phase, func(size int64) {
 		if position >= 0 && size > position {
-			for _, tile := range tlog.NewTiles(history.TileHeight, position, size) {
-				r.readTile(ctx, tile)
-			}
+			r.readNewTiles(ctx, tlog.NewTiles(history.TileHeight, position, size))
 		}
 		position = max(position, size)
 	})
+}
+
+// readNewTiles reads over more connections when there are many tiles. Over one, round trips would limit a monitor to less than a busy log's rate.
+func (r *reader) readNewTiles(ctx context.Context, tiles []tlog.Tile) {
+	workers := slices.Repeat([]reader{*r}, min(1+len(tiles)/tilesPerConnection, maxMonitorConnections))
+	var group sync.WaitGroup
+	for i := range workers {
+		workers[i].entryCount = 0
+		group.Go(func() {
+			for index := i; index < len(tiles); index += len(workers) {
+				workers[i].readTile(ctx, tiles[index])
+			}
+		})
+	}
+	group.Wait()
+	for _, worker := range workers {
+		r.entryCount += worker.entryCount
+	}
+	r.endpoint = workers[0].endpoint
 }
 
 // downloadRepeatedly reads all full tiles in order, beginning each pass at phase.

@@ -67,6 +67,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// DrainTimeout is how long after the end of the run submissions may be retried.
 	DrainTimeout time.Duration
+	// FollowWeights splits the traffic by the weights that the endpoints' health checks announce, instead of equally.
+	FollowWeights bool
 	// TLS configures https endpoints; nil uses the system's roots.
 	TLS *tls.Config
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"hash/maphash"
+	"math/rand/v2"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,6 +29,8 @@ type reader struct {
 	counters      *readerStatistics
 	// entryCount counts the entries read during the schedule.
 	entryCount int64
+	// weights, if set, selects the endpoint after each successful request.
+	weights weights
 }
 
 func (r *run) newReader(kind string, log, endpoint int) *reader {
@@ -63,6 +66,8 @@ func (r *reader) readPath(ctx context.Context, kind history.Kind, path string) (
 	}
 	if !ok {
 		r.advanceEndpoint()
+	} else if r.weights != nil {
+		r.endpoint = r.weights.drawEndpoint(rand.IntN)
 	}
 	return event, ok
 }

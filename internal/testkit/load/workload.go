@@ -52,9 +52,9 @@ type submission struct {
 
 // workload draws submissions. It is safe for concurrent use.
 type workload struct {
-	options       *Options
-	endpointCount int
-	leaves        chan *leaf // closed when the supply ends
+	options *Options
+	weights weights
+	leaves  chan *leaf // closed when the supply ends
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -74,12 +74,12 @@ func (r *run) startWorkload(ctx context.Context, group *errgroup.Group) *workloa
 		lookahead = 2 * r.options.Connections
 	}
 	w := &workload{
-		options:       &r.options,
-		endpointCount: len(r.logs[0].Endpoints),
-		leaves:        make(chan *leaf, max(min(lookahead, r.options.scaleLeafCount(maxLookahead)), 64)),
-		recent:        make([]*leaf, r.options.scaleLeafCount(recentPoolSize)),
-		old:           make([]*leaf, 0, r.options.scaleLeafCount(oldPoolSize)),
-		random:        rand.New(rand.NewPCG(r.options.Seed, 1)),
+		options: &r.options,
+		weights: r.submitWeights,
+		leaves:  make(chan *leaf, max(min(lookahead, r.options.scaleLeafCount(maxLookahead)), 64)),
+		recent:  make([]*leaf, r.options.scaleLeafCount(recentPoolSize)),
+		old:     make([]*leaf, 0, r.options.scaleLeafCount(oldPoolSize)),
+		random:  rand.New(rand.NewPCG(r.options.Seed, 1)),
 	}
 	if !r.options.hasSubmissions() {
 		return w
@@ -117,7 +117,7 @@ func (r *run) startWorkload(ctx context.Context, group *errgroup.Group) *workloa
 func (w *workload) drawSubmission(ctx context.Context) *submission {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	result := &submission{firstEndpoint: w.random.IntN(w.endpointCount)}
+	result := &submission{firstEndpoint: w.weights.drawEndpoint(w.random.IntN)}
 	switch choice := w.random.Float64(); {
 	case w.leafCount > 0 && choice < w.options.DuplicateShare:
 		result.leaf, result.class = w.drawEarlierLeaf(), history.ClassDuplicate

@@ -2,12 +2,16 @@ package testca
 
 import (
 	"crypto"
+	"crypto/ecdsa"
 	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte/asn1"
@@ -25,6 +29,8 @@ type Issuer struct {
 	signer      crypto.Signer
 	hash        crypto.Hash
 	template    template
+	// disposableScalar is the private key of an ECDSA issuer with the extension oidDisposableKey, and otherwise nil.
+	disposableScalar *big.Int
 }
 
 // LeafOptions determines a leaf: equal options give identical bytes.
@@ -77,16 +83,28 @@ func newIssuer(chain [][]byte, signer crypto.Signer, keyType KeyType) (*Issuer, 
 	if keyType == P384 {
 		issuer.hash = crypto.SHA384
 	}
+	isDisposable := slices.ContainsFunc(certificate.Extensions, func(extension pkix.Extension) bool { return extension.Id.Equal(oidDisposableKey) })
+	if key, isECDSA := signer.(*ecdsa.PrivateKey); isECDSA && isDisposable {
+		scalar, err := key.Bytes()
+		if err != nil {
+			return nil, err
+		}
+		issuer.disposableScalar = new(big.Int).SetBytes(scalar)
+	}
 	return issuer, nil
 }
 
 // IssueLeaf builds and signs one leaf.
 func (issuer *Issuer) IssueLeaf(options LeafOptions) (Leaf, error) {
+	// A nil random source selects deterministic ECDSA.
+	return issuer.buildLeaf(options, func(digest []byte) ([]byte, error) { return issuer.signer.Sign(nil, digest, issuer.hash) })
+}
+
+func (issuer *Issuer) buildLeaf(options LeafOptions, signDigest func([]byte) ([]byte, error)) (Leaf, error) {
 	tbs, loggedTBS := issuer.template.buildTBS(rand.New(rand.NewChaCha8(options.Seed)), options)
 	digest := issuer.hash.New()
 	digest.Write(tbs)
-	// A nil random source selects deterministic ECDSA.
-	signature, err := issuer.signer.Sign(nil, digest.Sum(nil), issuer.hash)
+	signature, err := signDigest(digest.Sum(nil))
 	if err != nil {
 		return Leaf{}, fmt.Errorf("sign leaf with %s issuer: %w", issuer.KeyType, err)
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
@@ -32,8 +31,9 @@ var (
 	oidSCTList        = encodeOID(1, 3, 6, 1, 4, 1, 11129, 2, 4, 2)
 	poisonExtension   = encodeCriticalExtension(encodeOID(1, 3, 6, 1, 4, 1, 11129, 2, 4, 3), derNull)
 
-	// oidPadding is in the arc that is reserved for examples.
-	oidPadding = []int{2, 999, 1}
+	// These are in the arc that is reserved for examples. oidDisposableKey marks an issuer whose key need not stay secret.
+	oidPadding       = []int{2, 999, 1}
+	oidDisposableKey = []int{2, 999, 2}
 
 	hostPrefixes = []string{"", "www.", "mail.", "api.", "shop.", "cdn.", "staging."}
 )
@@ -70,115 +70,93 @@ func newTemplate(issuer *x509.Certificate, keyType KeyType) template {
 // buildTBS returns the TBSCertificate to sign and, for a precertificate, the
 // TBSCertificate that a log must store.
 func (t template) buildTBS(random *rand.Rand, options LeafOptions) (tbs, loggedTBS []byte) {
-	serial := drawBytes(random, 18)
+	var serialBuffer [24]byte
+	serial := appendRandomBytes(serialBuffer[:0], random, 18)
 	serial[0] = serial[0]&0x3f | 0x40
 	// Nobody uses the subject's private key, so any odd 2048-bit modulus will do.
-	modulus := drawBytes(random, 257)
+	var modulusBuffer [264]byte
+	modulus := appendRandomBytes(modulusBuffer[:0], random, 257)
 	modulus[0] = 0
 	modulus[1] |= 0x80
 	modulus[256] |= 1
-	domain := drawDomain(random)
-	fields := slices.Concat(
-		version3,
-		encodeDER(asn1.INTEGER, serial),
-		t.algorithm,
-		t.issuerName,
-		encodeSequence(encodeTime(options.NotBefore), encodeTime(options.NotAfter)),
-		encodeSequence(encodeDER(asn1.SET, encodeSequence(oidCommonName, encodeDER(asn1.PrintableString, domain)))),
-		encodeSequence(rsaKeyAlgorithm, encodeBitString(encodeSequence(encodeDER(asn1.INTEGER, modulus), rsaExponent))),
-	)
-	names := encodeDER(asn1.Tag(2).ContextSpecific(), drawDomain(random))
-	for _, prefix := range hostPrefixes[:1+random.IntN(len(hostPrefixes))] {
-		names = append(names, encodeDER(asn1.Tag(2).ContextSpecific(), []byte(prefix), domain)...)
-	}
-	keyID := encodeExtension(oidSubjectKeyID, encodeDER(asn1.OCTET_STRING, drawBytes(random, 20)))
-	altNames := encodeExtension(oidSubjectAltName, encodeSequence(names))
-	var padding []byte
-	if options.PaddingBytes > 0 {
-		padding = encodeExtension(encodeOID(oidPadding...), drawBytes(random, options.PaddingBytes))
-	}
-	encodeTBS := func(lastExtension []byte) []byte {
-		extensions := encodeSequence(t.extensions, keyID, altNames, padding, lastExtension)
-		return encodeSequence(fields, encodeDER(asn1.Tag(3).ContextSpecific().Constructed(), extensions))
+	var domainBuffer [48]byte
+	domain := appendDomain(domainBuffer[:0], random)
+
+	var buffer [2048]byte
+	output := appendDER(append(buffer[:0], version3...), asn1.INTEGER, serial)
+	output = append(append(output, t.algorithm...), t.issuerName...)
+	output = wrapSuffix(appendTime(appendTime(output, options.NotBefore), options.NotAfter), len(output), asn1.SEQUENCE)
+	output = wrapSuffix(appendDER(append(output, oidCommonName...), asn1.PrintableString, domain), len(output), asn1.SEQUENCE, asn1.SET, asn1.SEQUENCE)
+	output = appendPublicKey(output, modulus)
+	extensionsStart := len(output)
+	output = t.appendExtensions(output, random, domain, options.PaddingBytes)
+
+	completeTBS := func(lastExtension []byte) []byte {
+		result := append(append(make([]byte, 0, len(output)+len(lastExtension)+3*maxHeaderBytes), output...), lastExtension...)
+		return wrapSuffix(wrapSuffix(result, extensionsStart, asn1.SEQUENCE, asn1.Tag(3).ContextSpecific().Constructed()), 0, asn1.SEQUENCE)
 	}
 	if options.Precertificate {
-		return encodeTBS(poisonExtension), encodeTBS(nil)
+		return completeTBS(poisonExtension), completeTBS(nil)
 	}
-	return encodeTBS(encodeExtension(oidSCTList, encodeDER(asn1.OCTET_STRING, drawSCTList(random, options.NotBefore)))), nil
+	var listBuffer [320]byte
+	return completeTBS(wrapExtension(wrapSuffix(appendSCTList(listBuffer[:0], random, options.NotBefore), 0, asn1.OCTET_STRING), 0, oidSCTList)), nil
 }
 
-// drawSCTList returns two well-formed SCTs with random signatures.
-func drawSCTList(random *rand.Rand, issued time.Time) []byte {
-	var builder cryptobyte.Builder
-	builder.AddUint16LengthPrefixed(func(list *cryptobyte.Builder) {
+func appendPublicKey(output, modulus []byte) []byte {
+	start := len(output)
+	output = append(output, rsaKeyAlgorithm...)
+	bitsStart := len(output)
+	output = append(output, 0)
+	output = wrapSuffix(append(appendDER(output, asn1.INTEGER, modulus), rsaExponent...), len(output), asn1.SEQUENCE)
+	return wrapSuffix(wrapSuffix(output, bitsStart, asn1.BIT_STRING), start, asn1.SEQUENCE)
+}
+
+// appendExtensions appends all but the poison or SCT list extension.
+func (t template) appendExtensions(output []byte, random *rand.Rand, domain []byte, paddingBytes int) []byte {
+	dnsName := asn1.Tag(2).ContextSpecific()
+	var namesBuffer [512]byte
+	names := wrapSuffix(appendDomain(namesBuffer[:0], random), 0, dnsName)
+	for _, prefix := range hostPrefixes[:1+random.IntN(len(hostPrefixes))] {
+		names = appendDER(names, dnsName, []byte(prefix), domain)
+	}
+	output = append(output, t.extensions...)
+	output = wrapExtension(wrapSuffix(appendRandomBytes(output, random, 20), len(output), asn1.OCTET_STRING), len(output), oidSubjectKeyID)
+	output = wrapExtension(appendDER(output, asn1.SEQUENCE, names), len(output), oidSubjectAltName)
+	if paddingBytes > 0 {
+		output = wrapExtension(appendRandomBytes(output, random, paddingBytes), len(output), encodeOID(oidPadding...))
+	}
+	return output
+}
+
+// appendSCTList appends two well-formed SCTs with random signatures.
+func appendSCTList(output []byte, random *rand.Rand, issued time.Time) []byte {
+	const sctCount, sctBytes, logCount = 2, 117, 6
+	output = binary.BigEndian.AppendUint16(output, sctCount*(2+sctBytes))
+	for range sctCount {
+		output = append(output, 0, sctBytes, 0)
+		output = appendRandomBytes(output, rand.New(rand.NewPCG(random.Uint64N(logCount), 0)), 32)
+		output = binary.BigEndian.AppendUint64(output, uint64(issued.UnixMilli())+random.Uint64N(2000))
+		output = append(output, 0, 0, 4, 3, 0, 70, 0x30, 68)
 		for range 2 {
-			list.AddUint16LengthPrefixed(func(sct *cryptobyte.Builder) {
-				const logCount = 6
-				sct.AddUint8(0)
-				sct.AddBytes(drawBytes(rand.New(rand.NewPCG(random.Uint64N(logCount), 0)), 32))
-				sct.AddUint64(uint64(issued.UnixMilli()) + random.Uint64N(2000))
-				sct.AddBytes([]byte{0, 0, 4, 3, 0, 70, 0x30, 68})
-				for range 2 {
-					sct.AddBytes(encodeDER(asn1.INTEGER, []byte{byte(1 + random.IntN(127))}, drawBytes(random, 31)))
-				}
-			})
+			output = appendRandomBytes(append(output, byte(asn1.INTEGER), 32, byte(1+random.IntN(127))), random, 31)
 		}
-	})
-	return builder.BytesOrPanic()
-}
-
-func drawDomain(random *rand.Rand) []byte {
-	label := drawBytes(random, 8+random.IntN(24))
-	for i := range label {
-		label[i] = 'a' + label[i]%26
 	}
-	return append(label, ".example"...)
+	return output
 }
 
-func drawBytes(random *rand.Rand, length int) []byte {
-	result := make([]byte, 0, length+7)
-	for len(result) < length {
-		result = binary.LittleEndian.AppendUint64(result, random.Uint64())
+func appendDomain(output []byte, random *rand.Rand) []byte {
+	start := len(output)
+	output = appendRandomBytes(output, random, 8+random.IntN(24))
+	for i := start; i < len(output); i++ {
+		output[i] = 'a' + output[i]%26
 	}
-	return result[:length]
+	return append(output, ".example"...)
 }
 
-func encodeDER(tag asn1.Tag, parts ...[]byte) []byte {
-	capacity := 4
-	for _, part := range parts {
-		capacity += len(part)
+func appendRandomBytes(output []byte, random *rand.Rand, length int) []byte {
+	end := len(output) + length
+	for output = slices.Grow(output, length+7); len(output) < end; {
+		output = binary.LittleEndian.AppendUint64(output, random.Uint64())
 	}
-	builder := cryptobyte.NewBuilder(make([]byte, 0, capacity))
-	builder.AddASN1(tag, func(child *cryptobyte.Builder) {
-		for _, part := range parts {
-			child.AddBytes(part)
-		}
-	})
-	return builder.BytesOrPanic()
-}
-
-func encodeSequence(parts ...[]byte) []byte { return encodeDER(asn1.SEQUENCE, parts...) }
-
-func encodeBitString(content []byte) []byte { return encodeDER(asn1.BIT_STRING, []byte{0}, content) }
-
-func encodeExtension(oid, value []byte) []byte {
-	return encodeSequence(oid, encodeDER(asn1.OCTET_STRING, value))
-}
-
-func encodeCriticalExtension(oid, value []byte) []byte {
-	return encodeSequence(oid, derTrue, encodeDER(asn1.OCTET_STRING, value))
-}
-
-func encodeOID(components ...int) []byte {
-	var builder cryptobyte.Builder
-	builder.AddASN1ObjectIdentifier(components)
-	return builder.BytesOrPanic()
-}
-
-// encodeTime follows RFC 5280, section 4.1.2.5.
-func encodeTime(instant time.Time) []byte {
-	if instant = instant.UTC(); instant.Year() < 2050 {
-		return encodeDER(asn1.UTCTime, instant.AppendFormat(nil, "060102150405Z"))
-	}
-	return encodeDER(asn1.GeneralizedTime, instant.AppendFormat(nil, "20060102150405Z"))
+	return output[:end]
 }

@@ -1,5 +1,6 @@
 // Package testca is a certificate authority for load tests. It issues unique
 // certificates and precertificates with the size and entropy of real ones.
+// Its keys are made for speed: anyone who has its certificates can compute them.
 package testca
 
 import (
@@ -7,7 +8,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -126,6 +126,7 @@ func createHierarchy(directory string, keyType KeyType) ([]byte, error) {
 			template := newCATemplate(fmt.Sprintf("Load Test Issuer %s %d", keyType, rank+1))
 			template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 			template.MaxPathLen = 1 // for IssueSubordinate
+			template.ExtraExtensions = []pkix.Extension{{Id: oidDisposableKey, Value: derNull}}
 			issuerDER, err := x509.CreateCertificate(rand.Reader, template, root, key.Public(), rootKey)
 			if err != nil {
 				return err
@@ -160,7 +161,7 @@ func generateKey(keyType KeyType) (crypto.Signer, error) {
 	case P384:
 		return ecdsa.GenerateKey(elliptic.P384(), rand.Reader)
 	default:
-		return rsa.GenerateMultiPrimeKey(rand.Reader, rsaPrimeCount, 2048) //nolint:staticcheck // deprecated for its reduced strength, which a test CA accepts
+		return generateWordPrimeKey(), nil
 	}
 }
 

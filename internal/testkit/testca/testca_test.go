@@ -55,9 +55,10 @@ func TestLeavesHaveRealisticSizeAndEntropy(t *testing.T) {
 	ca := createCA(t.TempDir())
 	for _, keyType := range keyTypes {
 		var tile, compressed bytes.Buffer
+		var generator Generator
 		leafBytes := 0
 		for i := range leafCount {
-			leaf := testutil.Must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Seed: [32]byte{byte(i)}, Precertificate: true}))
+			leaf := testutil.Must(generator.IssueLeaf(ca.Issuers[IssuerIndex(keyType, 0)], LeafOptions{Seed: [32]byte{byte(i)}, Precertificate: true}))
 			leafBytes += len(leaf.DER)
 			tile.Write(leaf.LoggedTBS)
 			tile.Write(leaf.DER)
@@ -76,8 +77,9 @@ func BenchmarkIssueLeaf(b *testing.B) {
 	ca := createCA(b.TempDir())
 	for _, keyType := range keyTypes {
 		b.Run(string(keyType), func(b *testing.B) {
+			var generator Generator
 			for b.Loop() {
-				testutil.Must(ca.Issuers[IssuerIndex(keyType, 0)].IssueLeaf(LeafOptions{Precertificate: true}))
+				testutil.Must(generator.IssueLeaf(ca.Issuers[IssuerIndex(keyType, 0)], LeafOptions{Precertificate: true}))
 			}
 		})
 	}
