@@ -145,6 +145,10 @@ func startEditedHAProxy(t *testing.T, edits *strings.Replacer, handlers ...http.
 		t.Cleanup(server.Close)
 		nodes = append(nodes, &harness.Node{Name: fmt.Sprint("n", index), URL: server.URL})
 	}
+	return startHAProxyBefore(t, edits, nodes...)
+}
+
+func startHAProxyBefore(t *testing.T, edits *strings.Replacer, nodes ...*harness.Node) string {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}})
 	require.NoError(t, err)
 	defer listener.Close()

@@ -365,7 +365,7 @@ func (n *node) openPublicAPI(c *components) error {
 	}
 	c.publicHandlers = public.Handlers{
 		Submit: c.submissions, Read: reads, Routes: n.listDocumentRoutes(c), CheckShard: n.newShardGuard(c),
-		Health: public.HealthOptions{ObserveCheck: n.recordHealthCheck},
+		Health: public.HealthOptions{ObserveCheck: n.recordHealthCheck, GetWeight: n.newWeightMeter(c).GetWeight},
 	}
 	return nil
 }

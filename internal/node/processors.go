@@ -78,8 +78,11 @@ func adaptProcessorCount(ctx context.Context, isOnCommitPath func() bool) error 
 
 // isOnCommitPath reports whether this node is a lock node, a write set member, a standby or the sequencer.
 func (n *node) isOnCommitPath(c *components) bool {
-	isMember := func(shard ct.ShardName) bool {
-		return c.replicas != nil && c.replicas.Get(shard) != nil && c.replicas.Get(shard).IsFollowing()
-	}
-	return c.lockMember != nil || slices.ContainsFunc(n.config.ShardNames(), isMember) || c.isStandby() || c.isLeading()
+	return c.lockMember != nil || n.isWriteSetMember(c) || c.isStandby() || c.isLeading()
+}
+
+func (n *node) isWriteSetMember(c *components) bool {
+	return c.replicas != nil && slices.ContainsFunc(n.config.ShardNames(), func(shard ct.ShardName) bool {
+		return c.replicas.Get(shard) != nil && c.replicas.Get(shard).IsFollowing()
+	})
 }

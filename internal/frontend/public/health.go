@@ -3,14 +3,18 @@ package public
 import (
 	"io"
 	"net/http"
+	"strconv"
 
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/weight"
 )
 
 const (
 	submitHealthPath = "/health"
 	readHealthPath   = "/health/read"
 	tilesHealthPath  = "/health/tiles"
+
+	weightField = "Tilelog-Weight"
 
 	healthEndpoint refusal.Endpoint = "health"
 )
@@ -19,6 +23,21 @@ const (
 type HealthOptions struct {
 	// ObserveCheck, if set, is called for each request to a health endpoint.
 	ObserveCheck func(*http.Request)
+	// GetWeight, if set, returns the share of traffic that the node asks for.
+	GetWeight func() int
+}
+
+// getWeight may precede SetHandlers. A starting node asks for the least traffic.
+func (r *router) getWeight() int {
+	select {
+	case <-r.handlersSet:
+	default:
+		return weight.Min
+	}
+	if r.Health.GetWeight == nil {
+		return weight.Max
+	}
+	return r.Health.GetWeight()
 }
 
 func isHealthPath(path string) bool {
@@ -30,6 +49,7 @@ func (r *router) serveHealth(response http.ResponseWriter, request *http.Request
 	if r.Health.ObserveCheck != nil {
 		r.Health.ObserveCheck(request)
 	}
+	response.Header().Set(weightField, strconv.Itoa(r.getWeight()))
 	var err error
 	switch path {
 	case submitHealthPath:

@@ -3,14 +3,19 @@ package public
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func blockSubmit(ctx context.Context) (sequencer.Result, error) {
@@ -73,5 +78,26 @@ func TestOnlyHealthChecksProbeTheSequencer(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	if callCount := f.submitCalls.Load(); callCount != 1 {
 		t.Errorf("one health check caused %d sequencer calls, expected 1", callCount)
+	}
+}
+
+func TestWeightIsServedAsHeaderAndToAgentCheck(t *testing.T) {
+	for _, protocol := range []string{plainHTTP1, tlsHTTP1, tlsHTTP2} {
+		f, handlers := newStartingFixture(t, protocol, nil)
+		checkAgent := func() string {
+			connection := testutil.Must(new(net.Dialer).DialContext(t.Context(), "tcp", f.address))
+			defer connection.Close()
+			testutil.Must(io.WriteString(connection, agentRequest))
+			return string(testutil.Must(io.ReadAll(connection)))
+		}
+		require.Equal(t, "1%\n", checkAgent(), "a starting node over %s", protocol)
+		handlers.Health.GetWeight = func() int { return 37 }
+		f.server.SetHandlers(handlers)
+		f.server.EndStartup()
+		require.Equal(t, "37%\n", checkAgent(), protocol)
+		require.Zero(t, f.sumMetric("tilelog_http_refusals_total"), protocol)
+		for _, path := range []string{"/health", "/health/read"} {
+			require.Equal(t, "37", f.expectSuccess("GET", path, "").Header.Get("Tilelog-Weight"), "%s over %s", path, protocol)
+		}
 	}
 }

@@ -21,6 +21,7 @@ type listener struct {
 	net.Listener
 	tlsConfig *tls.Config
 	clients   admission.Identifier
+	getWeight func() int
 }
 
 // Accept retries errors such as EMFILE, on which fasthttp would stop serving.
@@ -31,6 +32,7 @@ func (l listener) Accept() (net.Conn, error) {
 			accepted := newSocket(connection.(*net.TCPConn))
 			accepted.isTrustedProxy = l.clients.IsTrustedProxy(accepted.remoteAddress)
 			accepted.mayHaveProxyHeader = accepted.isTrustedProxy
+			accepted.getAgentWeight = l.getWeight
 			connection = accepted
 			if l.tlsConfig != nil {
 				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}

@@ -25,6 +25,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if s.getAgentWeight != nil {
+		if err := s.answerAgentCheck(len(buffer)); err != nil {
+			return 0, err
+		}
+	}
 	if len(s.bufferedInput) == 0 {
 		return s.TCPConn.Read(buffer)
 	}

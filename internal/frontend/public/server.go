@@ -100,9 +100,9 @@ func (s *Server) Serve(tcp net.Listener) error {
 		if s.paced, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
 			return err
 		}
-		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig, newHandshakeQueue()), s.Clients})
+		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig, newHandshakeQueue()), s.Clients, s.router.getWeight})
 	}
-	return s.http1.Serve(listener{tcp, nil, s.Clients})
+	return s.http1.Serve(listener{tcp, nil, s.Clients, s.router.getWeight})
 }
 
 // recordResponse reports whether the connection is throttled. A trusted HTTP proxy never is: it can

@@ -34,6 +34,8 @@ type socket struct {
 	peer           admission.Client
 	isTrustedProxy bool
 	proxyState
+	// getAgentWeight is set until the connection's first bytes have been read.
+	getAgentWeight func() int
 	// handshakeQueue is set while the connection holds one of its slots.
 	handshakeQueue atomic.Pointer[admission.Queue]
 	// slot is nil if the connection was refused.

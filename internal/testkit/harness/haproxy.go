@@ -97,18 +97,26 @@ func (cluster *Cluster) EnablePublicTLS(ctx context.Context) error {
 // FormatHAProxyConfig makes the edits that haproxy.cfg asks of an operator. If the
 // caller is not root, it also omits the settings that drop root's privileges.
 func FormatHAProxyConfig(bind string, nodes []*Node) string {
+	// The agent check moves to the server lines, because each node has its own port.
+	const agentCheck = " agent-check agent-port 8400"
 	var text strings.Builder
+	hasAgentCheck := false
 	for line := range strings.Lines(deploy.HAProxyConfig) {
+		hasAgentCheck = strings.Contains(line, agentCheck) || hasAgentCheck && !strings.HasPrefix(line, "backend ")
 		switch server := serverLine.FindStringSubmatch(line); {
 		case strings.HasPrefix(line, "    bind "):
 			fmt.Fprintln(&text, "    bind", bind)
 		case privilegedLine.MatchString(line) && os.Geteuid() != 0:
 		case server == nil:
-			text.WriteString(line)
+			text.WriteString(strings.Replace(line, agentCheck, "", 1))
 		case server[1] == "1":
 			for _, node := range nodes {
 				_, address, _ := strings.Cut(node.URL, "://")
-				fmt.Fprintln(&text, "    server", node.Name+server[2], address+server[3])
+				options := server[3]
+				if hasAgentCheck {
+					options += " agent-check agent-port " + address[strings.LastIndexByte(address, ':')+1:]
+				}
+				fmt.Fprintln(&text, "    server", node.Name+server[2], address+options)
 			}
 		}
 	}

@@ -1,0 +1,84 @@
+// Package weight computes the share of public traffic that a node asks load balancers for.
+//
+// The weight is the idle share of the node's processors. Public traffic lowers that share, so the weights
+// settle in proportion to what each node's other work leaves, without any accounting of that work.
+// On the commit path the weight falls faster, because a busy processor there delays every receipt.
+// See journal/traffic-weights.md.
+package weight
+
+import (
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The range of a weight. Min is not 0, so that a cluster whose nodes are all busy still gets traffic.
+const (
+	Min = 1
+	Max = 100
+)
+
+const (
+	// minSampleInterval spans enough of the kernel's 10 ms ticks, and bounds the cost of frequent calls.
+	minSampleInterval = 400 * time.Millisecond
+	// timeConstant smooths the idle share. It must be several times the delay with which a load
+	// balancer applies a weight, or the weights of busy nodes oscillate.
+	timeConstant = 4 * time.Second
+	// commitPathExponent applies to the idle share. With 2, three busy members have weights of 1 to 3, which are too coarse.
+	commitPathExponent = 1.5
+)
+
+// Meter is safe for concurrent use. It takes samples only when it is called.
+type Meter struct {
+	// measureIdleShare covers the time since its previous call.
+	measureIdleShare func() (float64, error)
+	isOnCommitPath   func() bool
+	weight           atomic.Int64
+
+	mutex      sync.Mutex
+	sampleTime time.Time
+	idleShare  float64
+}
+
+// NewMeter returns a Meter for a process that may use processorCount processors at once.
+func NewMeter(processorCount int, isOnCommitPath func() bool) *Meter {
+	sampler := &idleSampler{processorCount: processorCount}
+	_, _ = sampler.measureIdleShare() // This call only starts the first interval. Later ones report errors.
+	return newMeter(sampler.measureIdleShare, isOnCommitPath)
+}
+
+func newMeter(measureIdleShare func() (float64, error), isOnCommitPath func() bool) *Meter {
+	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, sampleTime: time.Now(), idleShare: 1}
+	meter.weight.Store(Max)
+	return meter
+}
+
+// GetWeight returns a value from Min to Max. It never waits for another caller's sample.
+func (m *Meter) GetWeight() int {
+	if m.mutex.TryLock() {
+		defer m.mutex.Unlock()
+		m.updateWeight()
+	}
+	return max(Min, int(m.weight.Load()))
+}
+
+func (m *Meter) updateWeight() {
+	elapsed := time.Since(m.sampleTime)
+	if elapsed < minSampleInterval {
+		return
+	}
+	m.sampleTime = m.sampleTime.Add(elapsed)
+	sample, err := m.measureIdleShare()
+	if err != nil {
+		slog.Debug("the weight keeps its value, because the processors' idle time is unreadable", "error", err)
+		return
+	}
+	m.idleShare = sample + (m.idleShare-sample)*math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
+	share := m.idleShare
+	if m.isOnCommitPath() {
+		share = math.Pow(share, commitPathExponent)
+	}
+	m.weight.Store(int64(math.Round(share * Max)))
+}
