@@ -117,8 +117,8 @@ func TestNewerFormatIsRefusedAndUntouched(t *testing.T) {
 		{name: "configuration", pathPattern: "config/nodes/n1/config.yaml", expectedMessage: "configuration format version 2", edit: editText},
 		{name: "membership", pathPattern: "data/nodes.json", expectedMessage: "nodes.json has version 2", edit: editText},
 		{name: "roots", pathPattern: "data/roots.json", expectedMessage: "root state format version 2", edit: editText},
-		{name: "directory", pathPattern: "data", expectedMessage: "data has format version 3", edit: func(t *testing.T, path string) string {
-			require.NoError(t, os.WriteFile(filepath.Join(path, "format-3"), nil, 0o600))
+		{name: "directory", pathPattern: "data", expectedMessage: "data has format version 4", edit: func(t *testing.T, path string) string {
+			require.NoError(t, os.WriteFile(filepath.Join(path, "format-4"), nil, 0o600))
 			return path
 		}},
 		{name: "index", pathPattern: "data/dedup/v1-*", expectedMessage: "has format version 2", edit: func(t *testing.T, path string) string {
@@ -126,8 +126,8 @@ func TestNewerFormatIsRefusedAndUntouched(t *testing.T) {
 			require.NoError(t, os.Rename(path, newPath))
 			return newPath
 		}},
-		{name: "WAL", pathPattern: "data/wal/*/*.wal", expectedMessage: "WAL format version 3", edit: editContent(func(content []byte) []byte {
-			content[23] = 3
+		{name: "WAL", pathPattern: "data/wal/*/*.wal", expectedMessage: "WAL format version 4", edit: editContent(func(content []byte) []byte {
+			content[23] = 4
 			binary.BigEndian.PutUint32(content, crc32.Checksum(content[4:24], castagnoli))
 			return content
 		})},

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"flag"
 	"os"
 	"os/exec"
@@ -17,9 +18,9 @@ import (
 )
 
 // previousRelease is the latest release. It has format version 2.
-const previousRelease = "f1036ee"
+const previousRelease = "f6fdc95"
 
-var previousRevision = flag.String("previous-revision", previousRelease, "git `revision` from which TestRollingUpgradeAndRevert starts")
+var previousRevision = flag.String("previous-revision", previousRelease, "git `revision` from which TestRollingUpgrade starts")
 
 func startDev(t *testing.T, binary string) *harness.Dev {
 	dev, err := harness.NewDev(harness.DevOptions{Directory: t.ArtifactDir(), Binary: binary, NodeCount: 3, Arguments: []string{"--shards", "2"}})
@@ -78,7 +79,7 @@ func installRevision(t *testing.T, revision, version string) (binary string) {
 }
 
 // It is serial, because a node that lacks CPU time refuses submissions.
-func TestRollingUpgradeAndRevert(t *testing.T) {
+func TestRollingUpgrade(t *testing.T) {
 	requireProgram(t, "haproxy")
 	previousBinary := installRevision(t, *previousRevision, "v0.0.1")
 	require.Contains(t, runProgram(t, "", previousBinary, "version"), "tilelog v0.0.1 ")
@@ -88,17 +89,14 @@ func TestRollingUpgradeAndRevert(t *testing.T) {
 	traffic, err := dev.StartLoad(t.Context(), harness.NewLoadOptions(3*submissionRate))
 	require.NoError(t, err)
 
-	var revertTime time.Time
-	for _, binary := range []string{binaries[harness.Tilelog], previousBinary} {
-		revertTime = time.Now()
-		version := findCaptures(t, `^tilelog (\S+)`, runProgram(t, "", binary, "version"))[0]
-		for _, node := range dev.Nodes {
-			require.NoError(t, node.Stop(t.Context()))
-			node.Command[0] = binary
-			require.NoError(t, node.Start())
-			runProgram(t, dev.Supervisor.DataDirectory, binary, "node", "wait", node.Name, "--operator", "config/operator")
-			waitForMetrics(t, dev.Cluster, node, `tilelog_build_info{.*version="`+regexp.QuoteMeta(version)+`"} 1`)
-		}
+	binary := binaries[harness.Tilelog]
+	version := findCaptures(t, `^tilelog (\S+)`, runProgram(t, "", binary, "version"))[0]
+	for _, node := range dev.Nodes {
+		require.NoError(t, node.Stop(t.Context()))
+		node.Command[0] = binary
+		require.NoError(t, node.Start())
+		runProgram(t, dev.Supervisor.DataDirectory, binary, "node", "wait", node.Name, "--operator", "config/operator")
+		waitForMetrics(t, dev.Cluster, node, `tilelog_build_info{.*version="`+regexp.QuoteMeta(version)+`"} 1`)
 	}
 
 	report, err := traffic.Stop()
@@ -107,17 +105,21 @@ func TestRollingUpgradeAndRevert(t *testing.T) {
 	require.NoError(t, err)
 	t.Log(result)
 	require.Equal(t, report.Submissions, report.Receipts)
-	// A node of f1036ee that restarts beside a sequencer of f1036ee has this bug, whatever the current release does.
-	const releasedBug = "the local member answered REFUSAL_BOOT_ID to a publication"
-	failureCount := report.Refusals + report.TransportErrors
 	require.NoError(t, traffic.ForEachEvent(func(event *history.Event) error {
 		if event.Kind == history.KindSubmission && event.Receipt == nil {
-			if report.Start.Add(event.Start).After(revertTime) && strings.Contains(event.Detail, releasedBug) {
-				failureCount--
-			}
 			t.Logf("attempt at %s failed after %s: status %d, %q", report.Start.Add(event.Start).Format(time.StampMilli), event.End-event.Start, event.Status, event.Detail)
 		}
 		return nil
 	}))
-	require.Zero(t, failureCount, "every submission must succeed at its first attempt")
+	require.Zero(t, report.Refusals+report.TransportErrors, "every submission must succeed at its first attempt")
+
+	node := dev.Nodes[0]
+	require.NoError(t, node.Stop(t.Context()))
+	expectedHashes := hashFiles(t, node.DataDirectory)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, previousBinary, node.Command[1:]...).CombinedOutput()
+	require.EqualError(t, err, "exit status 1", "%s", output)
+	require.Contains(t, string(output), "has format version 3, but this release reads up to version 2")
+	require.Equal(t, expectedHashes, hashFiles(t, node.DataDirectory), "the previous release must leave the data as it is")
 }

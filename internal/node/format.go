@@ -13,7 +13,7 @@ import (
 // from damage: the directory's layout, the copy marker, tombstones and etcd's
 // files. A release that changes any of them first creates the empty file
 // format-N. A directory without such a file has version 1.
-const directoryFormatVersion = 2
+const directoryFormatVersion = 3
 
 // checkDirectoryFormat refuses a later release's directory, and makes earlier
 // releases refuse this one.

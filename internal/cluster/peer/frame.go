@@ -29,8 +29,10 @@ const (
 	frameHeaderBytes = 13
 	// minCompressedBytes is about three entries.
 	minCompressedBytes = 4 << 10
-	// A buffer above maxRetainedBytes is freed after use.
-	maxRetainedBytes = 1 << 20
+	// maxRecompressedBytes applies to a service with CarriesBlocks.
+	maxRecompressedBytes = 16 << 10
+	// A buffer above maxRetainedBytes is freed once a use has filled less than 1/maxSlackRatio of it.
+	maxRetainedBytes, maxSlackRatio = 1 << 20, 16
 )
 
 var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -65,7 +67,7 @@ func appendMessage(output []byte, id callID, message proto.Message, mayCompress 
 }
 
 func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBytes {
+	if cap(buffer) > max(maxRetainedBytes, maxSlackRatio*len(buffer)) {
 		return nil
 	}
 	return buffer[:0]

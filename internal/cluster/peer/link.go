@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,13 +23,16 @@ type LinkService struct {
 	Name string
 	// ServerRole must be in the server's certificate, and ClientRole, unless empty, in the client's.
 	ServerRole, ClientRole topology.Role
+	// CarriesBlocks means that large requests consist of compressed blocks. A small one
+	// has small blocks, which still gain from being compressed together.
+	CarriesBlocks bool
 }
 
 func (s LinkService) getProtocol() string { return wireProtocol + "/" + s.Name }
 
 // Link carries calls to one peer, which handles them in order. Unlike with gRPC, any number of
 // calls share one write, and no goroutine lies between the caller and the socket. It connects
-// on demand. Only Invoke blocks.
+// on demand. Only the Invoke methods block.
 type Link struct {
 	pool    *Pool
 	name    topology.NodeName
@@ -44,6 +49,8 @@ type Link struct {
 	redialDelay time.Duration
 	// flushTime is that of the last flush that Invoke has scheduled, and may be in the future.
 	flushTime time.Time
+	// isYielding means that a caller of InvokeAfterYield is about to flush.
+	isYielding atomic.Bool
 }
 
 // linkSession is one connection. The link's mutex guards it.
@@ -121,7 +128,8 @@ func (l *Link) queueCall(request proto.Message, call pendingCall) (err error) {
 	}
 	l.lastCallID++
 	// An unanswered call suggests that the link is the limit. Otherwise compression only costs time.
-	if s.frames, err = appendMessage(s.frames, l.lastCallID, request, len(s.calls) > 0); err != nil {
+	mayCompress := len(s.calls) > 0 && (!l.service.CarriesBlocks || proto.Size(request) <= maxRecompressedBytes)
+	if s.frames, err = appendMessage(s.frames, l.lastCallID, request, mayCompress); err != nil {
 		return err
 	}
 	s.calls[l.lastCallID] = call
@@ -144,13 +152,29 @@ func (l *Link) Flush() {
 // Invoke makes one call and waits for its response. Concurrent calls share one write per
 // flushInterval; after an idle interval, a call is sent at once.
 func (l *Link) Invoke(ctx context.Context, request, response proto.Message, flushInterval time.Duration) error {
+	return l.invoke(ctx, request, response, func() { l.scheduleFlush(flushInterval) })
+}
+
+// InvokeAfterYield is like Invoke, for callers that form their own batches. It waits for no
+// timer: a call shares its write with those of the goroutines that are already runnable.
+func (l *Link) InvokeAfterYield(ctx context.Context, request, response proto.Message) error {
+	return l.invoke(ctx, request, response, func() {
+		if !l.isYielding.Swap(true) {
+			runtime.Gosched()
+			l.isYielding.Store(false)
+			l.Flush()
+		}
+	})
+}
+
+func (l *Link) invoke(ctx context.Context, request, response proto.Message, flush func()) error {
 	type result struct {
 		encoded []byte
 		err     error
 	}
 	results := make(chan result, 1)
 	l.Queue(request, keepaliveInterval, func(encoded []byte, err error) { results <- result{append([]byte(nil), encoded...), err} })
-	l.scheduleFlush(flushInterval)
+	flush()
 	select {
 	case r := <-results:
 		if r.err != nil {

@@ -24,6 +24,8 @@ type socket struct {
 
 	mutex  sync.Mutex
 	buffer []byte
+	// spare is the empty buffer that replaces buffer while that drains.
+	spare []byte
 	// drainingBytes is the length of the write that another goroutine is blocked in, or 0.
 	drainingBytes int
 }
@@ -70,20 +72,26 @@ func (s *socket) flush() {
 		written, _ = unix.Write(int(descriptor), s.buffer)
 		return true
 	})
-	if remainder := s.buffer[max(0, written):]; len(remainder) > 0 {
-		s.buffer, s.drainingBytes = nil, len(remainder)
-		go s.drain(remainder)
+	if written = max(0, written); written == len(s.buffer) {
+		s.buffer = recycleBuffer(s.buffer)
+		return
 	}
-	s.buffer = recycleBuffer(s.buffer)
+	go s.drain(s.buffer, written)
+	s.drainingBytes = len(s.buffer) - written
+	s.buffer, s.spare = s.spare, nil
 }
 
-func (s *socket) drain(content []byte) {
-	for len(content) > 0 {
-		if _, err := s.Conn.Write(content); err != nil {
+// drain writes content from offset on, and then all that is buffered meanwhile.
+func (s *socket) drain(content []byte, offset int) {
+	for ; len(content) > 0; offset = 0 {
+		if _, err := s.Conn.Write(content[offset:]); err != nil {
 			s.Close() // The reader reports the failure.
 		}
 		s.mutex.Lock()
-		content, s.buffer, s.drainingBytes = s.buffer, nil, len(s.buffer)
+		content, s.buffer = s.buffer, recycleBuffer(content)
+		if s.drainingBytes = len(content); len(content) == 0 {
+			s.spare = content
+		}
 		s.mutex.Unlock()
 	}
 }

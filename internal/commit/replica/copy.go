@@ -21,7 +21,7 @@ func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, err
 	if start < t.base.Size() {
 		return chunk, r.fillIssuerPage(chunk, t, request.IssuerCursor)
 	}
-	entries, err := r.readEntries(t, start, t.findPageEnd(start, limit, r.options.MaxChunkBytes))
+	entries, err := r.readEntries(nil, t, start, t.findPageEnd(start, limit, r.options.MaxChunkBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -38,18 +38,18 @@ func (t *tail) encodeRows(start ct.TreeSize) []byte {
 func (t *tail) extendFromSnapshot(record *protocolpb.WALRecord, stored wal.Record) (*tail, error) {
 	next, rows := *t, stored.Payload
 	for _, extent := range record.Extents {
-		for position := getPosition(extent); position.Offset < extent.Offset+int64(extent.Length); rows = rows[rowLength:] {
+		for current, length := getLocation(extent), uint32(0); length < extent.Length; rows = rows[rowLength:] {
 			if len(rows) < rowLength {
 				return nil, errInvalidIndex
 			}
 			added := entry{
 				KeyRecord: ct.KeyRecord{Key: ct.DedupKey(rows), Timestamp: ct.Timestamp(binary.BigEndian.Uint64(rows[rowTimestampOffset:]))},
-				position:  position,
+				location:  current,
 				length:    binary.BigEndian.Uint32(rows[rowLengthOffset:]),
 				checksum:  protocol.Checksum(binary.BigEndian.Uint32(rows[rowChecksumOffset:])),
 			}
 			next.appendEntry(added, ct.Hash(rows[rowHashOffset:]))
-			position = position.Advance(int(added.length))
+			current, length = current.advance(added.length), length+added.length
 		}
 	}
 	position := stored.Position.Advance(len(stored.Payload) - len(rows))
@@ -59,7 +59,7 @@ func (t *tail) extendFromSnapshot(record *protocolpb.WALRecord, stored wal.Recor
 			return nil, errInvalidIndex
 		}
 		for entry := range next.iterateEntries(start, end) {
-			entry.position, position = position, position.Advance(int(entry.length))
+			entry.location, position = location{position: position}, position.Advance(int(entry.length))
 		}
 	}
 	if position != stored.Position.Advance(len(stored.Payload)) {

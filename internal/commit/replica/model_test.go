@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -25,6 +26,8 @@ type modelLog struct {
 	// versions has the leaves of every head.
 	versions     map[ct.Timestamp][]ct.Leaf
 	paddingBytes int
+	// blockBytes, if not zero, makes appends carry blocks of that uncompressed length.
+	blockBytes int
 }
 
 func newModelLog(number int) *modelLog {
@@ -75,7 +78,12 @@ func (m *modelLog) buildAppend(repeatedCount, count int, hasHead bool) *protocol
 			chunk.Issuers = append(chunk.Issuers, issuer.DER)
 		}
 	}
-	chunk.Entries = joinLeaves(m.leaves[chunk.Start:])
+	if m.blockBytes == 0 {
+		chunk.Entries = joinLeaves(m.leaves[chunk.Start:])
+	}
+	for rest := m.leaves[chunk.Start:]; m.blockBytes > 0 && len(rest) > 0; {
+		chunk.Blocks, rest, _ = block.Compress(chunk.Blocks, rest, m.blockBytes) // The entries are small.
+	}
 	request, operation := m.newRequest(), &protocolpb.Append{Epoch: m.head.Epoch.Encode(), Chunk: chunk}
 	if hasHead {
 		m.head.TreeHead = ct.TreeHead{Size: m.frontier.Size(), Root: m.frontier.Root(), Timestamp: m.head.Timestamp + 1}

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
@@ -94,12 +96,12 @@ func (r *Replica) getReadableTail(start, end ct.TreeSize, committed []ct.TreeHea
 
 // ReadEntries returns the serialized published entries [start, end).
 func (r *Replica) ReadEntries(start ct.LeafIndex, end ct.TreeSize) ([]byte, error) {
-	entries, _, err := r.readEntryPage(ct.TreeSize(start), end, math.MaxInt, nil)
+	entries, _, err := r.readEntryPage(nil, ct.TreeSize(start), end, math.MaxInt, nil)
 	return entries, err
 }
 
-// readEntryPage returns the entries [start, pageEnd), where pageEnd is at most end.
-func (r *Replica) readEntryPage(start, end ct.TreeSize, pageBytes int, committed []ct.TreeHead) (entries []byte, pageEnd ct.TreeSize, err error) {
+// readEntryPage returns the entries [start, pageEnd) in buffer, where pageEnd is at most end.
+func (r *Replica) readEntryPage(buffer []byte, start, end ct.TreeSize, pageBytes int, committed []ct.TreeHead) (entries []byte, pageEnd ct.TreeSize, err error) {
 	r.filesMutex.RLock()
 	defer r.filesMutex.RUnlock()
 	t, err := r.getReadableTail(start, end, committed)
@@ -107,7 +109,7 @@ func (r *Replica) readEntryPage(start, end ct.TreeSize, pageBytes int, committed
 		return nil, start, err
 	}
 	pageEnd = t.findPageEnd(start, end, pageBytes)
-	entries, err = r.readEntries(t, start, pageEnd)
+	entries, err = r.readEntries(buffer, t, start, pageEnd)
 	return entries, pageEnd, err
 }
 
@@ -124,16 +126,16 @@ func (t *tail) findPageEnd(start, limit ct.TreeSize, pageBytes int) ct.TreeSize 
 
 // readEntries reads [start, end) from the WAL and verifies the checksum. A
 // failure restarts the node, which then replaces the damaged part from its peers.
-func (r *Replica) readEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
-	entries, err := r.readVerifiedEntries(t, start, end)
+func (r *Replica) readEntries(buffer []byte, t *tail, start, end ct.TreeSize) ([]byte, error) {
+	entries, err := r.readVerifiedEntries(buffer, t, start, end)
 	if err != nil {
 		return nil, r.reportDiskFault(err)
 	}
 	return entries, nil
 }
 
-func (r *Replica) readVerifiedEntries(t *tail, start, end ct.TreeSize) ([]byte, error) {
-	entries, err := r.readExtents(t.listExtents(start, end)...)
+func (r *Replica) readVerifiedEntries(buffer []byte, t *tail, start, end ct.TreeSize) ([]byte, error) {
+	entries, err := r.readExtents(buffer[:0], t.listExtents(start, end))
 	if err == nil && t.getChecksum(start).Extend(entries) != t.getChecksum(end) {
 		err = fmt.Errorf("%w: checksum mismatch in entries [%d, %d)", wal.ErrCorrupt, start, end)
 	}
@@ -156,8 +158,24 @@ func (r *Replica) ReadTilePage(tile ct.Tile, startOffset, pageBytes int, committ
 		return content, tile.Width, err
 	}
 	tileStart := ct.TreeSize(tile.Start())
-	content, pageEnd, err := r.readEntryPage(tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, committed)
+	content, pageEnd, err := r.readEntryPage(nil, tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, committed)
 	return content, int(pageEnd - tileStart), err
+}
+
+// ReadDataPage is like ReadTilePage for a published data tile. It overwrites buffer, if that has the capacity.
+func (r *Replica) ReadDataPage(buffer []byte, tile ct.Tile, startOffset, pageBytes int) (content []byte, endOffset int, err error) {
+	tileStart := ct.TreeSize(tile.Start())
+	content, pageEnd, err := r.readEntryPage(buffer, tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, nil)
+	return content, int(pageEnd - tileStart), err
+}
+
+// VerifyEntries compares entries with the checksum of the published entries [start, end). It reads no file.
+func (r *Replica) VerifyEntries(start ct.LeafIndex, end ct.TreeSize, entries []byte) error {
+	t, err := r.getReadableTail(ct.TreeSize(start), end, nil)
+	if err == nil && t.getChecksum(ct.TreeSize(start)).Extend(entries) != t.getChecksum(end) {
+		err = fmt.Errorf("the entries [%d, %d) in memory do not match their checksum", start, end)
+	}
+	return err
 }
 
 func (r *Replica) readHashTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, error) {
@@ -207,25 +225,27 @@ func (t *tail) encodeUpperTile(tile ct.Tile) []byte {
 
 // ReadKeys returns the keys of at most limit published entries from start.
 func (r *Replica) ReadKeys(start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
-	first, records := r.readUnsealedKeys(ct.TreeSize(start), limit, false)
+	first, records := r.readUnsealedKeys(&protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize))})
 	if first != ct.TreeSize(start) {
 		return nil, ErrSealed
 	}
 	return records, nil
 }
 
-// readUnsealedKeys returns the keys of the readable part of [start, start+limit),
-// and the index of the first.
-func (r *Replica) readUnsealedKeys(start ct.TreeSize, limit int, includesUnpublished bool) (ct.TreeSize, []ct.KeyRecord) {
-	current := r.getState()
+// readUnsealedKeys returns the readable part of the requested keys, and the index of the first.
+func (r *Replica) readUnsealedKeys(request *protocolpb.ReadKeys) (ct.TreeSize, []ct.KeyRecord) {
+	current, start := r.getState(), ct.TreeSize(request.Start)
 	end := current.published
-	if includesUnpublished {
+	if request.IncludesUnpublished {
 		end = current.tail.end.Size()
 	}
-	end = min(end, start+ct.TreeSize(min(limit, ct.SegmentSize)))
+	end = min(end, start+ct.TreeSize(min(request.Limit, ct.SegmentSize)))
 	if start = max(start, current.tail.base.Size()); start >= end {
 		return start, nil
 	}
+	start += ct.TreeSize(sort.Search(int(end-start)-int(request.MinCount), func(i int) bool {
+		return current.tail.findEntry(start+ct.TreeSize(i)).Timestamp >= ct.Timestamp(request.MinTimestamp)
+	}))
 	records := make([]ct.KeyRecord, 0, end-start)
 	for entry := range current.tail.iterateEntries(start, end) {
 		records = append(records, entry.KeyRecord)

@@ -149,6 +149,12 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 	if !record.ExtendsStaged {
 		r.staged = nil
 	}
+	if size := ct.TreeSize(record.Snapshot.GetTrimmedSize()); size > r.state.tail.base.Size() {
+		if !r.state.tail.contains(size) {
+			return errInvalidIndex
+		}
+		r.state.tail = r.state.tail.trim(size)
+	}
 	if r.staged, err = r.beginChunk(record.Chunk.Base, ct.TreeSize(record.Chunk.Start)); err != nil {
 		return err
 	}
@@ -167,21 +173,26 @@ func (r *Replica) replayChunk(record *protocolpb.WALRecord, stored wal.Record) (
 		r.staged.tail, err = r.staged.extendFromSnapshot(record, stored)
 		return err
 	}
-	for _, extent := range slices.Concat(record.Snapshot.GetExtents(), record.Extents) {
-		entries, err := r.readExtents(extent)
-		if err == nil {
-			err = r.replayEntries(entries, getPosition(extent))
-		}
-		if err != nil {
+	for _, encoded := range slices.Concat(record.Snapshot.GetExtents(), record.Extents) {
+		if err := r.replayExtent(extent{getLocation(encoded), encoded.Length}); err != nil {
 			return err
 		}
 	}
-	return r.replayEntries(stored.Payload, stored.Position)
+	start := r.staged.end.Size()
+	err = r.extendStaging(r.staged, payload{stored.Payload, record.HasBlocks}, issuerList{})
+	r.staged.setPositions(start, stored.Position)
+	return err
 }
 
-func (r *Replica) replayEntries(entries []byte, position wal.Position) error {
+func (r *Replica) replayExtent(e extent) error {
+	entries, err := r.readExtents(nil, []extent{e})
+	if err != nil {
+		return err
+	}
 	start := r.staged.end.Size()
-	err := r.extendStaging(r.staged, entries, issuerList{})
-	r.staged.setPositions(start, position)
+	err = r.extendStaging(r.staged, payload{content: entries}, issuerList{})
+	for entry := range r.staged.iterateEntries(start, r.staged.end.Size()) {
+		entry.location, e.location = e.location, e.advance(entry.length)
+	}
 	return err
 }

@@ -4,8 +4,8 @@
 // Requests become durable in a journal that all shards share. Snapshots in each shard's
 // own files index the entries there, and take over those that outlive their neighbors.
 //
-// Nothing here has a timer, and Handle starts no goroutine, so the simulation runs
-// this code unchanged.
+// Nothing here has a timer, and Handle starts goroutines only to hash large chunks, so the
+// simulation runs this code unchanged.
 package replica
 
 import (
@@ -40,7 +40,7 @@ type Replica struct {
 
 	// Set.snapshotMutex guards these fields and the writes to wal.
 	wal *wal.Log
-	// The newest file has snapshots of a tail from snapshotBase, and is full at rotationOffset.
+	// The last snapshot has a tail from snapshotBase. Its file is full at rotationOffset.
 	snapshotBase   ct.TreeSize
 	rotationOffset int64
 	// referencedFiles are those that a replay from the last snapshot needs.
@@ -213,20 +213,21 @@ func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head, queued
 		return err
 	}
 	r.staged = nil // Extending next may overwrite it.
+	entries := getPayload(chunk)
 	added, err := r.selectNewIssuers(chunk.GetIssuers())
 	if err == nil {
-		err = r.extendStaging(next, chunk.GetEntries(), added)
+		err = r.extendStaging(next, entries, added)
 	}
 	if err != nil {
 		return err
 	}
 	// Replay skips the entries of a record without a head: the one with the head refers to them.
-	record := &protocolpb.WALRecord{Issuers: added.encode(), Head: head.Encoded}
+	record := &protocolpb.WALRecord{Issuers: added.encode(), Head: head.Encoded, HasBlocks: entries.hasBlocks}
 	if head.Exists() {
 		if err := r.checkHead(next.tail, head); err != nil {
 			return err
 		}
-		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, next.listExtents(next.start, start)
+		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, encodeExtents(next.listExtents(next.start, start))
 		if queued.head, queued.tail, queued.suspect, queued.acceptsHead = head, next.tail, false, true; next.newBase == nil {
 			queued.start = next.start
 		}
@@ -235,7 +236,7 @@ func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head, queued
 	}
 	r.issuers.Add(added.issuers)
 	r.issuerCursor = cmp.Or(chunk.GetIssuerCursor(), r.issuerCursor)
-	return r.queueChange(queued, record, chunk.GetEntries(), func(position wal.Position) { next.setPositions(start, position) })
+	return r.queueChange(queued, record, entries.content, func(position wal.Position) { next.setPositions(start, position) })
 }
 
 // publish retains checkpoint if it is the newest. The member need not hold its

@@ -94,10 +94,10 @@ func (m *member) requireIntactShards() {
 		require.False(m, acknowledged.Head.IsAfter(current.head))
 		require.GreaterOrEqual(m, current.promised.Counter, acknowledged.Promised.Counter)
 		leaves, base := log.versions[current.head.Timestamp], current.tail.base.Size()
-		entries, err := r.readVerifiedEntries(current.tail, base, current.tail.end.Size())
+		entries, err := r.readVerifiedEntries(nil, current.tail, base, current.tail.end.Size())
 		require.NoError(m, err)
-		require.Equal(m, joinLeaves(leaves[base:]), entries)
-		_, records := r.readUnsealedKeys(base, len(leaves), true)
+		require.Equal(m, string(joinLeaves(leaves[base:])), string(entries))
+		_, records := r.readUnsealedKeys(&protocolpb.ReadKeys{Start: uint64(base), Limit: uint32(len(leaves)), IncludesUnpublished: true})
 		for i, leaf := range leaves[base:] {
 			require.True(m, records[i] == ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()})
 		}
@@ -192,6 +192,7 @@ func (m *member) runRandomStep(random *rand.Rand) {
 	log := m.logs[random.IntN(1+random.IntN(1+random.IntN(len(m.logs))))]
 	r := m.Get(log.signer.Name)
 	queued := r.getQueuedState()
+	log.blockBytes = 100 * (len(log.leaves) % 4)
 	switch choice := random.IntN(100); {
 	case choice < 35:
 		m.sendRound(log.buildAppend(0, random.IntN(6), choice < 22))
@@ -331,7 +332,7 @@ func TestConcurrentRoundsReadsAndCompaction(t *testing.T) {
 				}
 				require.NoError(t, r.Trim(ct.MaxTreeSize))
 				base, published := r.Bounds()
-				require.Equal(t, joinLeaves(log.leaves[base:published]), testutil.Must(r.ReadEntries(ct.LeafIndex(base), published)))
+				require.Equal(t, string(joinLeaves(log.leaves[base:published])), string(testutil.Must(r.ReadEntries(ct.LeafIndex(base), published))))
 				for range cap(responses) {
 					require.Zero(t, (<-responses)[0].Response.Refusal)
 				}

@@ -89,7 +89,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		return errBootID
 	}
 	if poll := request.GetPoll(); poll != nil {
-		response.Reports = s.answerPoll(poll)
+		response.Reports, response.AcceptsBlocks = s.answerPoll(poll), true
 		return nil
 	}
 	replica := s.Get(ct.ShardName(request.Shard))
@@ -131,7 +131,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 	case *protocolpb.Request_ReadSealed:
 		response.Content, response.Start, err = replica.readSealed(operation.ReadSealed.TilePath)
 	case *protocolpb.Request_ReadKeys:
-		start, records := replica.readUnsealedKeys(ct.TreeSize(operation.ReadKeys.Start), int(operation.ReadKeys.Limit), operation.ReadKeys.IncludesUnpublished)
+		start, records := replica.readUnsealedKeys(operation.ReadKeys)
 		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))
 		response.IsFollowing = replica.IsFollowing()
 	default:

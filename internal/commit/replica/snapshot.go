@@ -68,7 +68,7 @@ func (r *Replica) writeSnapshot(plan relocationPlan) error {
 	}
 	var relocated []byte
 	for _, relocation := range snapshot.Relocations {
-		entries, err := r.readVerifiedEntries(t, ct.TreeSize(relocation.Start), ct.TreeSize(relocation.End))
+		entries, err := r.readVerifiedEntries(nil, t, ct.TreeSize(relocation.Start), ct.TreeSize(relocation.End))
 		if err != nil {
 			return err
 		}
@@ -89,22 +89,27 @@ func (r *Replica) writeSnapshot(plan relocationPlan) error {
 // storeSnapshot appends what has changed since the previous snapshot, or starts a file with all of t.
 func (r *Replica) storeSnapshot(record *protocolpb.WALRecord, t *tail, unchangedSize ct.TreeSize, relocated []byte) error {
 	encodeRecord := func(base *protocolpb.Base, start ct.TreeSize) (wal.Record, error) {
-		record.Chunk, record.Extents = &protocolpb.Chunk{Base: base, Start: uint64(start)}, t.listExtents(start, t.end.Size())
+		record.Chunk, record.Extents = &protocolpb.Chunk{Base: base, Start: uint64(start)}, encodeExtents(t.listExtents(start, t.end.Size()))
 		metadata, err := proto.Marshal(record)
 		return wal.Record{Metadata: metadata, Payload: append(t.encodeRows(start), relocated...)}, err
 	}
-	if r.wal.End().Offset < r.rotationOffset && r.snapshotBase == t.base.Size() && t.contains(unchangedSize) {
+	previousBase := r.snapshotBase
+	r.snapshotBase = t.base.Size()
+	if r.wal.End().Offset < r.rotationOffset && previousBase <= t.base.Size() && t.contains(unchangedSize) {
+		record.Snapshot.TrimmedSize = uint64(t.base.Size())
 		increment, err := encodeRecord(nil, unchangedSize)
 		if err == nil && increment.CanAppend() {
 			_, err = r.wal.Append(increment)
 			return err
 		}
 	}
+	record.Snapshot.TrimmedSize = 0
 	whole, err := encodeRecord(t.encodeBase(), t.base.Size())
 	if err == nil {
 		_, err = r.wal.StartFile(whole)
 	}
-	r.rotationOffset, r.snapshotBase = r.wal.End().Offset+r.options.MaxFileBytes, t.base.Size()
+	// The increments at least equal the whole tail, so each row is written at most about twice.
+	r.rotationOffset = r.wal.End().Offset + max(r.options.MaxFileBytes, r.wal.End().Offset)
 	return err
 }
 
@@ -128,8 +133,8 @@ func (r *Replica) updatePositions(captured *tail, relocations []*protocolpb.Relo
 		for index := ct.TreeSize(relocation.Start); index < ct.TreeSize(relocation.End); index++ {
 			original := *captured.findEntry(index)
 			for _, t := range tails {
-				if entry := t.findEntry(index); entry != nil && entry.position == original.position {
-					entry.position = position
+				if entry := t.findEntry(index); entry != nil && entry.location == original.location {
+					entry.location = location{position: position}
 				}
 			}
 			position = position.Advance(int(original.length))

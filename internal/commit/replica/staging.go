@@ -56,7 +56,7 @@ func (r *Replica) beginChunk(base *protocolpb.Base, start ct.TreeSize) (*staging
 }
 
 // extendStaging appends entries to s. Each of their issuers must be stored or in newIssuers.
-func (r *Replica) extendStaging(s *staging, entries []byte, newIssuers issuerList) error {
+func (r *Replica) extendStaging(s *staging, entries payload, newIssuers issuerList) error {
 	var storeErr error
 	extended, err := s.extend(entries, func(fingerprint ct.Fingerprint) (isKnown bool) {
 		if isKnown = newIssuers.isListed[fingerprint]; !isKnown {

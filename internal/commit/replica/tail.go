@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
@@ -15,8 +16,8 @@ import (
 // entry is what a member keeps in memory for each unsealed entry.
 type entry struct {
 	ct.KeyRecord
-	position wal.Position
-	length   uint32
+	location
+	length uint32
 	// checksum covers the log up to and including this entry.
 	checksum protocol.Checksum
 }
@@ -24,7 +25,7 @@ type entry struct {
 // tail indexes the entries from a segment boundary to the end of a log. It is a
 // value: methods return a new tail and never change elements that an existing
 // one can see, so readers need no lock. Only one extension of a tail may be live.
-// Positions are the exception: they change under Replica.filesMutex and writeMutex.
+// Locations are the exception: they change under Replica.filesMutex and writeMutex.
 type tail struct {
 	tileHeight int
 
@@ -110,29 +111,31 @@ func (t *tail) trim(size ct.TreeSize) *tail {
 	return &suffix
 }
 
-// extend appends serialized entries, computing every hash from their bytes. The
-// caller must then setPositions, before it shares the result.
-func (t *tail) extend(encoded []byte, hasIssuer func(ct.Fingerprint) bool) (*tail, error) {
-	next := *t
-	checksum := t.getChecksum(t.end.Size())
-	for len(encoded) > 0 {
-		leaf, rest, err := ct.CutLeaf(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("entry %d: %w", next.end.Size(), err)
-		}
-		if leaf.Index() != ct.LeafIndex(next.end.Size()) {
-			return nil, fmt.Errorf("entry %d has leaf_index %d", next.end.Size(), leaf.Index())
-		}
-		for fingerprint := range leaf.Fingerprints() {
+// extend appends the entries of added, computing every hash from their bytes. Their
+// positions are offsets in added, until the caller calls setPositions. Only then may it share the result.
+func (t *tail) extend(added payload, hasIssuer func(ct.Fingerprint) bool) (*tail, error) {
+	next, checksum := *t, t.getChecksum(t.end.Size())
+	var start wal.Position
+	err := added.scan(block.Hashes|block.Keys|block.Fingerprints, func(content *block.Content) error {
+		for _, fingerprint := range content.Fingerprints {
 			if !hasIssuer(fingerprint) {
-				return nil, fmt.Errorf("entry %d has unknown issuer %x", leaf.Index(), fingerprint)
+				return fmt.Errorf("an entry from %d on has unknown issuer %x", next.end.Size(), fingerprint)
 			}
 		}
-		encoded, checksum = rest, checksum.Extend(leaf.Bytes())
-		record := ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()}
-		next.appendEntry(entry{KeyRecord: record, length: uint32(len(leaf.Bytes())), checksum: checksum}, leaf.Hash())
-	}
-	return &next, nil
+		current := location{position: start, blockLength: uint32(len(content.Block))}
+		for i, leaf := range content.Leaves {
+			if leaf.Index() != ct.LeafIndex(next.end.Size()) {
+				return fmt.Errorf("entry %d has leaf_index %d", next.end.Size(), leaf.Index())
+			}
+			checksum = checksum.Extend(leaf.Bytes())
+			record, length := ct.KeyRecord{Key: content.Keys[i], Timestamp: leaf.Timestamp()}, uint32(len(leaf.Bytes()))
+			next.appendEntry(entry{KeyRecord: record, location: current, length: length, checksum: checksum}, content.Hashes[i])
+			current = current.advance(length)
+		}
+		start = start.Advance(len(content.Block))
+		return nil
+	})
+	return &next, err
 }
 
 // appendEntry modifies a tail that is not yet shared.
@@ -140,13 +143,13 @@ func (t *tail) appendEntry(added entry, hash ct.Hash) {
 	tileWidth := 1 << t.tileHeight
 	t.entries.append(added)
 	t.leafHashes.append(hash)
-	t.end.Append(0, hash)
 	if t.leafHashes.length%tileWidth == 0 {
-		t.tileRoots = append(t.tileRoots, tree.ComputeRoot(t.leafHashes.slicePage(len(t.tileRoots), tileWidth)))
+		t.tileRoots = append(t.tileRoots, t.end.ComputeSubtreeRoot(t.tileHeight, hash))
 		if len(t.tileRoots)%tileWidth == 0 {
 			t.segmentRoots = append(t.segmentRoots, tree.ComputeRoot(t.tileRoots[len(t.tileRoots)-tileWidth:]))
 		}
 	}
+	t.end.Append(0, hash)
 }
 
 // findEntry returns the entry at index, or nil.
@@ -157,25 +160,9 @@ func (t *tail) findEntry(index ct.TreeSize) *entry {
 	return t.entries.get(t.countEntries(index))
 }
 
-// setPositions records that the entries from start on are stored consecutively
-// at position.
+// setPositions records that the argument of extend, whose first entry is start, is stored at position.
 func (t *tail) setPositions(start ct.TreeSize, position wal.Position) {
 	for entry := range t.iterateEntries(start, t.end.Size()) {
-		entry.position = position
-		position.Offset += int64(entry.length)
+		entry.position = position.Advance(int(entry.position.Offset))
 	}
-}
-
-// listExtents returns the WAL ranges that hold the entries [start, end).
-func (t *tail) listExtents(start, end ct.TreeSize) (extents []*protocolpb.Extent) {
-	var next wal.Position
-	for entry := range t.iterateEntries(start, end) {
-		if entry.position != next {
-			next = entry.position
-			extents = append(extents, &protocolpb.Extent{File: uint64(next.File), Offset: next.Offset})
-		}
-		extents[len(extents)-1].Length += entry.length
-		next.Offset += int64(entry.length)
-	}
-	return extents
 }

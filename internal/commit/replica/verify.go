@@ -63,7 +63,7 @@ func (r *Replica) verifyFiles(ctx context.Context) error {
 			return limit, nil
 		}
 		end := t.findPageEnd(start, t.end.Size(), r.options.MaxChunkBytes)
-		_, err := r.readVerifiedEntries(t, start, end)
+		_, err := r.readVerifiedEntries(nil, t, start, end)
 		return end, cmp.Or(err, ctx.Err())
 	}
 	for start, limit := ct.TreeSize(0), r.getState().tail.end.Size(); start < limit; {

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +15,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -103,6 +103,8 @@ type Client struct {
 	// answerTimes has the time of each shard's last answered submission.
 	answerTimes map[ct.ShardName]time.Time
 	failures    map[ct.ShardName]probeFailures
+	// acceptsBlocks has the nodes whose last response said so. A node that runs a release with WAL format 2 does not.
+	acceptsBlocks map[topology.NodeName]bool
 }
 
 // NewClient returns a client that knows no sequencer yet.
@@ -111,11 +113,12 @@ func NewClient(options ClientOptions) *Client {
 		options: options, successorConnections: rate.Sometimes{Interval: time.Second}, countRefresh: rate.Sometimes{Interval: time.Second},
 		sequencers:  map[ct.ShardName]topology.NodeName{},
 		answerTimes: map[ct.ShardName]time.Time{}, failures: map[ct.ShardName]probeFailures{},
+		acceptsBlocks: map[topology.NodeName]bool{},
 	}
 }
 
 // Submit makes one attempt to log submissions, and returns one result for each.
-// It does not retain them. Every error is retryable.
+// It does not retain them. They may have machine.MaxSubmissionBytes in all. Every error is retryable.
 func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []Submission) ([]Result, error) {
 	target, err := c.awaitSequencer(ctx, shard)
 	if err != nil {
@@ -207,11 +210,22 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 		cancel()
 	}).Stop()
 
-	request := encodeSubmissions(shard, submissions)
+	c.mutex.Lock()
+	acceptsBlocks := c.acceptsBlocks[target]
+	c.mutex.Unlock()
+	request, err := encodeSubmissions(shard, submissions, acceptsBlocks)
+	if err != nil {
+		return nil, err
+	}
 	response, err := c.sendSubmissions(ctx, target, request)
 	if response.GetNeedsIssuers() {
 		request.Issuers = listIssuers(submissions)
 		response, err = c.sendSubmissions(ctx, target, request)
+	}
+	if response.GetAcceptsBlocks() != acceptsBlocks {
+		c.mutex.Lock()
+		c.acceptsBlocks[target] = response.GetAcceptsBlocks()
+		c.mutex.Unlock()
 	}
 	if err != nil || response.Sequencer != nil {
 		c.replaceSequencer(shard, target, topology.NodeName(response.GetSequencer()))
@@ -234,15 +248,15 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 }
 
 func (c *Client) sendSubmissions(ctx context.Context, target topology.NodeName, request *sequencerpb.SubmitRequest) (*sequencerpb.SubmitResponse, error) {
-	if local := c.options.Local; c.isLocal(target) {
-		return callMachine(ctx, local, func(done func(*sequencerpb.SubmitResponse, error)) { local.submit(request, done) })
+	if c.isLocal(target) {
+		return c.options.Local.submitLocally(ctx, request)
 	}
 	response := &sequencerpb.SubmitResponse{}
 	// Until the member follows, the sequencer may address its previous boot.
 	if c.options.Replicas != nil && c.options.Replicas.Get(ct.ShardName(request.Shard)).IsFollowing() {
 		request.Member = string(c.options.Replicas.Name())
 	}
-	if err := c.options.Pool.Link(target, SubmitLink).Invoke(ctx, request, response, policy.ComputeForwardInterval(c.CountSubmitNodes())); err != nil {
+	if err := c.options.Pool.Link(target, SubmitLink).InvokeAfterYield(ctx, request, response); err != nil {
 		return nil, err
 	}
 	if response.Publication != nil {
@@ -352,12 +366,22 @@ func (c *Client) getAnswerTime(shard ct.ShardName, target topology.NodeName) tim
 	return c.answerTimes[shard]
 }
 
-func encodeSubmissions(shard ct.ShardName, submissions []Submission) *sequencerpb.SubmitRequest {
-	leaves, watermarks := make([][]byte, len(submissions)), make([]uint64, len(submissions))
+func encodeSubmissions(shard ct.ShardName, submissions []Submission, acceptsBlocks bool) (_ *sequencerpb.SubmitRequest, err error) {
+	request := &sequencerpb.SubmitRequest{Shard: string(shard), Watermarks: make([]uint64, len(submissions))}
+	leaves, length := make([]ct.Leaf, len(submissions)), 0
 	for i, submission := range submissions {
-		leaves[i], watermarks[i] = submission.Leaf.Bytes(), uint64(submission.Watermark)
+		leaves[i], request.Watermarks[i] = submission.Leaf, uint64(submission.Watermark)
+		length += len(submission.Leaf.Bytes())
 	}
-	return &sequencerpb.SubmitRequest{Shard: string(shard), Leaves: bytes.Join(leaves, nil), Watermarks: watermarks}
+	if acceptsBlocks {
+		request.Blocks, err = block.CompressAll(make([]byte, 0, length/2), leaves)
+		return request, err
+	}
+	request.Leaves = make([]byte, 0, length)
+	for _, leaf := range leaves {
+		request.Leaves = append(request.Leaves, leaf.Bytes()...)
+	}
+	return request, nil
 }
 
 func listIssuers(submissions []Submission) (certificates [][]byte) {

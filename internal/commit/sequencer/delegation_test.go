@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/commit/replica"
+	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -19,7 +20,7 @@ func TestRestartedNodeDoesNotOfferToPublish(t *testing.T) {
 	replicas := testutil.Must(replica.Open(replica.Options{
 		Name: "n1", Logs: []*ct.Log{{Name: "shard"}}, FS: vfs.Default, Directory: t.TempDir(), WallClock: time.Now, Logger: slog.Default(),
 	}))
-	client, request := NewClient(ClientOptions{Pool: peers.Peers[0].Pool, Nodes: peers.Nodes, Replicas: replicas}), encodeSubmissions("shard", nil)
+	client, request := NewClient(ClientOptions{Pool: peers.Peers[0].Pool, Nodes: peers.Nodes, Replicas: replicas}), &sequencerpb.SubmitRequest{Shard: "shard"}
 	_, err := client.sendSubmissions(t.Context(), "absent", request)
 	require.ErrorContains(t, err, "no address is known")
 	require.Empty(t, request.Member)

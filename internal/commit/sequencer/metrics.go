@@ -14,6 +14,7 @@ type metrics struct {
 	takeovers    *prometheus.CounterVec
 	swapDuration prometheus.Histogram
 	swapErrors   prometheus.Counter
+	phases       *phaseHistograms
 }
 
 func newMetrics(options Options) metrics {
@@ -29,6 +30,10 @@ func newMetrics(options Options) metrics {
 		swapErrors: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tilelog_lock_swap_errors_total", Help: "Compare-and-swaps that the lock did not answer.",
 		}),
+		phases: &phaseHistograms{},
+	}
+	if options.Registerer != nil {
+		options.Registerer.MustRegister(m.phases)
 	}
 	// A counter that first appears with the value 1 shows no increase.
 	for _, signer := range options.Signers {

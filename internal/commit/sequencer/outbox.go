@@ -29,16 +29,18 @@ var errLocalBacklog = errors.New("the local member does not keep up")
 type outbox struct {
 	rounds       []*round
 	transactions []*transaction
-	responders   []peer.Responder
+	answers      []*submitCall
 	// callbacks run before the event ends.
 	callbacks []func()
 }
 
 type round struct {
-	member    topology.NodeName
-	service   peer.LinkService
-	timeout   time.Duration
-	length    int
+	member  topology.NodeName
+	service peer.LinkService
+	timeout time.Duration
+	length  int
+	// queue is set if the round's event must start sending it.
+	queue     *sendQueue
 	requests  []*protocolpb.Request
 	callbacks []func(*protocolpb.Response, error)
 }
@@ -78,21 +80,40 @@ func (o *outbox) addSwap(swap lock.Swap, timeout time.Duration, callback func([]
 	t.swaps, t.callbacks, t.timeout = append(t.swaps, swap), append(t.callbacks, callback), max(t.timeout, timeout)
 }
 
-// flushOutbox does not block. The caller holds the mutex, which keeps each link's rounds in order.
-func (s *Service) flushOutbox() {
+// closeOutbox ends an event. The caller holds the mutex, which puts each member's writes in order.
+func (s *Service) closeOutbox() outbox {
 	for i := 0; i < len(s.outbox.callbacks); i++ { //nolint:intrange // A callback may add another.
 		s.outbox.callbacks[i]()
 	}
-	for _, t := range s.outbox.transactions {
+	closed := s.outbox
+	s.outbox = outbox{}
+	for _, r := range closed.rounds {
+		if r.service != writeset.WriteLink {
+			continue
+		}
+		if s.sendQueues[r.member] == nil {
+			s.sendQueues[r.member] = &sendQueue{send: s.sendRound}
+		}
+		if queue := s.sendQueues[r.member]; queue.add(r) {
+			r.queue = queue
+		}
+	}
+	return closed
+}
+
+// sendOutbox encodes and sends without the mutex. It does not block.
+func (s *Service) sendOutbox(closed outbox) {
+	for _, t := range closed.transactions {
 		s.startTransaction(t)
 	}
-	for _, r := range s.outbox.rounds {
-		s.sendRound(r)
+	for _, r := range closed.rounds {
+		if r.service != writeset.WriteLink {
+			s.sendRound(r)
+		} else if r.queue != nil {
+			r.queue.startSending(r.length)
+		}
 	}
-	for _, responder := range s.outbox.responders {
-		responder.Flush()
-	}
-	s.outbox = outbox{}
+	s.sendAnswers(closed.answers)
 }
 
 func (s *Service) startTransaction(t *transaction) {

@@ -68,10 +68,11 @@ type Service struct {
 	stop     context.CancelFunc
 
 	// mutex is held during an event, which began at eventTime.
-	mutex     sync.Mutex
-	eventTime time.Time
-	machine   *machine.Machine
-	outbox    outbox
+	mutex      sync.Mutex
+	eventTime  time.Time
+	machine    *machine.Machine
+	outbox     outbox
+	sendQueues map[topology.NodeName]*sendQueue
 }
 
 // NewService returns a standby for every shard.
@@ -80,10 +81,12 @@ func NewService(options Options) *Service {
 	s.localRounds = map[peer.LinkService]chan func(){
 		writeset.WriteLink: make(chan func(), maxLocalRounds), writeset.ControlLink: make(chan func(), maxLocalRounds),
 	}
+	s.sendQueues = map[topology.NodeName]*sendQueue{}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, Settings: options.Settings, EvidenceSources: options.EvidenceSources, AlignPeriod: wait.AlignPeriod,
 		HasMirror: options.FetchMirrorEvidence != nil, Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
+		PreciseClock: time.Now,
 	})
 	return s
 }
@@ -115,24 +118,30 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) runEvent(event func()) bool {
 	<-s.started
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.lifetime.Err() != nil {
+		s.mutex.Unlock()
 		return false
 	}
 	s.eventTime = time.Now()
 	event()
-	s.flushOutbox()
+	effects := s.closeOutbox()
+	s.mutex.Unlock()
+	s.sendOutbox(effects)
 	return true
 }
 
 // callMachine runs start as an event, and waits for its callback.
-func callMachine[Value any](ctx context.Context, s *Service, start func(done func(Value, error))) (value Value, err error) {
+func callMachine[Value any](ctx context.Context, s *Service, start func(done func(Value, error))) (Value, error) {
+	return awaitCallback(ctx, s, func(done func(Value, error)) { s.runEvent(func() { start(done) }) })
+}
+
+func awaitCallback[Value any](ctx context.Context, s *Service, start func(done func(Value, error))) (value Value, err error) {
 	type result struct {
 		value Value
 		err   error
 	}
 	results := make(chan result, 1)
-	s.runEvent(func() { start(func(value Value, err error) { results <- result{value, err} }) })
+	start(func(value Value, err error) { results <- result{value, err} })
 	select {
 	case r := <-results:
 		return r.value, r.err

@@ -59,7 +59,6 @@ type Journal struct {
 	dueCount, queuedBytes int
 	isWriting             bool
 	queuedEnd, durableEnd Position
-	spareBuffer           []byte
 	err                   error
 }
 
@@ -71,6 +70,9 @@ type batch struct {
 	// isClosed means that its write has begun.
 	isClosed bool
 }
+
+// batches keeps the buffers of written batches.
+var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // NewJournal returns a journal that can be replayed, and written after Start.
 func NewJournal(log *Log, options JournalOptions) *Journal {
@@ -182,8 +184,9 @@ func (j *Journal) reserveBatch(length int) *batch {
 	} else if count := len(j.queue); count > 0 && !j.queue[count-1].isClosed && len(j.queue[count-1].content)+length <= maxAppendBytes {
 		return j.queue[count-1]
 	}
-	b := &batch{start: start, content: append(j.spareBuffer[:0], make([]byte, frameLength)...)}
-	j.queue, j.spareBuffer = append(j.queue, b), nil
+	b := batches.Get().(*batch)
+	*b = batch{start: start, content: append(b.content[:0], make([]byte, frameLength)...)}
+	j.queue = append(j.queue, b)
 	return b
 }
 
@@ -265,6 +268,7 @@ func (j *Journal) writeFirstBatch() {
 	if startsFile && err == nil {
 		j.options.OnRotation(b.start.File)
 	}
+	batches.Put(b)
 }
 
 // takeCallbacks returns the remaining callbacks of the written batch b. If there is none, it dequeues b.
@@ -279,9 +283,6 @@ func (j *Journal) takeCallbacks(b *batch, err error) (callbacks []func(error)) {
 	j.queue, j.dueCount, j.queuedBytes = j.queue[1:], j.dueCount-1, j.queuedBytes-(len(b.content)-frameLength)
 	if err == nil {
 		j.durableEnd = b.start.Advance(len(b.content))
-	}
-	if cap(b.content) <= maxRetainedBufferBytes {
-		j.spareBuffer = b.content
 	}
 	return nil
 }

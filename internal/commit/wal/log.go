@@ -21,8 +21,6 @@ import (
 const (
 	fileSuffix    = ".wal"
 	temporaryName = "next.tmp"
-	// maxRetainedBufferBytes bounds the write buffer that is kept between appends.
-	maxRetainedBufferBytes = 2 << 20
 )
 
 // ErrCorrupt reports damaged or missing content, as opposed to an I/O error.

@@ -56,9 +56,9 @@ func TestFlippedBitNeverYieldsOtherContent(t *testing.T) {
 }
 
 func TestNewerFormatIsRefusedByName(t *testing.T) {
-	_, err := parseFile(1, appendRecord(nil, Record{Metadata: []byte(fileMagic), Payload: []byte{3}}))
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
-		t.Errorf("error %v, expected a refusal of version 3", err)
+	_, err := parseFile(1, appendRecord(nil, Record{Metadata: []byte(fileMagic), Payload: []byte{4}}))
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 4") {
+		t.Errorf("error %v, expected a refusal of version 4", err)
 	}
 }
 

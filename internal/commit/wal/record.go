@@ -18,7 +18,7 @@ import (
 const (
 	frameLength   = 12
 	fileMagic     = "tilelog WAL"
-	formatVersion = 2
+	formatVersion = 3
 	// maxAppendBytes exceeds any one append, so no torn append leaves more.
 	maxAppendBytes  = 8 << 20
 	readBufferBytes = 256 << 10

@@ -58,6 +58,15 @@ func (f *Frontier) Append(height int, roots ...ct.Hash) {
 	}
 }
 
+// ComputeSubtreeRoot returns the root of the subtree of 2^height leaves that appending leaf would complete.
+func (f *Frontier) ComputeSubtreeRoot(height int, leaf ct.Hash) ct.Hash {
+	count := f.countSubtrees()
+	for level := range height {
+		leaf = tlog.NodeHash(f.subtrees[count-1-level], leaf)
+	}
+	return leaf
+}
+
 // Root returns the Merkle tree hash.
 func (f *Frontier) Root() ct.Hash {
 	count := f.countSubtrees()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -29,6 +30,10 @@ func (h *host) submit(serial, indexLag int) {
 	h.submitFrom(caller, serial, indexLag)
 }
 
+func newSubmissions(leaf ct.Leaf, watermark ct.TreeSize) machine.Submissions {
+	return testutil.Must(machine.ParseSubmissions(testutil.Must(block.CompressAll(nil, []ct.Leaf{leaf})), []ct.TreeSize{watermark}))
+}
+
 // submitFrom lets the member on caller complete the publication, unless caller is nil.
 func (h *host) submitFrom(caller *host, serial, indexLag int) {
 	if !h.isRunning() {
@@ -36,8 +41,8 @@ func (h *host) submitFrom(caller *host, serial, indexLag int) {
 	}
 	p, c := h.process, &h.world.checker
 	leaf, issuer := newLeaf(serial)
-	submission := machine.Submission{Leaf: leaf, Key: leaf.Key(), Watermark: ct.TreeSize(max(0, len(c.entries)-indexLag))}
-	if index, isLogged := c.indexes[submission.Key]; isLogged && ct.TreeSize(index) < submission.Watermark {
+	key, watermark := leaf.Key(), ct.TreeSize(max(0, len(c.entries)-indexLag))
+	if index, isLogged := c.indexes[key]; isLogged && ct.TreeSize(index) < watermark {
 		return
 	}
 	p.pendingSubmitCount++
@@ -45,13 +50,13 @@ func (h *host) submitFrom(caller *host, serial, indexLag int) {
 	if caller != nil {
 		member = caller.name
 	}
-	p.machine.Submit(shardName, member, []machine.Submission{submission}, []ct.Issuer{issuer}, func(answer machine.Answer, err error) {
+	p.machine.Submit(shardName, member, newSubmissions(leaf, watermark), []ct.Issuer{issuer}, func(answer machine.Answer, err error) {
 		p.pendingSubmitCount--
 		if err != nil || answer.Results[0].Outcome != machine.Committed && answer.Results[0].Outcome != machine.Unverified {
 			return
 		}
 		if answer.Publication == nil {
-			c.recordReceipt(receipt{submission.Key, answer.Results[0]})
+			c.recordReceipt(receipt{key, answer.Results[0]})
 			return
 		}
 		c.recordSignature(protocol.ParseCheckpoint(answer.Publication.GetPublish()).TreeHead)
@@ -59,7 +64,7 @@ func (h *host) submitFrom(caller *host, serial, indexLag int) {
 			if receiver := caller.process; receiver != nil {
 				receiver.After(0, func() {
 					if response, err := receiver.replicas.Handle(answer.Publication); err == nil && response.Refusal == protocolpb.Refusal_REFUSAL_NONE {
-						c.recordReceipt(receipt{submission.Key, answer.Results[0]})
+						c.recordReceipt(receipt{key, answer.Results[0]})
 					}
 				})
 			}

@@ -35,7 +35,7 @@ func TestSequencerWithCorruptBatchStartsNewEpoch(t *testing.T) {
 	t.Parallel()
 	w, _, _, _ := startSchedule(t, 3)
 	w.network.intercept = func(m message) bool {
-		if entries := m.request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 {
+		if entries := getPayload(m.request); len(entries) > 0 {
 			entries[20] ^= 1 // The request aliases the sequencer's batch.
 			w.network.intercept = nil
 		}

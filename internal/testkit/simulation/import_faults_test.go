@@ -166,7 +166,7 @@ func TestSlowChunkDoesNotRestartStaging(t *testing.T) {
 	t.Parallel()
 	s, result := startImport(1), errors.New("no result")
 	held := s.holdMessages(func(m message) bool {
-		return m.to == s.hosts[2] && len(m.request.GetAppend().GetChunk().GetEntries()) > 0
+		return m.to == s.hosts[2] && len(getPayload(m.request)) > 0
 	})
 	s.startCutover(s.hosts[0], func(err error) { result = err })
 	s.runFor(10 * time.Second)

@@ -35,6 +35,14 @@ type message struct {
 	respond  func(*protocolpb.Response, error)
 }
 
+// getPayload returns the entries of an append, compressed or not.
+func getPayload(request *protocolpb.Request) []byte {
+	if blocks := request.GetAppend().GetChunk().GetBlocks(); len(blocks) > 0 {
+		return blocks
+	}
+	return request.GetAppend().GetChunk().GetEntries()
+}
+
 // transmit runs deliver after a latency, or twice, or never.
 func (w *world) transmit(deliver func()) {
 	rate := w.network.faultRate
@@ -94,9 +102,9 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 	if checkpoint := request.GetPublish(); checkpoint != nil && request.Shard == string(shardName) {
 		w.checker.recordSignature(protocol.ParseCheckpoint(checkpoint).TreeHead)
 	}
-	if entries := request.GetAppend().GetChunk().GetEntries(); len(entries) > 0 && w.drawChance(w.network.faultRate) {
+	if entries := getPayload(request); len(entries) > 0 && w.drawChance(w.network.faultRate) {
 		request = proto.CloneOf(request)
-		request.GetAppend().Chunk.Entries[w.random.IntN(len(entries))] ^= 1
+		getPayload(request)[w.random.IntN(len(entries))] ^= 1
 	}
 	to := p.resolveName(member)
 	if to.refusesConnections && to != p.host {

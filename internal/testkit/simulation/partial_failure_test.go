@@ -57,7 +57,7 @@ func TestSequencerWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 	const jumboFrameBytes = 9000
 	w, a, _, _ := startSchedule(t, 3)
 	w.holdMessages(func(m message) bool {
-		isLarge := len(m.request.GetAppend().GetChunk().GetEntries()) > 0 || proto.Size(m.request) >= jumboFrameBytes
+		isLarge := len(getPayload(m.request)) > 0 || proto.Size(m.request) >= jumboFrameBytes
 		return isLarge && (m.from == a) != (m.to == a)
 	})
 	a.submitNew()

@@ -130,7 +130,7 @@ func TestShardsCatchUpConcurrentlyOnlyWhileChunksAreFast(t *testing.T) {
 			member.crash()
 			for serial := range 100 {
 				leaf, issuer := newLeaf(serial)
-				submissions := []machine.Submission{{Leaf: leaf, Key: leaf.Key(), Watermark: ct.TreeSize(serial)}}
+				submissions := newSubmissions(leaf, ct.TreeSize(serial))
 				for _, signer := range w.signers[1:] {
 					sequencer.process.machine.Submit(signer.Name, "", submissions, []ct.Issuer{issuer}, func(machine.Answer, error) {})
 				}

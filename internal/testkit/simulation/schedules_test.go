@@ -172,7 +172,7 @@ func TestSchedule06UncommittedTileIsNeverServed(t *testing.T) {
 	w, a, b, c := startSchedule(t, 3)
 	// The first entry commits, and the others accumulate into one batch meanwhile.
 	w.holdMessages(func(m message) bool {
-		return m.from == a && m.to != a && len(m.request.GetAppend().GetChunk().GetEntries()) > 200
+		return m.from == a && m.to != a && len(getPayload(m.request)) > 200
 	})
 	for range 7 {
 		a.submitNew()

@@ -136,7 +136,7 @@ func TestTakeoverAnswersProbeAndAsksOneMemberAtATimeForKeys(t *testing.T) {
 	w.runUntil(time.Second, func() bool { return len(*held) > 0 })
 	w.expect(len(*held) == 1 && (*held)[0].to == b, "one read of the keys, from the local member")
 	isAnswered := false
-	b.process.machine.Submit(shardName, "", nil, nil, func(_ machine.Answer, err error) { isAnswered = err == nil })
+	b.process.machine.Submit(shardName, "", machine.Submissions{}, nil, func(_ machine.Answer, err error) { isAnswered = err == nil })
 	w.expect(isAnswered, "an answer to the probe")
 	w.network.intercept = nil
 	w.expectTakeoverWithin(200 * time.Millisecond)

@@ -792,6 +792,10 @@ type Chunk struct {
 	Start uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Concatenated TileLeaf values.
 	Entries []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Instead of entries: concatenated blocks of package block. Only for a member with accepts_blocks.
+	Blocks []byte `protobuf:"bytes,7,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// From read_tail: the number of entries in blocks.
+	BlockEntryCount uint64 `protobuf:"varint,8,opt,name=block_entry_count,json=blockEntryCount,proto3" json:"block_entry_count,omitempty"`
 	// DER certificates that the receiver may lack.
 	Issuers [][]byte `protobuf:"bytes,4,rep,name=issuers,proto3" json:"issuers,omitempty"`
 	// From read_tail: the source knows the entries below this size to be committed.
@@ -851,6 +855,20 @@ func (x *Chunk) GetEntries() []byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Chunk) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Chunk) GetBlockEntryCount() uint64 {
+	if x != nil {
+		return x.BlockEntryCount
+	}
+	return 0
 }
 
 func (x *Chunk) GetIssuers() [][]byte {
@@ -1466,10 +1484,12 @@ func (x *Append) GetHead() []byte {
 // ReadTail asks for a prefix of the entries [start, end), committed or not. If
 // start is trimmed, it yields all issuers, page by page, and then the base.
 type ReadTail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	IssuerCursor  *IssuerCursor          `protobuf:"bytes,4,opt,name=issuer_cursor,json=issuerCursor,proto3" json:"issuer_cursor,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Start        uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End          uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	IssuerCursor *IssuerCursor          `protobuf:"bytes,4,opt,name=issuer_cursor,json=issuerCursor,proto3" json:"issuer_cursor,omitempty"`
+	// The chunk may have blocks.
+	AcceptsBlocks bool `protobuf:"varint,5,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1543,13 @@ func (x *ReadTail) GetIssuerCursor() *IssuerCursor {
 		return x.IssuerCursor
 	}
 	return nil
+}
+
+func (x *ReadTail) GetAcceptsBlocks() bool {
+	if x != nil {
+		return x.AcceptsBlocks
+	}
+	return false
 }
 
 type Query struct {
@@ -1617,8 +1644,11 @@ type ReadKeys struct {
 	OmittedPrefixes uint32 `protobuf:"varint,4,opt,name=omitted_prefixes,json=omittedPrefixes,proto3" json:"omitted_prefixes,omitempty"`
 	// Read up to the end of the accepted tail. Only a sequencer may.
 	IncludesUnpublished bool `protobuf:"varint,5,opt,name=includes_unpublished,json=includesUnpublished,proto3" json:"includes_unpublished,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If not zero, entries with earlier timestamps are skipped, unless they are among the last min_count.
+	MinTimestamp  uint64 `protobuf:"varint,6,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	MinCount      uint32 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3" json:"min_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadKeys) Reset() {
@@ -1686,6 +1716,20 @@ func (x *ReadKeys) GetIncludesUnpublished() bool {
 	return false
 }
 
+func (x *ReadKeys) GetMinTimestamp() uint64 {
+	if x != nil {
+		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *ReadKeys) GetMinCount() uint32 {
+	if x != nil {
+		return x.MinCount
+	}
+	return 0
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=tilelog.protocol.v1.Refusal" json:"refusal,omitempty"`
@@ -1703,6 +1747,8 @@ type Response struct {
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
 	// For read_keys: the member receives heartbeats and does not lag.
 	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	// For poll: this boot accepts Chunk.blocks.
+	AcceptsBlocks bool `protobuf:"varint,9,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
 	// For watch_promises.
 	Promises      *Promises `protobuf:"bytes,20,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1798,6 +1844,13 @@ func (x *Response) GetStart() uint64 {
 func (x *Response) GetIsFollowing() bool {
 	if x != nil {
 		return x.IsFollowing
+	}
+	return false
+}
+
+func (x *Response) GetAcceptsBlocks() bool {
+	if x != nil {
+		return x.AcceptsBlocks
 	}
 	return false
 }
@@ -2090,11 +2143,13 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x04note\x18\x04 \x01(\fR\x04note\"G\n" +
 	"\x04Base\x12#\n" +
 	"\rsegment_roots\x18\x01 \x01(\fR\fsegmentRoots\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xef\x01\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xb3\x02\n" +
 	"\x05Chunk\x12-\n" +
 	"\x04base\x18\x01 \x01(\v2\x19.tilelog.protocol.v1.BaseR\x04base\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\fR\aentries\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\x12\x16\n" +
+	"\x06blocks\x18\a \x01(\fR\x06blocks\x12*\n" +
+	"\x11block_entry_count\x18\b \x01(\x04R\x0fblockEntryCount\x12\x18\n" +
 	"\aissuers\x18\x04 \x03(\fR\aissuers\x12%\n" +
 	"\x0ecommitted_size\x18\x05 \x01(\x04R\rcommittedSize\x12F\n" +
 	"\rissuer_cursor\x18\x06 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"?\n" +
@@ -2141,21 +2196,24 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x06Append\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"z\n" +
+	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
 	"\bReadTail\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12F\n" +
-	"\rissuer_cursor\x18\x04 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\a\n" +
+	"\rissuer_cursor\x18\x04 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\x12%\n" +
+	"\x0eaccepts_blocks\x18\x05 \x01(\bR\racceptsBlocks\"\a\n" +
 	"\x05Query\")\n" +
 	"\n" +
 	"ReadSealed\x12\x1b\n" +
-	"\ttile_path\x18\x01 \x01(\tR\btilePath\"\xa8\x01\n" +
+	"\ttile_path\x18\x01 \x01(\tR\btilePath\"\xea\x01\n" +
 	"\bReadKeys\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12)\n" +
 	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
-	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\"\xb0\x03\n" +
+	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\x12#\n" +
+	"\rmin_timestamp\x18\x06 \x01(\x04R\fminTimestamp\x12\x1b\n" +
+	"\tmin_count\x18\a \x01(\rR\bminCount\"\xd7\x03\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -2165,7 +2223,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\rcopy_progress\x18\x0f \x01(\v2!.tilelog.protocol.v1.CopyProgressR\fcopyProgress\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
-	"\fis_following\x18\b \x01(\bR\visFollowing\x129\n" +
+	"\fis_following\x18\b \x01(\bR\visFollowing\x12%\n" +
+	"\x0eaccepts_blocks\x18\t \x01(\bR\racceptsBlocks\x129\n" +
 	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xe9\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +

@@ -41,7 +41,9 @@ type WALRecord struct {
 	// The head of a lock record, which a node outside the write set stores without its entries.
 	CommittedHead []byte `protobuf:"bytes,8,opt,name=committed_head,json=committedHead,proto3" json:"committed_head,omitempty"`
 	// An encoded Restriction, which replaces any earlier one.
-	Restriction   []byte `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	Restriction []byte `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	// The chunk's entries are in blocks of package block. From format 3 on.
+	HasBlocks     bool `protobuf:"varint,10,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,11 +141,23 @@ func (x *WALRecord) GetRestriction() []byte {
 	return nil
 }
 
+func (x *WALRecord) GetHasBlocks() bool {
+	if x != nil {
+		return x.HasBlocks
+	}
+	return false
+}
+
+// Extent locates consecutive entries of length bytes.
 type Extent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	File   uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	// If not zero, a block of this length is at offset, and the entries follow skipped_length
+	// bytes of its uncompressed content. From format 3 on.
+	BlockLength   uint32 `protobuf:"varint,4,opt,name=block_length,json=blockLength,proto3" json:"block_length,omitempty"`
+	SkippedLength uint32 `protobuf:"varint,5,opt,name=skipped_length,json=skippedLength,proto3" json:"skipped_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +213,20 @@ func (x *Extent) GetLength() uint32 {
 	return 0
 }
 
+func (x *Extent) GetBlockLength() uint32 {
+	if x != nil {
+		return x.BlockLength
+	}
+	return 0
+}
+
+func (x *Extent) GetSkippedLength() uint32 {
+	if x != nil {
+		return x.SkippedLength
+	}
+	return 0
+}
+
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LogId   []byte                 `protobuf:"bytes,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
@@ -215,8 +243,10 @@ type Snapshot struct {
 	JournalOffset int64  `protobuf:"varint,9,opt,name=journal_offset,json=journalOffset,proto3" json:"journal_offset,omitempty"`
 	// Instead of the chunk's entries, the payload has a row for each entry in the
 	// record's extents, and then the relocated entries. Not in format 1.
-	HasRows       bool          `protobuf:"varint,10,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
-	Relocations   []*Relocation `protobuf:"bytes,11,rep,name=relocations,proto3" json:"relocations,omitempty"`
+	HasRows     bool          `protobuf:"varint,10,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
+	Relocations []*Relocation `protobuf:"bytes,11,rep,name=relocations,proto3" json:"relocations,omitempty"`
+	// If not zero, the previous snapshot's tail is first trimmed to this base. From format 3 on.
+	TrimmedSize   uint64 `protobuf:"varint,12,opt,name=trimmed_size,json=trimmedSize,proto3" json:"trimmed_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +358,13 @@ func (x *Snapshot) GetRelocations() []*Relocation {
 	return nil
 }
 
+func (x *Snapshot) GetTrimmedSize() uint64 {
+	if x != nil {
+		return x.TrimmedSize
+	}
+	return 0
+}
+
 // Relocation is a range of entries that a snapshot has copied from other files.
 type Relocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +422,7 @@ var File_internal_commit_protocol_protocolpb_wal_proto protoreflect.FileDescript
 
 const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\n" +
-	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\x85\x03\n" +
+	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xa4\x03\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -395,11 +432,16 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\aextents\x18\x06 \x03(\v2\x1b.tilelog.protocol.v1.ExtentR\aextents\x12\x18\n" +
 	"\aissuers\x18\a \x03(\fR\aissuers\x12%\n" +
 	"\x0ecommitted_head\x18\b \x01(\fR\rcommittedHead\x12 \n" +
-	"\vrestriction\x18\t \x01(\fR\vrestriction\"L\n" +
+	"\vrestriction\x18\t \x01(\fR\vrestriction\x12\x1d\n" +
+	"\n" +
+	"has_blocks\x18\n" +
+	" \x01(\bR\thasBlocks\"\x96\x01\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\x9b\x03\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x12!\n" +
+	"\fblock_length\x18\x04 \x01(\rR\vblockLength\x12%\n" +
+	"\x0eskipped_length\x18\x05 \x01(\rR\rskippedLength\"\xbe\x03\n" +
 	"\bSnapshot\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x18\n" +
@@ -413,7 +455,8 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\x0ejournal_offset\x18\t \x01(\x03R\rjournalOffset\x12\x19\n" +
 	"\bhas_rows\x18\n" +
 	" \x01(\bR\ahasRows\x12A\n" +
-	"\vrelocations\x18\v \x03(\v2\x1f.tilelog.protocol.v1.RelocationR\vrelocations\"4\n" +
+	"\vrelocations\x18\v \x03(\v2\x1f.tilelog.protocol.v1.RelocationR\vrelocations\x12!\n" +
+	"\ftrimmed_size\x18\f \x01(\x04R\vtrimmedSize\"4\n" +
 	"\n" +
 	"Relocation\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +

@@ -10,28 +10,15 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
-	"navarretrust.example/tilelog/internal/format/ct"
 )
-
-// batchOverheadBytes makes empty batches count against the limits in bytes.
-const batchOverheadBytes = 1024
-
-// batch is the entries between two consecutive heads.
-type batch struct {
-	start   ct.TreeSize
-	entries []byte
-	// issuers includes those of entries that no earlier batch of the term carries.
-	issuers  [][]byte
-	head     protocol.Head
-	requests []*request
-	length   int
-	cutTime  time.Time
-}
 
 // advanceCommits moves every batch as far as it can go. Each batch passes the
 // steps in this order, and the steps of consecutive batches overlap.
 func (t *term) advanceCommits() {
 	t.cutBatchInRound() // 1. Assign indexes and a timestamp.
+	if t.err != nil {
+		return
+	}
 	for _, f := range t.followers {
 		t.replicate(f) // 2. Members verify and fsync the entries.
 	}
@@ -47,92 +34,6 @@ func (t *term) finishDurableBatches() {
 	t.delegatePublications()
 }
 
-// cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
-// the batch is retried until it commits or the term ends.
-func (t *term) cutBatch() {
-	b := &batch{start: t.head.Size, length: batchOverheadBytes, cutTime: t.env.Now()}
-	requestsLength, entriesLength := 0, 0
-	// After a failover the first batch is empty, so that the last chunk of a copy can carry its head.
-	takesRequests := t.window != nil && (t.head.Epoch == t.epoch || t.cause == CauseNewMemberBoot)
-	for takesRequests && len(t.queue) > 0 && requestsLength < t.machine.Limits.BatchBytes {
-		r := t.dequeue()
-		b.requests, requestsLength, entriesLength = append(b.requests, r), requestsLength+r.length+r.issuersLength, entriesLength+r.length
-		t.lifecycle = max(t.lifecycle, r.lifecycle)
-	}
-	b.entries, b.length = make([]byte, 0, entriesLength), b.length+entriesLength
-	t.refreshSettings()
-	now := t.refreshClock(t.head.Membership.Current)
-	t.freezeIfDue(now)
-	timestamp := max(t.head.Timestamp+1, now)
-	for _, r := range b.requests {
-		r.results = make([]Result, len(r.submissions))
-		for i, submission := range r.submissions {
-			r.results[i] = t.sequenceSubmission(b, submission, r.issuers, timestamp)
-		}
-		r.submissions, r.issuers = nil, nil
-	}
-	membership, committedLifecycle := t.selectMembership(), t.head.CommittedLifecycle
-	if t.record.Head.IsCreated() {
-		committedLifecycle = max(committedLifecycle, t.record.Head.Lifecycle)
-	}
-	t.head = protocol.Head{
-		TreeHead:      ct.TreeHead{Size: t.frontier.Size(), Root: t.frontier.Root(), Timestamp: timestamp},
-		Epoch:         t.epoch,
-		Checksum:      t.head.Checksum.Extend(b.entries),
-		CommittedSize: max(t.head.CommittedSize, t.record.Head.Size),
-		Membership:    membership,
-		Lifecycle:     t.lifecycle,
-		Settings:      t.head.Settings,
-
-		Generation:         cmp.Or(t.claim.current, t.head.Generation),
-		CommittedLifecycle: committedLifecycle,
-		PinnedCheckpoint:   t.head.PinnedCheckpoint,
-		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
-		JoiningMembers:     t.listJoiningMembers(membership),
-
-		IsGenerationInterrupted: t.claim.current != t.claim.proposed,
-		MirrorRequirement:       t.head.MirrorRequirement.Advance(timestamp, t.record.Head.Timestamp, t.machine.HasMirror),
-	}.Authenticate(t.signer)
-	if membership.Next != nil {
-		t.lastJointTimestamp = timestamp
-	}
-	b.head, t.latestHead = t.head, t.head
-	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
-}
-
-// sequenceSubmission adds the submission to b unless the log already holds its
-// key. The index covers entries below the watermark, and the window the rest.
-func (t *term) sequenceSubmission(b *batch, submission Submission, issuers map[ct.Fingerprint]*cachedIssuer, timestamp ct.Timestamp) Result {
-	if submission.Watermark < t.window.start {
-		return Result{Outcome: StaleWatermark}
-	}
-	if result, isDuplicate := t.window.get(submission.Key); isDuplicate {
-		return result
-	}
-	if t.lifecycle != protocol.Active || t.frontier.Size() == ct.MaxTreeSize {
-		return Result{Outcome: Frozen}
-	}
-	if t.isPastFreezeTime(timestamp) {
-		return Result{Outcome: Retry} // The freeze awaits clocks that agree.
-	}
-	if len(t.head.Membership.Current) < min(2, t.getSettings().WriteSetSize) {
-		return Result{Outcome: Retry} // An operator's recovery left a single copy.
-	}
-	result := Result{Outcome: Committed, Index: ct.LeafIndex(t.frontier.Size()), Timestamp: timestamp}
-	var leaf ct.Leaf
-	leaf, b.entries = submission.Leaf.CopyTo(b.entries)
-	leaf.Assign(result.Index, timestamp)
-	t.frontier.Append(0, leaf.Hash())
-	t.window.add(submission.Key, result)
-	for fingerprint := range leaf.Fingerprints() {
-		if issuer := issuers[fingerprint]; issuer.sentEpoch != t.epoch {
-			issuer.sentEpoch = t.epoch
-			b.issuers, b.length = append(b.issuers, issuer.der), b.length+len(issuer.der)
-		}
-	}
-	return result
-}
-
 // pendingSwap is a record that the term has sent to the lock, and that is after term.record.
 type pendingSwap struct {
 	record    protocol.LockRecord
@@ -141,6 +42,11 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (t *term) commitDurableBatches() {
+	for _, b := range t.batches[t.publishedCount:] {
+		if b.times.Durable.IsZero() && t.isDurable(b.head) {
+			b.times.Durable = t.env.Now()
+		}
+	}
 	if t.isCommitWithheld || len(t.swaps) >= t.machine.getPipelineDepth() || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
 		return
 	}
@@ -183,9 +89,19 @@ func (t *term) swapRecord(swap *pendingSwap) {
 		default:
 			t.record, t.swaps = t.swaps[index].record, t.swaps[index+1:]
 			t.checkpoint, t.err = t.record.Head.SignCheckpoint(t.signer)
+			t.recordCommitTimes()
 		}
 		t.shard.advance()
 	})
+}
+
+// recordCommitTimes marks the batches that t.record covers. One may have become durable only with a later one's write set.
+func (t *term) recordCommitTimes() {
+	for _, b := range t.batches[t.publishedCount:] {
+		if b.times.Committed.IsZero() && !b.head.IsAfter(t.record.Head) {
+			b.times.Durable, b.times.Committed = cmp.Or(b.times.Durable, t.env.Now()), t.env.Now()
+		}
+	}
 }
 
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
@@ -225,7 +141,7 @@ func (t *term) delegatePublications() {
 				!b.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) }) {
 				return false
 			}
-			r.done(Answer{Results: r.results, Publication: t.newPublication(f)}, nil)
+			r.done(Answer{Results: r.results, Publication: t.newPublication(f), Times: b.times}, nil)
 			return true
 		})
 	}
@@ -241,10 +157,10 @@ func (t *term) releasePublishedBatches() {
 	}
 	for _, b := range t.batches[t.publishedCount:end] {
 		for _, r := range b.requests {
-			r.done(Answer{Results: r.results}, nil)
+			r.done(Answer{Results: r.results, Times: b.times}, nil)
 		}
 		b.requests, t.published = nil, b.head
-		t.machine.recordCommitLatency(t.env.Now().Sub(b.cutTime))
+		t.machine.recordCommitLatency(t.env.Now().Sub(b.times.Dequeued))
 		t.publishedCount++
 		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
 	}

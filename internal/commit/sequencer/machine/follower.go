@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
@@ -18,6 +19,8 @@ import (
 type follower struct {
 	name   topology.NodeName
 	bootID protocol.BootID
+	// acceptsBlocks is false for a member that runs a release with WAL format 2.
+	acceptsBlocks bool
 	// hasRestarted means that a call was answered with another boot ID.
 	hasRestarted bool
 	// isBound means that it has promised the epoch and holds the term's bindings.
@@ -60,7 +63,7 @@ type follower struct {
 func (m *Machine) newFollowers(members protocol.WriteSet) (followers []*follower) {
 	for _, member := range members {
 		if m.isReachable(member) {
-			followers = append(followers, &follower{name: member, bootID: m.peers[member].bootID})
+			followers = append(followers, &follower{name: member, bootID: m.peers[member].bootID, acceptsBlocks: m.peers[member].acceptsBlocks})
 		}
 	}
 	return followers
@@ -279,17 +282,35 @@ func (t *term) extendPipeline(f *follower) {
 	}
 }
 
+// getAppendLength returns what entries of size count in an append to any follower.
+func (t *term) getAppendLength(size entrySize) int {
+	if slices.ContainsFunc(t.followers, func(f *follower) bool { return !f.acceptsBlocks }) {
+		return size.uncompressed
+	}
+	return size.getCost()
+}
+
 // sendBatches sends a prefix of batches as one append.
 func (t *term) sendBatches(f *follower, batches []*batch) {
+	getLength := func(b *batch) int { return b.length - b.size.getCost() + t.getAppendLength(b.size) }
 	first := batches[0]
-	chunk := &protocolpb.Chunk{Start: uint64(first.start), Entries: slices.Clip(first.entries), Issuers: slices.Clip(first.issuers)}
-	head, length := first.head, first.length
+	chunk := &protocolpb.Chunk{Start: uint64(first.start), Blocks: slices.Clip(first.blocks), Issuers: slices.Clip(first.issuers)}
+	head, length := first.head, getLength(first)
 	for _, b := range batches[1:] {
-		if length += b.length; length > t.machine.Limits.BatchBytes {
+		if length += getLength(b); length > t.machine.Limits.BatchBytes {
 			break
 		}
-		chunk.Entries, chunk.Issuers, head = append(chunk.Entries, b.entries...), append(chunk.Issuers, b.issuers...), b.head
+		chunk.Blocks, chunk.Issuers, head = append(chunk.Blocks, b.blocks...), append(chunk.Issuers, b.issuers...), b.head
 	}
+	if !f.acceptsBlocks {
+		chunk.Entries, _ = block.Decompress(chunk.Blocks) // After an error, the member refuses the head.
+		chunk.Blocks = nil
+	}
+	t.sendHead(f, chunk, head)
+}
+
+// sendHead sends chunk, which ends with head.
+func (t *term) sendHead(f *follower, chunk *protocolpb.Chunk, head protocol.Head) {
 	f.sentTimestamp = head.Timestamp
 	t.sendAppend(f, chunk, head, func() {
 		if head.Timestamp > f.acceptedTimestamp { // Responses arrive in any order.
@@ -358,7 +379,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		// In a takeover, the last chunk carries the first head, which saves an fsync and a round trip.
 		start := ct.TreeSize(chunk.GetStart())
 		if !t.published.Exists() && len(leaves) > 0 && start+ct.TreeSize(len(leaves)) == t.batches[0].head.Size && f.acceptedTimestamp == 0 {
-			t.sendBatches(f, []*batch{{start: start, entries: chunk.Entries, issuers: chunk.Issuers, head: t.batches[0].head}})
+			t.sendHead(f, &protocolpb.Chunk{Start: chunk.Start, Entries: chunk.Entries, Blocks: chunk.Blocks, Issuers: chunk.Issuers}, t.batches[0].head)
 			return
 		}
 		next := &protocolpb.ReadTail{Start: uint64(start) + uint64(len(leaves)), End: read.End, IssuerCursor: cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)}

@@ -50,8 +50,8 @@ func (c *issuerCache) attachIssuers(r *request, supplied []ct.Issuer) error {
 		}
 	}
 	r.issuers = map[ct.Fingerprint]*cachedIssuer{}
-	for _, submission := range r.submissions {
-		for fingerprint := range submission.Leaf.Fingerprints() {
+	for _, submitted := range r.submissions.blocks {
+		for _, fingerprint := range submitted.fingerprints {
 			if r.issuers[fingerprint] != nil {
 				continue
 			}

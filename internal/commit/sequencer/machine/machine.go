@@ -18,34 +18,39 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// Limits bounds a Machine's memory and batch rate.
+// Limits bounds a Machine's memory and batch rate. Entries count with their compressed length, which is
+// about 500 bytes. The queue and the windows hold a duration's worth of entries, up to these caps.
 type Limits struct {
 	// BatchInterval is the least mean time between two rounds. It must be
 	// at least a millisecond, or timestamps would advance faster than the clock.
 	BatchInterval time.Duration
-	// QueueBytes bounds the submissions of a shard that await a batch.
+	// QueueBytes bounds the submissions of a shard that await a batch, each for at most queueTimeout.
 	QueueBytes int
-	// BatchBytes is the size at which a batch or an append is cut.
+	// BatchBytes bounds a batch and an append. A full batch waits for no round.
 	BatchBytes int
 	// UnpublishedBytes bounds a shard's unpublished batches.
 	UnpublishedBytes int
 	// RetainedBytes bounds the published batches that all shards together keep for lagging members.
 	RetainedBytes int
-	// WindowKeys is the number of recent keys that a shard retains at least.
-	WindowKeys int
-	// LoadedWindowKeys is the number of keys that a takeover reads at most.
-	LoadedWindowKeys int
+	// Window is the recent keys that a shard retains at least, and LoadedWindow those that a takeover reads.
+	Window, LoadedWindow WindowLimit
 }
 
-// DefaultLimits are those of production.
+// WindowLimit selects the keys of the last Duration, but between MinKeyCount and MaxKeyCount.
+type WindowLimit struct {
+	Duration                 time.Duration
+	MinKeyCount, MaxKeyCount int
+}
+
+// DefaultLimits are those of production. The durations in the comments are for 100,000 entries/s.
 var DefaultLimits = Limits{
 	BatchInterval:    14 * time.Millisecond,
-	QueueBytes:       32 << 20,
-	BatchBytes:       4 << 20,
-	UnpublishedBytes: 24 << 20,
-	RetainedBytes:    96 << 20,
-	WindowKeys:       1 << 16,
-	LoadedWindowKeys: 1 << 14,
+	QueueBytes:       96 << 20,  // 2 s
+	BatchBytes:       4 << 20,   // 80 ms
+	UnpublishedBytes: 64 << 20,  // 1.3 s
+	RetainedBytes:    128 << 20, // 2.7 s
+	Window:           WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 16, MaxKeyCount: 400_000},
+	LoadedWindow:     WindowLimit{Duration: time.Second, MinKeyCount: 1 << 14, MaxKeyCount: ct.SegmentSize},
 }
 
 // Options configures a Machine.
@@ -63,6 +68,8 @@ type Options struct {
 	Logger          *slog.Logger
 	// AlignPeriod adjusts the time until the next tick. It may be nil.
 	AlignPeriod func(time.Duration) time.Duration
+	// PreciseClock is like Environment.Now, but advances during an event. It only serves measurements, and may be nil.
+	PreciseClock func() time.Time
 	// CountTakeover is called after each completed takeover. It may be nil.
 	CountTakeover func(ct.ShardName, Cause)
 }
@@ -93,6 +100,13 @@ func New(options Options) *Machine {
 	}
 	m.Environment.After(0, m.tick)
 	return m
+}
+
+func (m *Machine) readPreciseClock() time.Time {
+	if m.PreciseClock == nil {
+		return m.Environment.Now()
+	}
+	return m.PreciseClock()
 }
 
 // Close ends all terms. No callback may run afterwards.

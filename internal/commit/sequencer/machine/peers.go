@@ -43,6 +43,7 @@ type peer struct {
 	// extraCopyCount shards may copy to it beside the first one.
 	extraCopyCount int
 	bootID         protocol.BootID
+	acceptsBlocks  bool
 	clock          time.Time
 	reports        map[ct.ShardName]protocol.Report
 }
@@ -174,6 +175,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			p.minRoundTrip = p.roundTrip
 		}
 		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
+		p.acceptsBlocks = response.AcceptsBlocks
 		clear(p.reports)
 		for i, s := range shards {
 			if report, err := protocol.ParseReport(name, response, i); err == nil {

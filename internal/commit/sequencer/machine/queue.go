@@ -29,13 +29,6 @@ type RetryError struct {
 
 func (e *RetryError) Error() string { return "node is not serving as the sequencer" }
 
-// Submission is a validated entry that the index lacks below Watermark.
-type Submission struct {
-	Leaf      ct.Leaf
-	Key       ct.DedupKey
-	Watermark ct.TreeSize
-}
-
 // Outcome says what a submit node may do with a Result. The values are sent between nodes.
 type Outcome uint8
 
@@ -68,13 +61,16 @@ type Answer struct {
 	Results []Result
 	// Publication, if not nil, must succeed on the caller's member before Results may be used.
 	Publication *protocolpb.Request
+	// Times are those of the batch. They are zero for a probe.
+	Times BatchTimes
 }
 
 // request is one call of Submit. It is sequenced whole, in one batch.
 type request struct {
-	submissions []Submission
+	submissions Submissions
 	// issuers holds every issuer that the submissions refer to.
-	issuers               map[ct.Fingerprint]*cachedIssuer
+	issuers map[ct.Fingerprint]*cachedIssuer
+	// length is the cost of the submissions.
 	length, issuersLength int
 	deadline              time.Time
 	results               []Result
@@ -85,20 +81,17 @@ type request struct {
 	lifecycle protocol.Lifecycle
 }
 
-// Submit queues submissions, whose leaves it does not modify. issuers may omit those of
+// Submit queues submissions, whose blocks it retains and does not modify. issuers may omit those of
 // earlier calls. member is the storage node on which the caller runs, or empty. done is called once.
-func (m *Machine) Submit(name ct.ShardName, member topology.NodeName, submissions []Submission, issuers []ct.Issuer, done func(Answer, error)) {
+func (m *Machine) Submit(name ct.ShardName, member topology.NodeName, submissions Submissions, issuers []ct.Issuer, done func(Answer, error)) {
 	m.runCommand(name, func(err error) { done(Answer{}, err) }, func(s *shard) error {
 		// An empty request is a probe. It is answered during the last steps of a takeover,
 		// so that submissions are queued when it ends, but not while the lock is stalled.
-		if len(submissions) == 0 && s.isLeading() {
+		if submissions.Count() == 0 && s.isLeading() {
 			done(Answer{}, nil)
 			return nil
 		}
-		r := &request{submissions: submissions, member: member, done: done}
-		for _, submission := range submissions {
-			r.length += len(submission.Leaf.Bytes())
-		}
+		r := &request{submissions: submissions, length: submissions.size.getCost(), member: member, done: done}
 		if err := s.issuers.attachIssuers(r, issuers); err != nil {
 			return err
 		}

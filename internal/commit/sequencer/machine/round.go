@@ -72,9 +72,10 @@ func (m *Machine) runRound() {
 }
 
 // cutBatchInRound cuts a batch if a round is running, and otherwise asks for one if needed.
-// An idle shard joins a round early, which saves it one of its own.
+// An idle shard joins a round early, which saves it one of its own. A full batch waits for none,
+// so the length of the rounds does not limit the throughput.
 func (t *term) cutBatchInRound() {
-	if t.mayCutBatch && t.isBatchDue(idleInterval/2) && t.advanceGapCheck(t.head) {
+	for t.err == nil && (t.mayCutBatch || t.queueBytes >= t.machine.Limits.BatchBytes) && t.isBatchDue(idleInterval/2) && t.advanceGapCheck(t.head) {
 		t.mayCutBatch = false
 		t.cutBatch()
 	}

@@ -14,54 +14,55 @@ import (
 // their results. It holds two generations, and drops the older when the newer is
 // full, so its size does not depend on the tree's.
 type window struct {
-	generationSize    int
-	start, newerStart ct.TreeSize
-	older, newer      map[ct.DedupKey]Result
+	limit        WindowLimit
+	start        ct.TreeSize
+	older, newer *keyTable
 }
 
 // newWindow indexes records, which a storage node supplied and start at start.
-func newWindow(generationSize int, start ct.TreeSize, records []ct.KeyRecord) *window {
-	w := &window{
-		generationSize: generationSize, start: start, newerStart: start + ct.TreeSize(len(records)),
-		older: make(map[ct.DedupKey]Result, len(records)), newer: map[ct.DedupKey]Result{},
+func newWindow(limit WindowLimit, start ct.TreeSize, records []ct.KeyRecord) *window {
+	w := &window{limit: limit, start: start, older: newKeyTable(Unverified, ct.LeafIndex(start), len(records))}
+	for _, record := range records {
+		w.older.add(record)
 	}
-	// In descending order, so that the lowest index wins where a key occurs twice.
-	for i, record := range slices.Backward(records) {
-		w.older[record.Key] = Result{Outcome: Unverified, Index: ct.LeafIndex(start) + ct.LeafIndex(i), Timestamp: record.Timestamp}
-	}
+	w.newer = newKeyTable(Committed, ct.LeafIndex(start)+ct.LeafIndex(len(records)), 0)
 	return w
 }
 
 func (w *window) get(key ct.DedupKey) (Result, bool) {
-	result, isFound := w.newer[key]
+	result, isFound := w.newer.get(key)
 	if !isFound {
-		result, isFound = w.older[key]
+		result, isFound = w.older.get(key)
 	}
 	return result, isFound
 }
 
 // add records the entry that follows all others.
 func (w *window) add(key ct.DedupKey, result Result) {
-	if len(w.newer) >= w.generationSize {
-		clear(w.older)
-		w.older, w.newer = w.newer, w.older
-		w.start, w.newerStart = w.newerStart, ct.TreeSize(result.Index)
+	count := len(w.newer.records)
+	if count >= w.limit.MaxKeyCount ||
+		count >= w.limit.MinKeyCount && result.Timestamp-w.newer.records[0].Timestamp >= ct.Timestamp(w.limit.Duration.Milliseconds()) {
+		w.older, w.newer = w.newer, newKeyTable(Committed, result.Index, min(count+count/4, w.limit.MaxKeyCount))
+		w.start = ct.TreeSize(w.older.start)
 	}
-	w.newer[key] = result
+	w.newer.add(ct.KeyRecord{Key: key, Timestamp: result.Timestamp})
 }
 
 // readWindow asks f for the most recent unsealed keys of the adopted tail. The first complete answer becomes t.window.
 func (t *term) readWindow(f *follower) {
-	size := t.adopted.Size
-	start := size - min(size, ct.TreeSize(t.machine.Limits.LoadedWindowKeys))
-	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(size - start), IncludesUnpublished: !t.published.Exists()}
+	size, limit := t.adopted.Size, t.machine.Limits.LoadedWindow
+	start := size - min(size, ct.TreeSize(limit.MaxKeyCount))
+	read := &protocolpb.ReadKeys{
+		Start: uint64(start), Limit: uint32(size - start), IncludesUnpublished: !t.published.Exists(), MinCount: uint32(limit.MinKeyCount),
+		MinTimestamp: uint64(t.adopted.Timestamp - min(t.adopted.Timestamp, ct.Timestamp(limit.Duration.Milliseconds()))),
+	}
 	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}, func(response *protocolpb.Response, err error) {
 		if err != nil || t.window != nil {
 			return
 		}
 		first := ct.TreeSize(response.Start)
 		if records, err := protocol.ParseKeyRecords(response.Content, protocol.AllKeys); err == nil && first+ct.TreeSize(len(records)) == size {
-			t.window = newWindow(t.machine.Limits.WindowKeys, first, records)
+			t.window = newWindow(t.machine.Limits.Window, first, records)
 		}
 	})
 }

@@ -26,7 +26,9 @@ type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Concatenated TileLeaf values, and one watermark for each.
-	Leaves     []byte   `protobuf:"bytes,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	Leaves []byte `protobuf:"bytes,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	// Instead of leaves: concatenated blocks of package block. Only after a response with accepts_blocks.
+	Blocks     []byte   `protobuf:"bytes,6,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	Watermarks []uint64 `protobuf:"varint,3,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"`
 	// Sent only after a response with needs_issuers.
 	Issuers [][]byte `protobuf:"bytes,4,rep,name=issuers,proto3" json:"issuers,omitempty"`
@@ -80,6 +82,13 @@ func (x *SubmitRequest) GetLeaves() []byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 func (x *SubmitRequest) GetWatermarks() []uint64 {
 	if x != nil {
 		return x.Watermarks
@@ -112,6 +121,7 @@ type SubmitResponse struct {
 	Sequencer *string `protobuf:"bytes,5,opt,name=sequencer,proto3,oneof" json:"sequencer,omitempty"`
 	// If set, the outcomes hold only once the caller's member has accepted this request.
 	Publication   *protocolpb.Request `protobuf:"bytes,6,opt,name=publication,proto3" json:"publication,omitempty"`
+	AcceptsBlocks bool                `protobuf:"varint,7,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +196,13 @@ func (x *SubmitResponse) GetPublication() *protocolpb.Request {
 		return x.Publication
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetAcceptsBlocks() bool {
+	if x != nil {
+		return x.AcceptsBlocks
+	}
+	return false
 }
 
 type Command struct {
@@ -916,15 +933,16 @@ var File_internal_commit_sequencer_sequencerpb_sequencer_proto protoreflect.File
 
 const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"5internal/commit/sequencer/sequencerpb/sequencer.proto\x12\x14tilelog.sequencer.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\x8f\x01\n" +
+	"5internal/commit/sequencer/sequencerpb/sequencer.proto\x12\x14tilelog.sequencer.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xa7\x01\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
-	"\x06leaves\x18\x02 \x01(\fR\x06leaves\x12\x1e\n" +
+	"\x06leaves\x18\x02 \x01(\fR\x06leaves\x12\x16\n" +
+	"\x06blocks\x18\x06 \x01(\fR\x06blocks\x12\x1e\n" +
 	"\n" +
 	"watermarks\x18\x03 \x03(\x04R\n" +
 	"watermarks\x12\x18\n" +
 	"\aissuers\x18\x04 \x03(\fR\aissuers\x12\x16\n" +
-	"\x06member\x18\x05 \x01(\tR\x06member\"\xfc\x01\n" +
+	"\x06member\x18\x05 \x01(\tR\x06member\"\xa3\x02\n" +
 	"\x0eSubmitResponse\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x01(\fR\boutcomes\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1e\n" +
@@ -933,7 +951,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"timestamps\x12#\n" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01\x12>\n" +
-	"\vpublication\x18\x06 \x01(\v2\x1c.tilelog.protocol.v1.RequestR\vpublicationB\f\n" +
+	"\vpublication\x18\x06 \x01(\v2\x1c.tilelog.protocol.v1.RequestR\vpublication\x12%\n" +
+	"\x0eaccepts_blocks\x18\a \x01(\bR\racceptsBlocksB\f\n" +
 	"\n" +
 	"_sequencer\"\x81\x06\n" +
 	"\aCommand\x12\x14\n" +

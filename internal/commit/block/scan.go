@@ -1,0 +1,156 @@
+package block
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+const (
+	// groupBytes is the uncompressed length of the blocks that Scan holds at once.
+	groupBytes = 2 << 20
+	// bytesPerWorker is work of about 300 µs, which is worth waking another thread.
+	bytesPerWorker = 256 << 10
+)
+
+// Fields selects what Scan computes.
+type Fields uint8
+
+// Each selects the field of Content with its name.
+const (
+	Hashes Fields = 1 << iota
+	Keys
+	Fingerprints
+)
+
+// Content describes the entries of one block.
+type Content struct {
+	Block   Block
+	Entries []byte
+	Leaves  []ct.Leaf
+	// Hashes and Keys have one element per leaf.
+	Hashes []ct.Hash
+	Keys   []ct.DedupKey
+	// Fingerprints lists each issuer at least once.
+	Fingerprints []ct.Fingerprint
+
+	err error
+}
+
+// Parse sets c.Entries, and computes c.Leaves and fields from them. It reuses the slices of c.
+func (c *Content) Parse(entries []byte, fields Fields) error {
+	c.Entries, c.Leaves, c.Hashes, c.Keys, c.Fingerprints = entries, c.Leaves[:0], c.Hashes[:0], c.Keys[:0], c.Fingerprints[:0]
+	for len(entries) > 0 {
+		leaf, rest, err := ct.CutLeaf(entries)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", len(c.Leaves), err)
+		}
+		c.Leaves, entries = append(c.Leaves, leaf), rest
+		if fields&Hashes != 0 {
+			c.Hashes = append(c.Hashes, leaf.Hash())
+		}
+		if fields&Keys != 0 {
+			c.Keys = append(c.Keys, leaf.Key())
+		}
+		if fields&Fingerprints != 0 {
+			c.addFingerprints(leaf)
+		}
+	}
+	return nil
+}
+
+func (c *Content) addFingerprints(leaf ct.Leaf) {
+	const maxComparisonCount = 32
+	for fingerprint := range leaf.Fingerprints() {
+		if !slices.Contains(c.Fingerprints[max(0, len(c.Fingerprints)-maxComparisonCount):], fingerprint) {
+			c.Fingerprints = append(c.Fingerprints, fingerprint)
+		}
+	}
+}
+
+// scanner holds the buffers of Scan.
+type scanner struct {
+	buffer []byte
+	group  []Content
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+// Scan calls visit for each of a concatenation of blocks, in order, until the first error. The
+// argument is valid only during the call. Many blocks are decompressed and hashed in parallel.
+func Scan(blocks []byte, fields Fields, visit func(*Content) error) error {
+	s := scanners.Get().(*scanner)
+	defer scanners.Put(s)
+	for len(blocks) > 0 {
+		var err error
+		if blocks, err = s.cutGroup(blocks); err != nil {
+			return err
+		}
+		runTasks(len(s.group), len(s.buffer)/bytesPerWorker, func(i int) {
+			c := &s.group[i]
+			if c.err = c.Block.decompress(c.Entries); c.err == nil {
+				c.err = c.Parse(c.Entries, fields)
+			}
+		})
+		for i := range s.group {
+			if err = s.group[i].err; err == nil {
+				err = visit(&s.group[i])
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cutGroup sets s.group to the first blocks, each with its part of s.buffer, and returns the others.
+func (s *scanner) cutGroup(blocks []byte) (rest []byte, _ error) {
+	s.group, s.buffer = s.group[:0], s.buffer[:0]
+	for len(blocks) > 0 && len(s.buffer) < groupBytes {
+		first, rest, err := Cut(blocks)
+		if err != nil {
+			return nil, err
+		}
+		length, err := first.readLength()
+		if err != nil {
+			return nil, err
+		}
+		// If the buffer moves, the earlier blocks keep their parts of the old one.
+		start := len(s.buffer)
+		s.buffer = slices.Grow(s.buffer, length)[:start+length]
+		s.group = slices.Grow(s.group, 1)[:len(s.group)+1]
+		c := &s.group[len(s.group)-1]
+		c.Block, c.Entries, blocks = first, s.buffer[start:], rest
+	}
+	return blocks, nil
+}
+
+// runTasks calls run for each index below taskCount, on the caller's goroutine and up to workerCount-1
+// others. It never waits for a goroutine to be scheduled, which takes long while all processors are busy.
+func runTasks(taskCount, workerCount int, run func(index int)) {
+	if workerCount <= 1 {
+		for index := range taskCount {
+			run(index)
+		}
+		return
+	}
+	var startedCount atomic.Int64
+	var unfinished sync.WaitGroup
+	unfinished.Add(taskCount)
+	runRemainingTasks := func() {
+		for count := startedCount.Add(1); count <= int64(taskCount); count = startedCount.Add(1) {
+			run(int(count - 1))
+			unfinished.Done()
+		}
+	}
+	for range min(workerCount, runtime.GOMAXPROCS(0)) - 1 {
+		go runRemainingTasks()
+	}
+	runRemainingTasks()
+	unfinished.Wait()
+}
