@@ -26,6 +26,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/lock/locktest"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/segment/segmenttest"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -126,9 +127,12 @@ func (c *testCluster) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 
 func (c *testCluster) IsExistenceKnown(ct.ShardName) bool { return !c.isExistenceUnknown.Load() }
 
+// startAll starts the stopped nodes, and waits until all are ready.
 func (c *testCluster) startAll() {
 	for _, node := range c.nodes {
-		node.start()
+		if node.stopProcess == nil {
+			node.start()
+		}
 	}
 	for _, node := range c.nodes {
 		node.waitUntilReady()
@@ -202,6 +206,9 @@ func (n *testNode) start() {
 	// The peer's own cleanup runs first, and replaces n.Server without waiting for the handlers.
 	server := n.Server
 	n.store, n.stopProcess = store, func() {
+		if c.t.Failed() {
+			c.t.Logf("node %s waits for %q", n.Name, slices.Concat(store.Waiting(), store.Unverified()))
+		}
 		cancel()
 		server.GracefulStop()
 		group.Wait()
@@ -228,6 +235,15 @@ func (n *testNode) waitUntilReady() {
 	n.cluster.t.Helper()
 	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s is ready", n.Name), func() bool {
 		return len(n.store.Waiting()) == 0 && !strings.Contains(strings.Join(n.store.Unverified(), ""), lossReason)
+	})
+}
+
+// waitUntilCataloged waits for the node's first record, which lists the copies that it started with.
+func (n *testNode) waitUntilCataloged() {
+	n.cluster.t.Helper()
+	testutil.WaitUntil(n.cluster.t, waitTimeout, fmt.Sprintf("node %s has a catalog record", n.Name), func() bool {
+		_, found := testutil.Must(catalog.ReadView(n.cluster.t.Context(), n.cluster.etcd, testLog.ID))[n.Name]
+		return found
 	})
 }
 
@@ -335,7 +351,8 @@ func (r *fakeReplica) Trim(size ct.TreeSize) error {
 	return nil
 }
 
-// faultyKV fails reads and transactions while isDown is set.
+// faultyKV fails reads and transactions while isDown is set, and only then. It ignores
+// their deadlines, which would measure the processor time that the test's process gets.
 type faultyKV struct {
 	clientv3.KV
 	isDown atomic.Bool
@@ -343,7 +360,7 @@ type faultyKV struct {
 
 func (kv *faultyKV) wrapContext(ctx context.Context) context.Context {
 	if !kv.isDown.Load() {
-		return ctx
+		return context.WithoutCancel(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	cancel()

@@ -135,6 +135,11 @@ func TestLossIsFoundInLargeClusterAfterCatalogIsEmptied(t *testing.T) {
 		options.LockNeverRollsBack = true
 	}
 	writeCopies(0, cluster.nodes[:2]...)
+	// The holders rank outside the search width, so the coordinator's only poll must find their records.
+	for _, holder := range cluster.nodes[:2] {
+		holder.start()
+		holder.waitUntilCataloged()
+	}
 	cluster.startAll()
 	cluster.sealedSize.Store(ct.SegmentSize)
 	stale := cluster.nodes[0]

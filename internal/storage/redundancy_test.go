@@ -94,8 +94,10 @@ func TestCopyAndWALOnOneHostCountOnce(t *testing.T) {
 	cluster.fillDisks("n2", "n3")
 	writeCopies(0, cluster.nodes[0])
 	cluster.nodes[0].replica.published.Store(ct.SegmentSize)
+	// The segment is not sealed, so only the first node's record makes the others look for it.
 	for _, node := range cluster.nodes {
 		node.start()
+		node.waitUntilCataloged()
 	}
 	cluster.nodes[2].waitUntilBlockedBy("2 are required")
 	time.Sleep(observationPeriod)

@@ -78,7 +78,10 @@ func (c *Cluster) Add(name topology.NodeName, roles ...topology.Role) *Peer {
 		other.Pool.SetAddress(name, added.Address)
 	}
 	c.t.Cleanup(added.Pool.Close)
-	c.t.Cleanup(added.Stop)
+	c.t.Cleanup(func() {
+		added.Stop()
+		added.Server.Stop() // A server runs its workers even if it never serves.
+	})
 	return added
 }
 
