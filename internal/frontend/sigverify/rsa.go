@@ -9,6 +9,8 @@ import (
 	"math/big"
 
 	"filippo.io/bigmod"
+
+	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
 )
 
 const (
@@ -24,12 +26,16 @@ var digestInfoPrefixes = map[crypto.Hash]string{
 	crypto.SHA512: "\x30\x51\x30\x0d\x06\x09\x60\x86\x48\x01\x65\x03\x04\x02\x03\x05\x00\x04\x40",
 }
 
+var padding = bytes.Repeat([]byte{0xff}, montgomery.MaxLongBytes)
+
 // RSAKey is an RSA public key. It is safe for concurrent use.
 type RSAKey struct {
 	*rsa.PublicKey
 	// modulus holds the Montgomery constants that crypto/rsa recomputes on every
 	// call. It is nil for keys longer than bigmodBits.
 	modulus *bigmod.Modulus
+	// longModulus is nil if the processor or the key's length rules out the fast path.
+	longModulus *montgomery.LongModulus
 }
 
 // NewRSAKey fails for the keys with which crypto/rsa accepts no signature. It
@@ -38,14 +44,14 @@ func NewRSAKey(key *rsa.PublicKey) (*RSAKey, error) {
 	if key.N.Sign() <= 0 || key.N.BitLen() < minRSABits || key.N.Bit(0) == 0 || key.E < 3 || key.E%2 == 0 || key.E > math.MaxInt32 {
 		return nil, errors.New("invalid RSA key, expected an odd modulus of at least 1024 bits and an odd exponent from 3 to 2^31-1")
 	}
-	if key.N.BitLen() > bigmodBits {
-		return &RSAKey{PublicKey: key}, nil
+	prepared := &RSAKey{PublicKey: key, longModulus: montgomery.NewLongModulus(key.N)}
+	if key.N.BitLen() <= bigmodBits {
+		var err error
+		if prepared.modulus, err = bigmod.NewModulus(key.N.Bytes()); err != nil {
+			return nil, err
+		}
 	}
-	modulus, err := bigmod.NewModulus(key.N.Bytes())
-	if err != nil {
-		return nil, err
-	}
-	return &RSAKey{PublicKey: key, modulus: modulus}, nil
+	return prepared, nil
 }
 
 // VerifyPKCS1v15 reports whether rsa.VerifyPKCS1v15 would succeed. It compares
@@ -58,12 +64,21 @@ func (k *RSAKey) VerifyPKCS1v15(hash crypto.Hash, digest, signature []byte) bool
 	if len(digest) != hash.Size() || len(signature) != k.Size() {
 		return false
 	}
-	expected := bytes.Repeat([]byte{0xff}, k.Size())
-	prefixStart := k.Size() - len(digest) - len(prefix)
-	expected[0], expected[1], expected[prefixStart-1] = 0, 1, 0
-	copy(expected[prefixStart:], prefix)
-	copy(expected[prefixStart+len(prefix):], digest)
-	return bytes.Equal(k.recoverMessage(signature), expected)
+	expected := k.appendEncodedMessage(make([]byte, 0, montgomery.MaxLongBytes), prefix, digest)
+	return k.proveSignature(signature, expected) || bytes.Equal(k.recoverMessage(signature), expected)
+}
+
+func (k *RSAKey) appendEncodedMessage(output []byte, prefix string, digest []byte) []byte {
+	output = append(output, 0, 1)
+	for remainingCount := k.Size() - len(prefix) - len(digest) - 3; remainingCount > 0; remainingCount -= len(padding) {
+		output = append(output, padding[:min(remainingCount, len(padding))]...)
+	}
+	return append(append(append(output, 0), prefix...), digest...)
+}
+
+// proveSignature returns true only if recoverMessage(signature) is message, which must be below N.
+func (k *RSAKey) proveSignature(signature, message []byte) bool {
+	return k.longModulus != nil && k.longModulus.ProvePower(signature, uint(k.E), message)
 }
 
 // VerifyPSS reports whether signature is valid with MGF1 of hash and a salt of exactly saltLength bytes.

@@ -1,40 +1,21 @@
-// Package sigverify verifies signatures of frequently used keys faster than the
-// standard library, with the same results.
+// Package sigverify verifies signatures faster than the standard library, with the same results.
+//
+// On amd64, assembly proves nearly all valid signatures. Library code decides every other
+// signature, so a fault in the assembly cannot reject a valid one.
 //
 // Its running time depends on its inputs, so it must handle public values only.
 package sigverify
 
 import (
+	"crypto"
 	"crypto/ecdsa"
+	"crypto/elliptic"
+	"slices"
 	"sync"
+
+	"navarretrust.example/tilelog/internal/frontend/sigverify/ecbatch"
+	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
 )
-
-const (
-	// maxTableCount bounds memory: a key's table takes at most 2.3 MiB.
-	maxTableCount = 16
-	// Use counts are halved every decayInterval verifications, so at most twice
-	// that many keys are tracked.
-	decayInterval = 1 << 14
-)
-
-// tier is a size of table. A key gets each in turn.
-type tier int
-
-const (
-	narrowTier tier = iota
-	wideTier
-	tierCount
-)
-
-// minUseCounts are the use counts at which a key qualifies for each tier. A narrow table costs about 10 ordinary
-// verifications, and saves most of each. A wide one costs up to 180, and saves little more.
-var minUseCounts = [tierCount]int{narrowTier: 2, wideTier: 2048}
-
-// keyState is zero for a key without a table.
-type keyState struct {
-	verify   verifyFunc
-	nextTier tier
-}
 
 // ECDSAKey is an ECDSA public key on any curve.
 type ECDSAKey struct {
@@ -52,80 +33,102 @@ func NewECDSAKey(key *ecdsa.PublicKey) (*ECDSAKey, error) {
 	return &ECDSAKey{key: key, encoded: string(encoded)}, nil
 }
 
-// Verifier keeps tables for the most frequently used P-256 and P-384 keys. They
-// are built in the background, one per tier at a time; until then a key uses
-// crypto/ecdsa. The zero value is ready for concurrent use.
+// Check is one signature to verify. Exactly one key is set.
+type Check struct {
+	// RSAKey selects PKCS #1 v1.5.
+	RSAKey   *RSAKey
+	ECDSAKey *ECDSAKey
+	// Hash is the function that produced Digest. ECDSA ignores it.
+	Hash              crypto.Hash
+	Digest, Signature []byte
+	// IsValid is the result.
+	IsValid bool
+}
+
+// batchCurve is a curve of package ecbatch. get builds it on first use, and returns nil without a backend.
+type batchCurve struct {
+	curve elliptic.Curve
+	get   func() *ecbatch.Curve
+}
+
+var batchCurves = [...]batchCurve{newBatchCurve(elliptic.P256()), newBatchCurve(elliptic.P384())}
+
+func newBatchCurve(curve elliptic.Curve) batchCurve {
+	return batchCurve{curve, sync.OnceValue(func() *ecbatch.Curve {
+		if backends := montgomery.ListBackends(); len(backends) > 0 {
+			return ecbatch.NewCurve(backends[0], curve)
+		}
+		return nil
+	})}
+}
+
+// Verifier keeps tables for P-256 and P-384 keys, in at most 180 MiB, so a process should
+// have only one. The zero value is ready for concurrent use.
 type Verifier struct {
-	mutex             sync.Mutex
-	useCounts         map[string]int
-	tables            map[string]keyState
-	verificationCount uint64
-	isBuilding        [tierCount]bool
+	provers [len(batchCurves)]struct {
+		once   sync.Once
+		prover *ecbatch.Prover
+	}
+	complete completeVerifier
+}
+
+// VerifyBatch sets IsValid in each of checks, which may mix keys and algorithms.
+// It is safe for concurrent use with distinct slices.
+func (v *Verifier) VerifyBatch(checks []Check) {
+	for index := range checks {
+		check := &checks[index]
+		check.IsValid = check.RSAKey != nil && check.RSAKey.VerifyPKCS1v15(check.Hash, check.Digest, check.Signature)
+	}
+	for curveIndex := range batchCurves {
+		v.proveECDSA(curveIndex, checks)
+	}
+	for index := range checks {
+		if check := &checks[index]; check.ECDSAKey != nil && !check.IsValid {
+			check.IsValid = v.complete.verifyECDSA(check.ECDSAKey, check.Digest, check.Signature)
+		}
+	}
 }
 
 // VerifyECDSA is equivalent to ecdsa.VerifyASN1.
 func (v *Verifier) VerifyECDSA(key *ECDSAKey, digest, signature []byte) bool {
-	if verify := v.recordUse(key); verify != nil && len(digest) > 0 {
-		return verify(digest, signature)
-	}
-	return ecdsa.VerifyASN1(key.key, digest, signature)
+	checks := [...]Check{{ECDSAKey: key, Digest: digest, Signature: signature}}
+	v.VerifyBatch(checks[:])
+	return checks[0].IsValid
 }
 
-// recordUse returns nil if key has no table yet.
-func (v *Verifier) recordUse(key *ECDSAKey) verifyFunc {
-	precompute := precomputeByCurve[key.key.Curve]
-	if precompute == nil {
-		return nil
+// proveECDSA sets IsValid in the checks on one curve to whether ecbatch proves them.
+func (v *Verifier) proveECDSA(curveIndex int, checks []Check) {
+	isOnCurve := func(check Check) bool {
+		return check.ECDSAKey != nil && check.ECDSAKey.key.Curve == batchCurves[curveIndex].curve
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.useCounts == nil {
-		v.useCounts, v.tables = map[string]int{}, map[string]keyState{}
+	if !slices.ContainsFunc(checks, isOnCurve) || v.getProver(curveIndex) == nil {
+		return
 	}
-	if v.verificationCount++; v.verificationCount%decayInterval == 0 {
-		v.halveUseCounts()
-	}
-	useCount := v.useCounts[key.encoded] + 1
-	v.useCounts[key.encoded] = useCount
-	state := v.tables[key.encoded]
-	if next := state.nextTier; next < tierCount && useCount >= minUseCounts[next] && !v.isBuilding[next] &&
-		(state.verify != nil || v.reserveTable(useCount)) {
-		v.isBuilding[next] = true
-		go v.buildTable(precompute[next], key.encoded, next)
-	}
-	return state.verify
-}
-
-func (v *Verifier) halveUseCounts() {
-	for key := range v.useCounts {
-		if v.useCounts[key] /= 2; v.useCounts[key] == 0 {
-			delete(v.useCounts, key)
-		}
-	}
-}
-
-// reserveTable reports whether a key with useCount may have a table. It evicts
-// only a key used less than half as often, so that similar keys do not thrash.
-func (v *Verifier) reserveTable(useCount int) bool {
-	if len(v.tables) == maxTableCount {
-		evicted, lowestCount := "", useCount/2
-		for key := range v.tables {
-			if count := v.useCounts[key]; count < lowestCount {
-				evicted, lowestCount = key, count
+	var claims [ecbatch.MaxBatchSize]ecbatch.Claim
+	var results [ecbatch.MaxBatchSize]*bool
+	for index := 0; index < len(checks); {
+		count := 0
+		for ; index < len(checks) && count < len(claims); index++ {
+			if check := &checks[index]; isOnCurve(*check) {
+				claims[count] = ecbatch.Claim{PublicKey: check.ECDSAKey.encoded, Digest: check.Digest, Signature: check.Signature}
+				results[count] = &check.IsValid
+				count++
 			}
 		}
-		delete(v.tables, evicted)
+		v.getProver(curveIndex).Prove(claims[:count])
+		for claimIndex := range count {
+			*results[claimIndex] = claims[claimIndex].IsProven
+		}
 	}
-	return len(v.tables) < maxTableCount
 }
 
-func (v *Verifier) buildTable(precompute precomputeFunc, key string, built tier) {
-	verify, err := precompute([]byte(key))
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.isBuilding[built] = false
-	// The key's narrow table may have been evicted meanwhile.
-	if err == nil && v.tables[key].nextTier == built {
-		v.tables[key] = keyState{verify, built + 1}
-	}
+// getProver returns nil without a backend.
+func (v *Verifier) getProver(curveIndex int) *ecbatch.Prover {
+	slot := &v.provers[curveIndex]
+	slot.once.Do(func() {
+		if curve := batchCurves[curveIndex].get(); curve != nil {
+			slot.prover = ecbatch.NewProver(curve)
+		}
+	})
+	return slot.prover
 }
