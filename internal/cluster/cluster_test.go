@@ -159,7 +159,8 @@ func (c *testCluster) readHistory() (records []record) {
 	}
 	for response := range c.etcd.Load().Watch(c.t.Context(), tablePrefix, clientv3.WithRange(sequenceKey), clientv3.WithRev(1)) {
 		for _, event := range response.Events {
-			decoded, _ := decodeRecord(convertPair(event.Kv))
+			decoded, _ := decodeRecord(string(event.Kv.Key), event.Kv.Value)
+			decoded.revision = event.Kv.ModRevision
 			records = append(records, decoded)
 			if decoded.revision == last.Kvs[0].ModRevision {
 				return records

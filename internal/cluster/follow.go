@@ -27,7 +27,7 @@ func decodeSequence(pair *mvccpb.KeyValue) sequence {
 }
 
 // followTable mirrors the lock's records, starting again whenever its source fails.
-func (r *Registry) followTable(ctx context.Context) error {
+func (r *Registry) followTable(ctx context.Context) {
 	var source topology.NodeName
 	for {
 		if !r.options.Self.HasRole(topology.RoleLock) {
@@ -39,13 +39,10 @@ func (r *Registry) followTable(ctx context.Context) error {
 		} else {
 			err = r.followEtcd(ctx)
 		}
-		if errors.Is(err, errNewerFormat) {
-			return err
-		}
 		r.isFollowing.Store(false)
 		r.options.Logger.Debug("reading the membership table again", "relay", source, "error", err)
 		if !wait.Sleep(ctx, r.drawRetryDelay()) {
-			return nil
+			return
 		}
 	}
 }
@@ -73,11 +70,11 @@ func (r *Registry) followEtcd(ctx context.Context) error {
 }
 
 // applyRecords adds records of the lock to the table. isWholeTable means that it has no others.
-func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable bool) (err error) {
-	records := make([]record, len(stored))
-	for i := range stored {
-		if records[i], err = decodeRecord(stored[i]); err != nil {
-			return err
+func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable bool) {
+	records := make([]record, 0, len(stored))
+	for _, pair := range stored {
+		if next, isKnown := r.readRecord(pair); isKnown {
+			records = append(records, next)
 		}
 	}
 	hasOwnRecord := false
@@ -102,7 +99,6 @@ func (r *Registry) applyRecords(stored []*clusterpb.StoredRecord, isWholeTable b
 	} else if len(records) > 0 {
 		r.schedulePublish()
 	}
-	return nil
 }
 
 func (r *Registry) loadTable(ctx context.Context) (seen sequence, revision int64, err error) {
@@ -120,9 +116,7 @@ func (r *Registry) loadTable(ctx context.Context) (seen sequence, revision int64
 			records = append(records, convertPair(pair))
 		}
 	}
-	if err := r.applyRecords(records, true); err != nil {
-		return seen, 0, err
-	}
+	r.applyRecords(records, true)
 	r.relay.storeRecords(records, true)
 	return seen, response.Header.Revision, nil
 }
@@ -199,7 +193,8 @@ func (r *Registry) applyEvent(event *clientv3.Event, seen *sequence) error {
 	}
 	records := []*clusterpb.StoredRecord{convertPair(event.Kv)}
 	r.relay.storeRecords(records, false)
-	return r.applyRecords(records, false)
+	r.applyRecords(records, false)
+	return nil
 }
 
 // getCheckInterval returns how often a node confirms that an unchanged table is current.

@@ -7,11 +7,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"navarretrust.example/tilelog/internal/cluster/clusterpb"
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
@@ -80,10 +82,25 @@ func convertPair(pair *mvccpb.KeyValue) *clusterpb.StoredRecord {
 	return &clusterpb.StoredRecord{Key: pair.Key, Value: pair.Value, Revision: pair.ModRevision}
 }
 
-func decodeRecord(stored *clusterpb.StoredRecord) (record, error) {
-	decoded, err := decodeVersioned[record](string(stored.Key), stored.Value)
-	decoded.revision = stored.Revision
+func decodeRecord(key string, value []byte) (record, error) {
+	decoded, err := decodeVersioned[record](key, value)
+	if err == nil && (key != tablePrefix+string(decoded.Name) || pki.CheckName(decoded.Name) != nil) {
+		return record{}, fmt.Errorf("record %.100q has the invalid node name %.100q", key, decoded.Name)
+	}
 	return decoded, err
+}
+
+// readRecord substitutes the last known record for an invalid one, so that no value in the lock stops a node
+// or hides the other records. The substitute has no boot ID, so its node overwrites it, or becomes down.
+func (r *Registry) readRecord(stored *clusterpb.StoredRecord) (result record, isKnown bool) {
+	result, err := decodeRecord(string(stored.Key), stored.Value)
+	if err != nil {
+		r.options.Logger.Warn("ignoring an invalid membership record", "error", err)
+		result = r.getRow(topology.NodeName(strings.TrimPrefix(string(stored.Key), tablePrefix))).record
+		result.BootID = ""
+	}
+	result.revision = stored.Revision
+	return result, result.Name != ""
 }
 
 // swapRecord stores next unless its key has changed since next.revision.
@@ -114,11 +131,9 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 		node, exists := r.FindNode(name)
 		current := record{Node: node}
 		if len(response.Kvs) > 0 {
-			if current, err = decodeRecord(convertPair(response.Kvs[0])); err != nil {
-				return err
-			}
+			current, exists = r.readRecord(convertPair(response.Kvs[0]))
 			current, _ = r.getRow(name).mergeDecisions(current)
-			exists = !current.Removed
+			exists = exists && !current.Removed
 		}
 		if !exists {
 			return fmt.Errorf("%w %q", ErrUnknownNode, name)

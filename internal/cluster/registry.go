@@ -125,7 +125,11 @@ func New(options Options) (*Registry, error) {
 // ErrClone if another live process has taken this node's name.
 func (r *Registry) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{r.followTable, r.keepRegistered, r.detectFailures, r.keepAnnounced, r.keepCache} {
+	group.Go(func() error {
+		r.followTable(ctx)
+		return nil
+	})
+	for _, loop := range []func(context.Context) error{r.keepRegistered, r.detectFailures, r.keepAnnounced, r.keepCache} {
 		group.Go(func() error { return loop(ctx) })
 	}
 	return group.Wait()
@@ -135,9 +139,7 @@ func (r *Registry) Run(ctx context.Context) error {
 // It publishes fault as the reason.
 func (r *Registry) FollowTable(ctx context.Context, fault string) {
 	go r.reportFault(ctx, fault)
-	if err := r.followTable(ctx); err != nil {
-		r.options.Logger.Error("cannot read the membership table", "error", err)
-	}
+	r.followTable(ctx)
 }
 
 // Nodes returns every node, down ones included, sorted by name. The caller must

@@ -133,12 +133,10 @@ func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) er
 		if err == nil {
 			err = proto.Unmarshal(content, &changes)
 		}
-		if err == nil {
-			err = r.applyRecords(changes.Records, response.GetCursor().GetGeneration() != cursor.GetGeneration())
-		}
 		if err != nil {
 			return fmt.Errorf("membership table from node %s: %w", source, err)
 		}
+		r.applyRecords(changes.Records, response.GetCursor().GetGeneration() != cursor.GetGeneration())
 		cursor = response.GetCursor()
 	}
 }

@@ -19,7 +19,10 @@ func (c *testCluster) snapshotLock() {
 }
 
 func (c *testCluster) readRecord(name string) record {
-	return testutil.Must(decodeRecord(convertPair(testutil.Must(c.etcd.Load().Get(c.t.Context(), tablePrefix+name)).Kvs[0])))
+	stored := testutil.Must(c.etcd.Load().Get(c.t.Context(), tablePrefix+name)).Kvs[0]
+	decoded := testutil.Must(decodeRecord(string(stored.Key), stored.Value))
+	decoded.revision = stored.ModRevision
+	return decoded
 }
 
 func TestDrainAndRemovalOutlastRestoreOfLock(t *testing.T) {

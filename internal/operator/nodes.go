@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
@@ -176,12 +177,12 @@ func (c *Connection) setDraining(ctx context.Context, name topology.NodeName, is
 	})
 }
 
-// callAnyNode tries call on a few of the nodes that are up, until it succeeds.
+// callAnyNode tries call on a few of the nodes that are up and may change other nodes' records, until it succeeds.
 func (c *Connection) callAnyNode(ctx context.Context, nodes []NodeStatus, call func(context.Context, operatorpb.OperatorClient) (*operatorpb.Empty, error)) error {
 	const maxAttempts = 3
 	errs := []error{errors.New("no node could change the membership table")}
 	for _, node := range nodes {
-		if node.State == topology.StateDown || len(errs) > maxAttempts {
+		if node.State == topology.StateDown || !slices.ContainsFunc(cluster.TrustedRoles, node.HasRole) || len(errs) > maxAttempts {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, changeTimeout)

@@ -15,8 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/cluster/peer"
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 )
 
@@ -116,18 +114,10 @@ type kvServer struct {
 	member *Member
 }
 
-// writerRoles has the role that a write needs, by key prefix.
-var writerRoles = map[string]topology.Role{lock.RecordPrefix: topology.RoleSequencer, "/roots/": topology.RoleSubmit}
-
-// Txn enforces writerRoles.
+// Txn executes request if the caller may write its keys.
 func (s *kvServer) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	operations := listOperations(request)
-	for prefix, role := range writerRoles {
-		if slices.ContainsFunc(operations, func(operation *etcdserverpb.RequestOp) bool { return writesPrefix(operation, prefix) }) {
-			if err := peer.RequireRole(ctx, role); err != nil {
-				return nil, err
-			}
-		}
+	if err := s.authorizeWrites(ctx, request); err != nil {
+		return nil, err
 	}
 	return s.member.serveTransaction(ctx, request)
 }

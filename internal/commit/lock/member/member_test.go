@@ -209,7 +209,7 @@ func TestOnlySequencersWriteRecordsAndOnlyLockNodesJoin(t *testing.T) {
 	c := startCluster(t)
 	pool := c.peers.Peers[4].Pool
 	client := lock.NewEmbeddedClient(pool, c.peers.Nodes, nil, lock.FastRetries)
-	_, err := client.Etcd().Put(t.Context(), "/nodes/storage", "value")
+	_, err := client.Etcd().Put(t.Context(), "/nodes/storage", `{"name": "storage"}`)
 	c.checkError(err)
 	_, swapErr := client.SwapRecords(t.Context(), []lock.Swap{{ID: c.signer.ID, Expected: [][]byte{c.record.Encoded}, Next: []byte("value")}})
 	_, deleteErr := client.Etcd().Delete(t.Context(), "/", clientv3.WithPrefix())
