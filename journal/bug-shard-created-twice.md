@@ -8,9 +8,13 @@
   `apply` assumes a first installation only while every key has its marker.
 - **Rejected:** A record of each creation. Directories of earlier releases have none, and the key backup is made before `shard create`, so both would have permitted the fork.
 - **Elsewhere:** A cutover from a stopped source could also be repeated on an emptied cluster, and follows the same rule. A rebuild from the mirror signs nothing, and is exempt. `dev` deletes its markers too.
-- **Cost and limits:** A shard that was listed, but not created, before an upgrade or a restore of the keys needs `--confirm`. A copy of the operator directory keeps its marker if it is read-only, or has not been used since another copy created the shard.
-  A directory that is initialized from only a private key takes that key for a new one. `TestSuppliedKeyThatHasSignedPermitsNoSecondCreation` is its expected failure. A mirror still refuses these creations.
-  Giving no marker to a supplied key was rejected: its `imported: false` already states that it has never signed, and every first installation with one would need `--allow-outage` and `--confirm`, which a repetition would then have too.
-- **Open:** Another independent tester restored a backup of the whole directory from before the creation, and forked an emptied cluster. `apply` no longer advises backing up the operator directories, but such a copy still permits it;
-  `TestEarlierCopyOfOperatorDirectoryPermitsNoSecondCreation` is an expected failure. Binding the marker to its inode was rejected: operators and importers work with copies, so every creation would need `--confirm`.
-- **Tests:** `TestShardIsNotCreatedAgainAfterEveryDiskIsLost`, `TestShardIsNotImportedAgainAfterEveryDiskIsLost`, `TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode`, `TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade`.
+- **Cost and limits:** A shard that was listed, but not created, before an upgrade or a restore of the keys needs `--confirm`.
+- **Second report:** A backup of the whole directory from before the creation still had its marker, and a directory that was initialized from only a private key took that key for a new one. Both forked an emptied cluster without outside evidence.
+- **Second fix:** The marker holds its own inode number and birth time, like the marker of a data directory, and is emptied before its deletion, for hard links. A supplied key gets an empty marker. An empty or copied marker suffices only if
+  every sequencer node that answers has a mirror or a witness, which then refuses the second tree.
+- **Rejected for it:** Requiring the original marker everywhere: operators and importers work with copies, so every creation would need `--confirm`, and a repetition would have it too. Requiring `--confirm` for every creation without
+  outside evidence has the same flaw. No marker at all for a supplied key: its first installation would also need `apply --allow-outage`.
+- **Limits:** A block-level snapshot of the workstation preserves the marker. So does an original directory that nobody uses after another one created the shard with `--confirm`, or a named operator's before the next `apply`.
+  A new directory for an imported key cannot be told from a first migration.
+- **Tests:** `TestShardIsNotCreatedAgainAfterEveryDiskIsLost`, `TestShardIsNotImportedAgainAfterEveryDiskIsLost`, `TestApplyRefusesEmptyDirectoriesBesideARunningEmptyNode`, `TestApplyRefusesAllEmptyDirectoriesAfterAnUpgrade`,
+  `TestEarlierCopyOfOperatorDirectoryPermitsNoSecondCreation`, `TestSuppliedKeyThatHasSignedPermitsNoSecondCreation`.

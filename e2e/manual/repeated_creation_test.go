@@ -31,8 +31,9 @@ func TestShardIsNotCreatedAgainAfterEveryDiskIsLost(t *testing.T) {
 	s := newSite(t)
 	s.replaceLine("version: 1", "${0}operators: [on-call]\n")
 	s.replaceLine("name: 2027h2", "${0}  - {name: 2028h1}\n")
-	s.runScript(applyCommand + "; mkdir ../restored; cp -r cluster.yaml roots.pem tls ca log-keys revisions ../restored; cp -r operators/on-call ../creator; cp -r operator ../observer")
-	s.runScript("tilelog shard create --operator ../creator 2027h2")
+	s.runScript(applyCommand + "; mkdir ../restored; cp -r cluster.yaml roots.pem tls ca log-keys revisions ../restored; cp -r operators/on-call ../creator; cp -r operator ../observer; cp -a operator ../backup")
+	s.requireRefusal("tilelog shard create --operator ../creator 2027h2", "no outside evidence")
+	s.runScript("tilelog shard create --operator ../creator 2027h2 --confirm 2027h2")
 	// A command whose reads time out does not see the shard.
 	for directory, command := range map[string]string{"../observer": "tilelog shard list --operator ../observer", "operator": applyCommand} {
 		s.runScript(fmt.Sprintf(`while [ "$(ls %s/unused-keys 2> /dev/null | wc -l)" = 3 ]; do %s; done`, directory, command))
@@ -40,7 +41,7 @@ func TestShardIsNotCreatedAgainAfterEveryDiskIsLost(t *testing.T) {
 	s.restartWithEmptyDirectories()
 
 	s.runScript("tilelog init ../restored/cluster.yaml")
-	for _, directory := range []string{"../creator", "../observer", "operator", "operators/on-call", "../restored/operator"} {
+	for _, directory := range []string{"../creator", "../observer", "../backup", "operator", "operators/on-call", "../restored/operator"} {
 		s.requireRefusal("tilelog shard create 2027h2 --operator "+directory, usedKeyRefusal)
 	}
 	// The backup cannot show that a key has remained unused.

@@ -65,7 +65,7 @@ func (c *Connection) CreateShard(ctx context.Context, progress io.Writer, log *c
 	} else if !errors.Is(err, writeset.ErrNotCreated) {
 		return err
 	}
-	if err := c.CheckKeyIsUnused(log); err != nil && !isConfirmed {
+	if err := c.CheckKeyIsUnused(ctx, log); err != nil && !isConfirmed {
 		return err
 	}
 	// An attempt that failed may have taken effect.

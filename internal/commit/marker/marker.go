@@ -178,7 +178,7 @@ func writeTemporaryFile(root *os.Root) (identity string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	identity, statErr := formatIdentity(file)
+	identity, statErr := FormatIdentity(file)
 	_, writeErr := file.WriteString(identity)
 	return identity, errors.Join(statErr, writeErr, file.Sync(), file.Close())
 }
@@ -198,13 +198,13 @@ func readFileState(file *os.File, openErr error) (fileState, error) {
 		return fileState{}, openErr
 	}
 	content, readErr := io.ReadAll(file)
-	identity, statErr := formatIdentity(file)
+	identity, statErr := FormatIdentity(file)
 	return fileState{string(content), identity}, errors.Join(readErr, statErr)
 }
 
-// formatIdentity distinguishes file from every earlier one with its inode number: by the birth
+// FormatIdentity distinguishes file from every earlier one with its inode number: by the birth
 // time, or else by the file handle, which contains the inode's generation.
-func formatIdentity(file *os.File) (string, error) {
+func FormatIdentity(file *os.File) (string, error) {
 	var stat unix.Statx_t
 	if err := statFile(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
 		return "", fmt.Errorf("statx %s: %w", file.Name(), err)

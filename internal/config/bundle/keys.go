@@ -53,12 +53,15 @@ func (d Directory) prepareLogKeys(plan Plan) ([]config.RetiredShard, error) {
 	for i, shard := range slices.Concat(plan.Shards, plan.RetiredShards) {
 		isRetired := i >= len(plan.Shards)
 		isNew := !isRetired && d.isNewKey(shard.Name)
-		err := d.prepareLogKey(&keys, shard, plan.AgeRecipients, !isRetired && !slices.Contains(plan.ImportedShards, shard.Name))
+		isImported := slices.Contains(plan.ImportedShards, shard.Name)
+		// An imported key has signed elsewhere by definition, and its cutover continues that tree.
+		isKeyNew := isImported || shard.PrivateKeyFile == "" && len(d.ListKeyFiles(shard.Name)) == 0
+		err := d.prepareLogKey(&keys, shard, plan.AgeRecipients, !isRetired && !isImported)
 		if err == nil && !isRetired {
-			err = d.recordImport(shard.Name, slices.Contains(plan.ImportedShards, shard.Name))
+			err = d.recordImport(shard.Name, isImported)
 		}
 		if err == nil && isNew {
-			err = d.markKeyUnused(keys.Logs[i].ID, plan.Operators)
+			err = d.markKeyUnused(keys.Logs[i].ID, plan.Operators, isKeyNew)
 		}
 		if err == nil && isRetired {
 			retiredShards[i-len(plan.Shards)], err = d.describeRetiredShard(shard)

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -27,9 +26,9 @@ func (d Directory) isNewKey(shard ct.ShardName) bool {
 	return !slices.ContainsFunc(d.ListKeyFiles(shard), func(path string) bool { return path != privateKeyPath(shard) })
 }
 
-func (d Directory) markKeyUnused(id ct.LogID, operators []topology.NodeName) (err error) {
+func (d Directory) markKeyUnused(id ct.LogID, operators []topology.NodeName, isKeyNew bool) (err error) {
 	for _, directory := range listOperatorDirectories(operators) {
-		err = errors.Join(err, durable.WriteFile(d.join(directory, config.FormatUnusedKeyPath(id)), nil))
+		err = errors.Join(err, config.WriteKeyMarker(d.join(directory, config.FormatUnusedKeyPath(id)), isKeyNew))
 	}
 	return err
 }
@@ -47,9 +46,9 @@ func (d Directory) MergeUnusedKeys(operators []topology.NodeName) (err error) {
 			})
 			for _, directory := range directories {
 				if isUsed {
-					err = errors.Join(err, os.RemoveAll(d.join(directory, path)))
+					err = errors.Join(err, config.RemoveKeyMarker(d.join(directory, path)))
 				} else if d.isMissing(filepath.Join(directory, path)) {
-					err = errors.Join(err, durable.WriteFile(d.join(directory, path), nil))
+					err = errors.Join(err, config.WriteKeyMarker(d.join(directory, path), config.IsOriginalKeyMarker(d.join(source, path))))
 				}
 			}
 		}
@@ -60,5 +59,5 @@ func (d Directory) MergeUnusedKeys(operators []topology.NodeName) (err error) {
 // HasOnlyUnusedKeys reports whether the operator directory shows that none of its shards was ever created.
 func (d Directory) HasOnlyUnusedKeys() bool {
 	_, logs, err := config.LoadOperator(d.OperatorDirectory())
-	return err == nil && !slices.ContainsFunc(logs, func(log *ct.Log) bool { return !config.IsKeyUnused(d.OperatorDirectory(), log.ID) })
+	return err == nil && !slices.ContainsFunc(logs, func(log *ct.Log) bool { return !config.HasKeyMarker(d.OperatorDirectory(), log.ID) })
 }
