@@ -44,6 +44,8 @@ type Options struct {
 	// Lock may be nil in an operator's tool, which then asks the storage nodes.
 	Lock  Lock
 	Nodes func() []topology.Node
+	// Zone is that of this node, in which it chooses relays.
+	Zone string
 	// WriteSetSize is 2f+1, according to the configuration.
 	WriteSetSize int
 }
@@ -53,6 +55,7 @@ type Client struct {
 	options    Options
 	shards     map[ct.ShardName]*shard
 	tiles      *tileServer
+	relays     relayClient
 	promises   promiseWatcher
 	sampleSeed maphash.Seed
 }
@@ -93,7 +96,7 @@ type shard struct {
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, sampleSeed: maphash.MakeSeed()}
-	c.tiles = newTileServer(c.shards)
+	c.tiles = newTileServer(c.shards, c.readPage)
 	c.promises = promiseWatcher{transport: options.Transport, watches: map[topology.NodeName]*promiseWatch{}}
 	queryingShardCount, readDelay := new(atomic.Int64), new(hedge.DelayEstimator)
 	for _, log := range options.Logs {

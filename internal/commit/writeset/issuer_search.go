@@ -39,7 +39,7 @@ func (c *Client) FindIssuers(ctx context.Context, name ct.ShardName, subject []b
 		return nil, err
 	}
 	request, transport := &writesetpb.FindIssuersRequest{Shard: string(name), Subject: subject, MinSize: uint64(checkpoint.Size)}, c.options.Transport
-	response, err := hedgeMembers(ctx, s, issuerSearchDelay, func(ctx context.Context, member topology.NodeName) (*writesetpb.FindIssuersResponse, error) {
+	response, err := hedgeMembers(ctx, s, s.listReadOrder, issuerSearchDelay, func(ctx context.Context, member topology.NodeName) (*writesetpb.FindIssuersResponse, error) {
 		if transport.Replicas != nil && member == transport.Replicas.Name() {
 			return c.tiles.FindIssuers(ctx, request)
 		}

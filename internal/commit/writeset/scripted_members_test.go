@@ -42,7 +42,7 @@ func newSigner() *ct.Signer {
 	return testutil.Must(ct.NewSigner(shard, "log.example/2027h1", testutil.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
 }
 
-func startScriptedMembers(t *testing.T) *scriptedMembers {
+func startScriptedMembers(t *testing.T, registerServices ...func(*peertest.Peer)) *scriptedMembers {
 	members := &scriptedMembers{Cluster: peertest.New(t, 3), signer: newSigner()}
 	members.issuers.Store(new(map[topology.NodeName][]byte))
 	for _, node := range members.Peers {
@@ -51,6 +51,9 @@ func startScriptedMembers(t *testing.T) *scriptedMembers {
 		node.Server.RegisterLink(peer.LinkService{Name: "query", ServerRole: topology.RoleStorage}, func(_ []byte, responder peer.Responder) {
 			responder.Queue(member.Call(t.Context(), nil))
 		})
+		for _, register := range registerServices {
+			register(node)
+		}
 	}
 	members.Start()
 	members.replaceClient()

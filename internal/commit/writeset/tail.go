@@ -51,11 +51,27 @@ func (s *shard) listReadOrder() (members []topology.NodeName) {
 	return members
 }
 
+// listTileReadOrder is like listReadOrder, but spares the sequencer if the next member
+// answered the last query too, and is in the same zone.
+func (s *shard) listTileReadOrder() []topology.NodeName {
+	members, last := s.listReadOrder(), s.getLastResult()
+	if len(members) < 2 || members[0] != last.head.Epoch.Owner {
+		return members
+	}
+	first, _ := topology.Find(s.Nodes(), members[0])
+	second, _ := topology.Find(s.Nodes(), members[1])
+	isSecondReadable := slices.ContainsFunc(last.reports, func(report protocol.Report) bool { return report.Member == second.Name && report.Readable })
+	if isSecondReadable && first.Zone == second.Zone {
+		members[0], members[1] = members[1], members[0]
+	}
+	return members
+}
+
 // readFromAnyMember returns the first response that satisfies isFinal.
 func (s *shard) readFromAnyMember(
 	ctx context.Context, request *protocolpb.Request, delay time.Duration, isFinal func(*protocolpb.Response) bool,
 ) (*protocolpb.Response, error) {
-	return hedgeMembers(ctx, s, delay, func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
+	return hedgeMembers(ctx, s, s.listReadOrder, delay, func(ctx context.Context, member topology.NodeName) (*protocolpb.Response, error) {
 		response, err := s.Transport.Call(ctx, member, request)
 		if err == nil && !isFinal(response) {
 			err = fmt.Errorf("write set member %s is behind", member)
@@ -67,18 +83,18 @@ func (s *shard) readFromAnyMember(
 // hedgeMembers returns the first success of readFromMember. If there is none, it locates
 // the write set and tries again.
 func hedgeMembers[Value any](
-	ctx context.Context, s *shard, delay time.Duration, readFromMember func(context.Context, topology.NodeName) (Value, error),
+	ctx context.Context, s *shard, listMembers func() []topology.NodeName, delay time.Duration, readFromMember func(context.Context, topology.NodeName) (Value, error),
 ) (zero Value, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	response, err := hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
+	response, err := hedge.Read(ctx, listMembers(), delay, readFromMember)
 	if err == nil {
 		return response, nil
 	}
 	if result := s.awaitQuery(ctx); errors.Is(result.err, ErrNotCreated) {
 		return zero, result.err
 	}
-	return hedge.Read(ctx, s.listReadOrder(), delay, readFromMember)
+	return hedge.Read(ctx, listMembers(), delay, readFromMember)
 }
 
 // ReadIssuer returns an issuer's DER encoding. ErrNotFound comes from a majority of members

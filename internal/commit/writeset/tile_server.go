@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,27 +22,32 @@ const compressedCacheBytes = 32 << 20
 // maxDiskReadCount bounds the threads and buffers that a stalled disk retains.
 const maxDiskReadCount = 32
 
-// tileServer reads the local replicas. It compresses each full data tile once, however many
+// tileServer reads the local replicas, and serves as a relay. It compresses each full data tile once, however many
 // nodes read it. Partial tiles are left to the readers, because few ask for the same width.
 type tileServer struct {
 	writesetpb.UnimplementedTilesServer
-	shards     map[ct.ShardName]*shard
+	shards map[ct.ShardName]*shard
+	// readPage reads from any member.
+	readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error)
+	// compressed has nil for a tile of several pages.
 	compressed *cache.Cache[tileKey, []byte]
-	// compressor limits compression to one core.
-	compressor *semaphore.Weighted
-	diskReads  *semaphore.Weighted
-	issuers    *issuerSearcher
+	// compressors limits compression to half of the processors, and compressorQueue the pages that wait for it.
+	compressors, compressorQueue *semaphore.Weighted
+	diskReads                    *semaphore.Weighted
+	linkCalls                    *semaphore.Weighted
+	issuers                      *issuerSearcher
 }
 
 type tileKey struct {
-	replica *replica.Replica
-	tile    ct.Tile
+	shard ct.ShardName
+	tile  ct.Tile
 }
 
-func newTileServer(shards map[ct.ShardName]*shard) *tileServer {
+func newTileServer(shards map[ct.ShardName]*shard, readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error)) *tileServer {
 	return &tileServer{
-		shards: shards, compressed: cache.NewBytes[tileKey](compressedCacheBytes), compressor: semaphore.NewWeighted(1),
-		diskReads: semaphore.NewWeighted(maxDiskReadCount), issuers: newIssuerSearcher(),
+		shards: shards, readPage: readPage, compressed: cache.NewBytes[tileKey](compressedCacheBytes),
+		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), compressorQueue: semaphore.NewWeighted(maxDiskReadCount),
+		diskReads: semaphore.NewWeighted(maxDiskReadCount), linkCalls: semaphore.NewWeighted(maxLinkCallCount), issuers: newIssuerSearcher(),
 	}
 }
 
@@ -58,10 +64,13 @@ func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageReque
 	if int(request.StartOffset) >= tile.Width {
 		return nil, fmt.Errorf("start_offset %d is outside %s", request.StartOffset, tile.Path())
 	}
+	if request.IsForRelay {
+		return t.relayTile(ctx, s, tile)
+	}
 	if request.AcceptsGzip && request.StartOffset == 0 {
 		// After an error, the read below reports the cause.
-		if content, _ := t.readCompressed(ctx, s.local, tile); content != nil {
-			return &writesetpb.Page{Content: content, EndOffset: ct.TileWidth, IsGzip: true}, nil
+		if content, _ := t.readLocalCompressed(ctx, s, tile); content != nil {
+			return newGzipPage(content), nil
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -87,28 +96,55 @@ func (t *tileServer) readUncompressed(
 	return local.ReadTilePage(tile, startOffset, segment.PageBytes, committed)
 }
 
-// readCompressed returns nil unless tile is a full data tile of one page within the bounds of local.
-func (t *tileServer) readCompressed(ctx context.Context, local *replica.Replica, tile ct.Tile) ([]byte, error) {
-	if tile.Kind != ct.DataTile || tile.Width < ct.TileWidth {
+func isFullDataTile(tile ct.Tile) bool { return tile.Kind == ct.DataTile && tile.Width == ct.TileWidth }
+
+func newGzipPage(content []byte) *writesetpb.Page {
+	return &writesetpb.Page{Content: content, EndOffset: ct.TileWidth, IsGzip: true}
+}
+
+// readLocalCompressed returns nil unless tile is a full data tile of one page within the bounds of the local replica.
+func (t *tileServer) readLocalCompressed(ctx context.Context, s *shard, tile ct.Tile) ([]byte, error) {
+	if base, published := s.local.Bounds(); !isFullDataTile(tile) || tile.End() <= base || tile.End() > published {
 		return nil, nil
 	}
-	if base, published := local.Bounds(); tile.End() <= base || tile.End() > published {
-		return nil, nil
+	return t.compressTile(ctx, tileKey{s.log.Name, tile}, func() ([]byte, int, error) { return t.readUncompressed(ctx, s.local, tile, 0, nil) })
+}
+
+// relayTile serves only what a member has served, so only committed entries.
+func (t *tileServer) relayTile(ctx context.Context, s *shard, tile ct.Tile) (*writesetpb.Page, error) {
+	if !isFullDataTile(tile) {
+		return nil, fmt.Errorf("%s is not a full data tile", tile.Path())
 	}
-	return t.compressed.Get(ctx, tileKey{local, tile}, func() ([]byte, error) {
-		// The permit also bounds the pages that wait for the compressor.
-		if err := t.diskReads.Acquire(ctx, 1); err != nil {
+	content, err := t.compressTile(ctx, tileKey{s.log.Name, tile}, func() ([]byte, int, error) {
+		page, err := t.readPage(ctx, &writesetpb.PageRequest{Shard: string(s.log.Name), TilePath: tile.Path()})
+		return page.Content, page.EndOffset, err
+	})
+	switch {
+	case errors.Is(err, ErrSealed):
+		return &writesetpb.Page{IsSealed: true}, nil
+	case err != nil:
+		return nil, err
+	case content == nil:
+		return nil, fmt.Errorf("%s has several pages", tile.Path())
+	}
+	return newGzipPage(content), nil
+}
+
+// compressTile returns nil for a tile of several pages.
+func (t *tileServer) compressTile(ctx context.Context, key tileKey, readFirstPage func() (content []byte, endOffset int, err error)) ([]byte, error) {
+	return t.compressed.Get(ctx, key, func() ([]byte, error) {
+		if err := t.compressorQueue.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer t.diskReads.Release(1)
-		content, endOffset, err := local.ReadTilePage(tile, 0, segment.PageBytes, nil)
-		if err != nil || endOffset < tile.Width {
+		defer t.compressorQueue.Release(1)
+		content, endOffset, err := readFirstPage()
+		if err != nil || endOffset < key.tile.Width {
 			return nil, err
 		}
-		if err := t.compressor.Acquire(ctx, 1); err != nil {
+		if err := t.compressors.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		defer t.compressor.Release(1)
+		defer t.compressors.Release(1)
 		return segment.CompressTile(content), nil
 	})
 }

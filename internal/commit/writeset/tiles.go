@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/paged"
-	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -41,9 +41,11 @@ func (c *Client) ReadMemberTile(ctx context.Context, member topology.NodeName, n
 
 // ReadTilePage is like ReadTile for the page that begins at entry startOffset of tile.
 func (c *Client) ReadTilePage(ctx context.Context, name ct.ShardName, tile ct.Tile, startOffset int) (TilePage, error) {
-	return c.readPage(ctx, &writesetpb.PageRequest{
-		Shard: string(name), TilePath: tile.Path(), StartOffset: uint32(startOffset), AcceptsGzip: tile.Kind == ct.DataTile,
-	})
+	request := &writesetpb.PageRequest{Shard: string(name), TilePath: tile.Path(), StartOffset: uint32(startOffset), AcceptsGzip: tile.Kind == ct.DataTile}
+	if s := c.shards[name]; s != nil && isFullDataTile(tile) && startOffset == 0 {
+		return c.readFullDataTile(ctx, s, tile, request)
+	}
+	return c.readPage(ctx, request)
 }
 
 func joinPages(
@@ -89,10 +91,10 @@ func (c *Client) readPublishedPage(ctx context.Context, s *shard, request *write
 
 func (c *Client) readPageFromMembers(ctx context.Context, s *shard, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
 	delay := s.readDelay
-	if request.AcceptsGzip {
+	if strings.HasPrefix(request.TilePath, "tile/data/") {
 		delay = &s.dataTileDelay
 	}
-	return hedgeMembers(ctx, s, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
+	return hedgeMembers(ctx, s, s.listTileReadOrder, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
 		startedAt := time.Now()
 		page, err := c.readMemberPage(ctx, member, request)
 		if len(page.GetContent()) > 0 {
@@ -107,7 +109,7 @@ func (c *Client) readMemberPage(ctx context.Context, member topology.NodeName, r
 	if transport.Replicas != nil && member == transport.Replicas.Name() {
 		return c.tiles.ReadPage(ctx, request)
 	}
-	page, err := writesetpb.NewTilesClient(transport.Pool.Conn(member, peer.Read)).ReadPage(ctx, request)
+	page, err := transport.readRemotePage(ctx, member, request)
 	if err == nil && !page.IsSealed && page.EndOffset <= request.StartOffset {
 		err = errors.New("the page has no entries")
 	}

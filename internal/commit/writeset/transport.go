@@ -71,6 +71,7 @@ func (c *Client) RegisterServer(registrar *peer.Server) {
 	registrar.RegisterLink(WriteLink, s.handleRound)
 	registrar.RegisterLink(ControlLink, s.handleRound)
 	registrar.RegisterLink(queryLink, s.handleQuery)
+	registrar.RegisterLink(tileLink, c.tiles.handleLinkCall)
 	protocolpb.RegisterReplicaServer(registrar, s)
 	writesetpb.RegisterTilesServer(registrar, c.tiles)
 }

@@ -224,7 +224,9 @@ type PageRequest struct {
 	// The position of the page's first entry in a data tile.
 	StartOffset uint32 `protobuf:"varint,3,opt,name=start_offset,json=startOffset,proto3" json:"start_offset,omitempty"`
 	// The member may compress a full data tile that has one page.
-	AcceptsGzip   bool `protobuf:"varint,4,opt,name=accepts_gzip,json=acceptsGzip,proto3" json:"accepts_gzip,omitempty"`
+	AcceptsGzip bool `protobuf:"varint,4,opt,name=accepts_gzip,json=acceptsGzip,proto3" json:"accepts_gzip,omitempty"`
+	// The server is the relay of this full data tile. It reads the tile from the write set, and compresses it.
+	IsForRelay    bool `protobuf:"varint,5,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *PageRequest) GetStartOffset() uint32 {
 func (x *PageRequest) GetAcceptsGzip() bool {
 	if x != nil {
 		return x.AcceptsGzip
+	}
+	return false
+}
+
+func (x *PageRequest) GetIsForRelay() bool {
+	if x != nil {
+		return x.IsForRelay
 	}
 	return false
 }
@@ -358,6 +367,69 @@ func (x *Page) GetIsSealed() bool {
 	return false
 }
 
+// LinkPage answers a PageRequest on a link.
+type LinkPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *Page                  `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The page's content is a MinLZ block.
+	IsMinlz bool `protobuf:"varint,2,opt,name=is_minlz,json=isMinlz,proto3" json:"is_minlz,omitempty"`
+	// The read failed, and page is not set. Any other failure is an error of the link.
+	Error         []byte `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkPage) Reset() {
+	*x = LinkPage{}
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkPage) ProtoMessage() {}
+
+func (x *LinkPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkPage.ProtoReflect.Descriptor instead.
+func (*LinkPage) Descriptor() ([]byte, []int) {
+	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LinkPage) GetPage() *Page {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *LinkPage) GetIsMinlz() bool {
+	if x != nil {
+		return x.IsMinlz
+	}
+	return false
+}
+
+func (x *LinkPage) GetError() []byte {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 var File_internal_commit_writeset_writesetpb_writeset_proto protoreflect.FileDescriptor
 
 const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
@@ -372,18 +444,24 @@ const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\")\n" +
 	"\rCheckResponse\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\"\x86\x01\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xa8\x01\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\ttile_path\x18\x02 \x01(\tR\btilePath\x12!\n" +
 	"\fstart_offset\x18\x03 \x01(\rR\vstartOffset\x12!\n" +
-	"\faccepts_gzip\x18\x04 \x01(\bR\vacceptsGzip\"u\n" +
+	"\faccepts_gzip\x18\x04 \x01(\bR\vacceptsGzip\x12 \n" +
+	"\fis_for_relay\x18\x05 \x01(\bR\n" +
+	"isForRelay\"u\n" +
 	"\x04Page\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x02 \x01(\rR\tendOffset\x12\x17\n" +
 	"\ais_gzip\x18\x03 \x01(\bR\x06isGzip\x12\x1b\n" +
-	"\tis_sealed\x18\x04 \x01(\bR\bisSealed2\x87\x02\n" +
+	"\tis_sealed\x18\x04 \x01(\bR\bisSealed\"j\n" +
+	"\bLinkPage\x12-\n" +
+	"\x04page\x18\x01 \x01(\v2\x19.tilelog.writeset.v1.PageR\x04page\x12\x19\n" +
+	"\bis_minlz\x18\x02 \x01(\bR\aisMinlz\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\fR\x05error2\x87\x02\n" +
 	"\x05Tiles\x12G\n" +
 	"\bReadPage\x12 .tilelog.writeset.v1.PageRequest\x1a\x19.tilelog.writeset.v1.Page\x12S\n" +
 	"\n" +
@@ -402,7 +480,7 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_rawDescGZIP() []byt
 	return file_internal_commit_writeset_writesetpb_writeset_proto_rawDescData
 }
 
-var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_commit_writeset_writesetpb_writeset_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_commit_writeset_writesetpb_writeset_proto_goTypes = []any{
 	(*FindIssuersRequest)(nil),  // 0: tilelog.writeset.v1.FindIssuersRequest
 	(*FindIssuersResponse)(nil), // 1: tilelog.writeset.v1.FindIssuersResponse
@@ -410,19 +488,21 @@ var file_internal_commit_writeset_writesetpb_writeset_proto_goTypes = []any{
 	(*CheckResponse)(nil),       // 3: tilelog.writeset.v1.CheckResponse
 	(*PageRequest)(nil),         // 4: tilelog.writeset.v1.PageRequest
 	(*Page)(nil),                // 5: tilelog.writeset.v1.Page
+	(*LinkPage)(nil),            // 6: tilelog.writeset.v1.LinkPage
 }
 var file_internal_commit_writeset_writesetpb_writeset_proto_depIdxs = []int32{
-	4, // 0: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
-	2, // 1: tilelog.writeset.v1.Tiles.CheckFiles:input_type -> tilelog.writeset.v1.CheckRequest
-	0, // 2: tilelog.writeset.v1.Tiles.FindIssuers:input_type -> tilelog.writeset.v1.FindIssuersRequest
-	5, // 3: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
-	3, // 4: tilelog.writeset.v1.Tiles.CheckFiles:output_type -> tilelog.writeset.v1.CheckResponse
-	1, // 5: tilelog.writeset.v1.Tiles.FindIssuers:output_type -> tilelog.writeset.v1.FindIssuersResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: tilelog.writeset.v1.LinkPage.page:type_name -> tilelog.writeset.v1.Page
+	4, // 1: tilelog.writeset.v1.Tiles.ReadPage:input_type -> tilelog.writeset.v1.PageRequest
+	2, // 2: tilelog.writeset.v1.Tiles.CheckFiles:input_type -> tilelog.writeset.v1.CheckRequest
+	0, // 3: tilelog.writeset.v1.Tiles.FindIssuers:input_type -> tilelog.writeset.v1.FindIssuersRequest
+	5, // 4: tilelog.writeset.v1.Tiles.ReadPage:output_type -> tilelog.writeset.v1.Page
+	3, // 5: tilelog.writeset.v1.Tiles.CheckFiles:output_type -> tilelog.writeset.v1.CheckResponse
+	1, // 6: tilelog.writeset.v1.Tiles.FindIssuers:output_type -> tilelog.writeset.v1.FindIssuersResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_writeset_writesetpb_writeset_proto_init() }
@@ -436,7 +516,7 @@ func file_internal_commit_writeset_writesetpb_writeset_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc), len(file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
