@@ -76,16 +76,16 @@ func TestQueueShedsOnlyTheBackloggedFlow(t *testing.T) {
 		queue, start, result := NewQueue(0, time.Second, time.Second), time.Now(), make(chan error)
 		go func() { result <- queue.Acquire(t.Context(), 1, clientA) }()
 		time.Sleep(600 * time.Millisecond)
-		if err := queue.Acquire(t.Context(), 1, clientA); !errors.Is(err, errQueueDelay) || time.Since(start) != 600*time.Millisecond {
+		if err := queue.Acquire(t.Context(), 1, clientA); !errors.Is(err, ErrQueueDelay) || time.Since(start) != 600*time.Millisecond {
 			t.Errorf("error is %v after %s, expected an immediate refusal", err, time.Since(start))
 		}
 		if err := errors.Join(queue.CheckBacklog(1, clientB), queue.CheckBacklog(0, clientA)); err != nil {
 			t.Errorf("refused another flow: %v", err)
 		}
-		if err := <-result; !errors.Is(err, errQueueDelay) || time.Since(start) != time.Second {
+		if err := <-result; !errors.Is(err, ErrQueueDelay) || time.Since(start) != time.Second {
 			t.Errorf("error is %v after %s, expected a refusal after 1 s", err, time.Since(start))
 		}
-		if queue.CountWaiters() != 0 || len(queue.levels[1].flows) != 0 {
+		if queue.CountWaiters() != 0 || len(queue.waiters.levels[1].flows) != 0 {
 			t.Error("the queue retains an expired waiter")
 		}
 	})
@@ -145,7 +145,7 @@ func TestQueueHoldsABurstButNotAnOverload(t *testing.T) {
 		enqueue(1, 2*defaultOverloadLength)
 		require.NoError(t, queue.CheckBacklog(1, clientA))
 		time.Sleep(200 * time.Millisecond)
-		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
+		require.ErrorIs(t, queue.CheckBacklog(1, clientA), ErrQueueDelay)
 		require.NoError(t, queue.CheckBacklog(0, clientA))
 		require.NoError(t, queue.CheckBacklog(1, clientB))
 
@@ -153,7 +153,7 @@ func TestQueueHoldsABurstButNotAnOverload(t *testing.T) {
 		for range 2*defaultOverloadLength + 1 {
 			queue.Release()
 		}
-		require.ErrorIs(t, queue.CheckBacklog(1, clientA), errQueueDelay)
+		require.ErrorIs(t, queue.CheckBacklog(1, clientA), ErrQueueDelay)
 		for range defaultOverloadLength + 1 {
 			queue.Release()
 		}

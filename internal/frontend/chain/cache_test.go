@@ -19,7 +19,7 @@ func TestCachedChainLeavesOneSignature(t *testing.T) {
 				t.Fatalf("%d signatures to verify, expected %d", len(submission.unverified), expectedCount)
 			}
 			key, hash := submission.Leaf().Key(), submission.Leaf().Hash()
-			if leaf, _, err := submission.Verify(); err != nil || leaf.Key() != key || leaf.Hash() != hash {
+			if leaf, _, err := verifySubmission(submission); err != nil || leaf.Key() != key || leaf.Hash() != hash {
 				t.Fatalf("Verify failed or changed the key or hash: %v", err)
 			}
 		}
@@ -30,7 +30,7 @@ func TestRepeatedVerifyStillFails(t *testing.T) {
 	chain := chaintest.ListDER(corruptSignature(validLeaf), intermediate)
 	submission := testutil.Must(newTestValidator(root).Parse(chain, false, defaultPolicy))
 	for range 2 {
-		_, _, err := submission.Verify()
+		_, _, err := verifySubmission(submission)
 		checkReason(t, err, ReasonInvalidSignature)
 	}
 }
@@ -48,7 +48,7 @@ func TestRootUpdateInvalidatesCache(t *testing.T) {
 	} {
 		v.roots.Replace(newRootSet(step.accepted, step.blocked))
 		// A submission parsed before the update must not fill the cache for later ones.
-		_, _, err := pending.Verify()
+		_, _, err := verifySubmission(pending)
 		checkReason(t, err, "")
 		_, _, err = validateChain(v, chain, false, defaultPolicy)
 		checkReason(t, err, step.reason)

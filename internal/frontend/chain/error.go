@@ -69,3 +69,7 @@ func describeReencodedRoot(set *roots.Set, issuer []byte) string {
 	}
 	return " (an accepted root has this name in another ASN.1 encoding, and names must match byte for byte)"
 }
+
+func newInvalidSignature(index int) error {
+	return newError(ReasonInvalidSignature, index, "signature does not verify with the key of chain[%d]", index+1)
+}

@@ -45,8 +45,13 @@ func (v *Validator) ListPossibleEntries(chain [][]byte, isPrecertificate bool, f
 	})
 }
 
+// MayHaveOtherEncodings is a cheap test that is false only if ListOtherEncodings is empty.
+func (s *Submission) MayHaveOtherEncodings() bool {
+	return s.entry.IsPrecertificate && !s.certificate.IsCanonicalPrecertificate()
+}
+
 // ListOtherEncodings returns the entries besides Leaf as which an imported log may hold the
-// certificate. There are none unless a precertificate is not canonical DER. It must follow Verify.
+// certificate. There are none unless a precertificate is not canonical DER. It must follow VerifyBatch.
 func (s *Submission) ListOtherEncodings() []ct.Leaf {
 	if !s.entry.IsPrecertificate {
 		return nil

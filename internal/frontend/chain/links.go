@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"slices"
 
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/roots"
@@ -99,18 +98,18 @@ func (s *Submission) findLeafIssuer() (*certificate.Certificate, error) {
 		if candidates := s.roots.FindBySubject(s.unverified[0].Issuer); len(candidates) == 1 {
 			return candidates[0].Certificate, nil
 		}
-		if err := s.verifyLinks(); err != nil {
+		if err := s.verifyLinks(0); err != nil {
 			return nil, err
 		}
 	}
 	return s.verified.first, nil
 }
 
-// verifyLinks empties s.unverified, starting at the root, so that a key is
-// parsed and used only after an accepted CA is known to have certified it.
-// Afterwards s.verified holds the leaf's issuers.
-func (s *Submission) verifyLinks() error {
-	for index, current := range slices.Backward(s.unverified) {
+// verifyLinks shortens s.unverified to remainingCount links. It starts at the root, so that a key
+// is parsed and used only after an accepted CA is known to have certified it.
+func (s *Submission) verifyLinks(remainingCount int) error {
+	for index := len(s.unverified) - 1; index >= remainingCount; index-- {
+		current := s.unverified[index]
 		verified, err := s.verifySignature(index)
 		if err != nil {
 			return err
@@ -133,7 +132,7 @@ func (s *Submission) verifySignature(index int) (*issuerChain, error) {
 	current := s.unverified[index]
 	if s.verified != nil {
 		if !s.verified.key.Verify(s.verifier, current.signature) {
-			return nil, newError(ReasonInvalidSignature, index, "signature does not verify with the key of chain[%d]", index+1)
+			return nil, newInvalidSignature(index)
 		}
 		return s.verified, nil
 	}

@@ -114,7 +114,15 @@ func validateChain(v *Validator, chain [][]byte, isPrecertificate bool, policy P
 	if err != nil {
 		return ct.Leaf{}, nil, err
 	}
-	return submission.Verify()
+	return verifySubmission(submission)
+}
+
+func verifySubmission(submission *Submission) (ct.Leaf, []ct.Issuer, error) {
+	if err := (&Validator{verifier: submission.verifier}).VerifyBatch([]*Submission{submission})[0]; err != nil {
+		return ct.Leaf{}, nil, err
+	}
+	leaf, issuers := submission.GetVerifiedEntry()
+	return leaf, issuers, nil
 }
 
 func checkReason(t *testing.T, err error, expected Reason) {

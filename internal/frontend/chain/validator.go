@@ -5,7 +5,7 @@
 // root. The submitted order is kept and no paths are built; the validity
 // periods of issuers and name, policy and path length constraints are ignored.
 //
-// Validator.Parse checks everything but signatures, and Submission.Verify checks
+// Validator.Parse checks everything but signatures, and Validator.VerifyBatch checks
 // those. Verified issuer chains are cached, so a typical submission costs one
 // certificate parse and one signature verification.
 package chain
@@ -65,7 +65,7 @@ type Submission struct {
 }
 
 // Parse checks chain, a list of DER certificates starting with the leaf, which
-// must stay unmodified until Verify returns. isPrecertificate is true for
+// must stay unmodified until VerifyBatch returns. isPrecertificate is true for
 // add-pre-chain.
 //
 // Parse verifies no signature, except for a precertificate submitted alone whose
@@ -133,22 +133,8 @@ func (s *Submission) encodeLeaf() (err error) {
 }
 
 // Leaf returns the entry for answering a duplicate: its key, hash and receipt are
-// final, but its chain may be missing. Only the result of Verify may be logged.
+// final, but its chain may be missing. Only the result of GetVerifiedEntry may be logged.
 func (s *Submission) Leaf() ct.Leaf { return s.leaf }
 
 // NotBefore returns the start of the leaf certificate's validity period.
 func (s *Submission) NotBefore() time.Time { return s.certificate.NotBefore }
-
-// Verify verifies the signatures. It returns the entry to log and its issuers up
-// to the root. The issuers are shared and must not be modified.
-func (s *Submission) Verify() (ct.Leaf, []ct.Issuer, error) {
-	if err := s.verifyLinks(); err != nil {
-		return ct.Leaf{}, nil, err
-	}
-	if s.entry.Chain == nil {
-		if err := s.encodeLeaf(); err != nil {
-			return ct.Leaf{}, nil, err
-		}
-	}
-	return s.leaf, s.verified.issuers, nil
-}

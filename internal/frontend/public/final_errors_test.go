@@ -143,3 +143,7 @@ func TestExpiryIsJudgedByTheCheckpointTimestamp(t *testing.T) {
 		f.expectRefusal("POST", addChainPath, encodeLeaf(-time.Hour), newRejection(chain.ReasonExpired))
 	}
 }
+
+type deadlineRecorder struct{ *httptest.ResponseRecorder }
+
+func (deadlineRecorder) SetReadDeadline(time.Time) error { return nil }

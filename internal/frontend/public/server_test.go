@@ -120,7 +120,7 @@ func TestHTTP1Framing(t *testing.T) {
 		{formatPost(len(body), body) + preflight, []int{200, 204}},
 		{post + fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body) + preflight, []int{200, 204}},
 		{post + fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n\r\n%s", len(body), body), []int{100, 200}},
-		{post + "Expect: 100-continue\r\nContent-Length: 300000\r\n\r\n", []int{413}},
+		{post + "Expect: 100-continue\r\nContent-Length: 524289\r\n\r\n", []int{413}},
 		// An unread body is not a request.
 		{strings.Replace(formatPost(len(preflight), preflight), "2027", "1999", 1) + formatPadded(100), []int{404, 200}},
 		{fmt.Sprintf("GET /2027h1/checkpoint HTTP/1.1\r\nHost: log\r\nContent-Length: %d\r\n\r\n", len(preflight)) + preflight + formatPadded(100), []int{200, 200}},

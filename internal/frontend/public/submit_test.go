@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/submit"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -163,7 +164,7 @@ func TestBadSubmissionsChangeNothing(t *testing.T) {
 		`{"chain":7}`:                 refusal.MalformedRequest,
 		newPrecertificateBody() + "x": refusal.MalformedRequest,
 		strings.Repeat("[", 200000):   refusal.MalformedRequest,
-		strings.Repeat(" ", 262145):   refusal.BodyTooLarge,
+		strings.Repeat(" ", 524289):   refusal.BodyTooLarge,
 		`{}`:                          invalid(chain.ReasonEmptyChain),
 		`{"chain":["MAA="]}`:          invalid(chain.ReasonMalformed),
 		encodeChain(forged):           invalid(chain.ReasonInvalidSignature),
@@ -181,7 +182,7 @@ func TestBadSubmissionsChangeNothing(t *testing.T) {
 	f.expectRefusal("GET", addChainPath, "", refusal.MethodNotAllowed)
 	f.expectRefusal("POST", "/1999h1/ct/v1/add-chain", "{}", refusal.UnknownShard)
 	body := newPrecertificateBody()
-	f.expectSuccess("POST", addPreChainPath, body+strings.Repeat(" ", 262144-len(body)))
+	f.expectSuccess("POST", addPreChainPath, body+strings.Repeat(" ", submit.MaxBodyBytes-len(body)))
 }
 
 func TestLateHeaderOfSecondRequestIsRefused(t *testing.T) {
@@ -202,8 +203,8 @@ func TestLateHeaderOfSecondRequestIsRefused(t *testing.T) {
 func TestIncompleteAndOversizedRequests(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	chunked := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n40001\r\n" +
-		strings.Repeat(" ", 0x40001) + "\r\n0\r\n\r\n"
+	chunked := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n80001\r\n" +
+		strings.Repeat(" ", 0x80001) + "\r\n0\r\n\r\n"
 	lateChunkEnd := "POST " + addChainPath + " HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}"
 	for text, expected := range map[string]int{
 		lateChunkEnd:               http.StatusRequestTimeout,

@@ -34,8 +34,9 @@ func BenchmarkRoundTripUnderSaturation(b *testing.B) {
 			defer semaphore.Release()
 			return work()
 		},
-		"processorQueue": func(ctx context.Context) error {
-			return processors.runWork(ctx, priorityPrecertificate, admission.Client{}, work)
+		"processorQueue": func(context.Context) error {
+			defer processors.acquireSlot(stageVerify).release(true)
+			return work()
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

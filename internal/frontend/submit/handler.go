@@ -9,11 +9,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
@@ -97,82 +95,64 @@ type Options struct {
 
 // Handler serves the submission API of all shards.
 type Handler struct {
-	shards    map[ct.ShardName]*shardState
-	roots     *roots.Store
-	validator *chain.Validator
-	index     Index
-	sequencer Sequencer
-	tiles     *tiles.Reader
-	clients   admission.Identifier
-	refusals  *refusal.Writer
-	metrics   metrics
-	traffic   traffic.Meter
+	*HealthChecker
+	services
+	shards        map[ct.ShardName]*shardState
+	policy        chainPolicy
+	rootsEndpoint rootsEndpoint
+	clients       admission.Identifier
+	refusals      *refusal.Writer
+	metrics       metrics
+	traffic       traffic.Meter
+	memory        *admission.Memory
+	reputation    admission.Reputation
+}
 
-	prober              *tiles.Prober
-	describeShard       func(context.Context, ct.ShardName) (writeset.Description, error)
-	getSettings         func(context.Context, ct.ShardName) (protocol.Settings, error)
-	getLatestCheckpoint func(ct.ShardName) ct.Checkpoint
-	findIssuers         IssuerFinder
-
-	memory     *admission.Memory
-	processors *processorQueue
-	reputation admission.Reputation
-	congestion *admission.Congestion
-	duplicates duplicatePacer
-	scanner    entryScanner
-
-	rootsResponse atomic.Pointer[rootsResponse]
-	isDraining    atomic.Bool
+// services are what the submissions of all shards share.
+type services struct {
+	pipeline    *pipeline
+	sequencer   Sequencer
+	findIssuers IssuerFinder
+	congestion  *admission.Congestion
+	duplicates  duplicatePacer
 }
 
 type shardState struct {
 	Shard
-	lookups      batcher[ct.DedupKey, dedup.Result]
-	submissions  batcher[sequencer.Submission, forwardResult]
-	window       *admission.Window
-	tail         tailIndex
-	progress     progress
-	reachability reachability
+	finder *entryFinder
+	window *admission.Window
 }
 
 // NewHandler registers the handler's metrics.
 func NewHandler(options Options) *Handler {
-	h := &Handler{
-		shards:      map[ct.ShardName]*shardState{},
-		roots:       options.Roots,
-		validator:   chain.NewValidator(chain.Options{Roots: options.Roots}),
-		index:       options.Index,
-		sequencer:   options.Sequencer,
-		tiles:       options.Tiles,
-		clients:     options.Clients,
-		traffic:     traffic.Meter{Limit: options.ClientLimit},
-		refusals:    options.Refusals,
-		memory:      admission.NewMemory(memoryBytes),
-		congestion:  options.Congestion,
-		processors:  newProcessorQueue(),
-		getSettings: options.GetSettings,
-		findIssuers: options.FindIssuers,
-		scanner:     newEntryScanner(),
-
-		getLatestCheckpoint: options.GetLatestCheckpoint,
+	if options.GetNodeCount == nil {
+		options.GetNodeCount = func() int { return 1 }
 	}
-	h.prober, h.describeShard = options.Tiles.NewProber(h.checkProbedProgress), options.DescribeShard
-	h.metrics = newMetrics(options.Registerer, h.memory, h.processors.Queue)
+	validator := chain.NewValidator(chain.Options{Roots: options.Roots})
+	h := &Handler{
+		HealthChecker: newHealthChecker(options),
+		services:      services{sequencer: options.Sequencer, findIssuers: options.FindIssuers, congestion: options.Congestion},
+		shards:        map[ct.ShardName]*shardState{},
+		policy: chainPolicy{
+			roots: options.Roots, validator: validator, tiles: options.Tiles,
+			getSettings: options.GetSettings, getLatestCheckpoint: options.GetLatestCheckpoint,
+		},
+		rootsEndpoint: rootsEndpoint{roots: options.Roots},
+		clients:       options.Clients,
+		traffic:       traffic.Meter{Limit: options.ClientLimit},
+		refusals:      options.Refusals,
+		memory:        admission.NewMemory(memoryBytes),
+	}
+	h.pipeline = newPipeline(validator, options.Sequencer, &h.reputation, options.GetNodeCount)
+	h.metrics = newMetrics(options.Registerer, h.memory, h.pipeline)
+	scanner := newEntryScanner()
 	for _, shard := range options.Shards {
-		name := shard.Signer.Name
-		h.shards[name] = &shardState{
-			Shard:       shard,
-			tail:        tailIndex{shard: name, readKeys: options.ReadKeys, lock: semaphore.NewWeighted(1)},
-			window:      admission.NewWindow(options.GetDistance, maxCreditDelays[:]...),
-			lookups:     batcher[ct.DedupKey, dedup.Result]{shard: name, interval: lookupInterval, send: options.Index.Lookup},
-			submissions: batcher[sequencer.Submission, forwardResult]{shard: name, interval: submitInterval, send: h.forwardBatch},
-		}
-		if options.GetNodeCount != nil {
-			h.shards[name].window.GetNodeCount = options.GetNodeCount
-		}
+		window := admission.NewWindow(options.GetDistance, maxCreditDelays[:]...)
+		window.GetNodeCount = options.GetNodeCount
 		if options.GetDiskLatency != nil {
-			h.shards[name].window.GetDiskLatency = options.GetDiskLatency
+			window.GetDiskLatency = options.GetDiskLatency
 		}
+		h.shards[shard.Signer.Name] = &shardState{Shard: shard, finder: newEntryFinder(shard.Signer.Name, options, scanner), window: window}
 	}
 	return h
 }
@@ -189,15 +169,18 @@ func IsReadEndpoint(path string) bool { return path == getRootsPath }
 func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) (shedding admission.Shedding) {
 	client := h.clients.IdentifyClient(request)
 	var err error
-	lacksReport := h.roots.LacksReport() // It must be read before the roots.
+	lacksReport := h.policy.roots.LacksReport() // It must be read before the roots.
 	switch shard := h.shards[name]; {
 	case shard == nil:
 		err = refusal.NewUnknownShard(name)
 	case path == getRootsPath:
-		err = h.serveRoots(response, request, timing.HeaderTime)
+		err = h.rootsEndpoint.serveRoots(response, request, timing.HeaderTime)
 	default:
-		pending := submission{handler: h, shard: shard, client: client, clientContext: request.Context()}
-		err = h.serveSubmission(response, request, &pending, path == addPreChainPath, timing)
+		pending := submission{
+			services: &h.services, shard: shard, client: client, clientContext: request.Context(),
+			isPrecertificate: path == addPreChainPath, clock: phaseClock{startTime: timing.HeaderTime},
+		}
+		err = h.serveSubmission(response, request, &pending, timing)
 		shedding = pending.classifyShedding(err)
 	}
 	// An accepted root need not have the extensions of a CA.
@@ -216,8 +199,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 // ReportTraffic describes the recent requests.
 func (h *Handler) ReportTraffic() traffic.Report { return h.traffic.BuildReport(time.Now()) }
 
-func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, pending *submission, isPrecertificate bool, timing admission.Timing) error {
-	client, shard := pending.client, pending.shard
+func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Request, pending *submission, timing admission.Timing) error {
 	if err := refusal.RequireMethod(response, request, http.MethodPost); err != nil {
 		return err
 	}
@@ -226,45 +208,56 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 	if err := http.NewResponseController(response).SetReadDeadline(bodyDeadline); err != nil {
 		return err
 	}
-	if err := h.traffic.AdmitRequest(client, timing.HeaderTime); err != nil {
+	if err := h.admitRequest(pending, timing.HeaderTime); err != nil {
 		return err
 	}
-	// The request cannot have a higher priority than this once it is parsed.
-	pending.priority = selectPriority(isPrecertificate, 0, false)
-	if err := cmp.Or(shard.window.CheckBacklog(pending.priority, client), h.processors.CheckBacklog(pending.priority, client)); err != nil {
+	pending.reservation = h.memory.NewReservation(pending.client)
+	defer pending.reservation.Release()
+	var err error
+	if pending.certificates, err = readChain(request, bodyDeadline, &pending.reservation); err != nil {
 		return err
 	}
-	reservation := h.memory.NewReservation(client)
-	defer reservation.Release()
-	certificates, err := readChain(request, bodyDeadline, &reservation)
-	if err != nil {
-		return err
-	}
+	pending.clock.endPhase(phaseReceive)
 	// A disconnect does not cancel ctx, so that the reservation covers the entry for
 	// as long as a batch retains it.
 	ctx, cancel := context.WithDeadline(context.Background(), timing.Deadline)
 	defer cancel()
-	pending.reservation, pending.certificates, pending.isPrecertificate = &reservation, certificates, isPrecertificate
-	if pending.parsed, err = h.validateChain(ctx, shard, certificates, isPrecertificate); err == nil {
-		pending.priority = selectPriority(isPrecertificate, timing.HeaderTime.Sub(pending.parsed.NotBefore()), h.reputation.IsSuspect(client))
-	} else if isRejection(err) {
-		pending.rejection, pending.priority = err, priorityDuplicate
-	} else {
+	if err := h.parseChain(ctx, pending, timing.HeaderTime); err != nil {
 		return err
 	}
-	if err := pending.checkAdmission(); err != nil {
+	if err := pending.obtainReceipt(ctx); err != nil {
 		return err
 	}
-	receipt, err := pending.obtainReceipt(ctx)
-	if err != nil {
-		return err
-	}
-	writeReceipt(response, shard.Signer.ID, receipt)
-	latency := time.Since(timing.HeaderTime)
-	if !receipt.isDuplicate {
+	writeReceipt(response, pending.shard.Signer.ID, pending.receipt)
+	if !pending.receipt.isDuplicate {
 		h.duplicates.recordNewEntry()
-		h.congestion.RecordLatency(shard.Signer.Name, latency)
+		h.congestion.RecordLatency(pending.shard.Signer.Name, pending.clock.total)
 	}
-	h.metrics.observeReceipt(isPrecertificate, receipt.isDuplicate, latency)
+	h.metrics.observeReceipt(pending)
 	return nil
+}
+
+// admitRequest sheds a request before it costs memory or parsing.
+func (h *Handler) admitRequest(pending *submission, headerTime time.Time) error {
+	if err := h.traffic.AdmitRequest(pending.client, headerTime); err != nil {
+		return err
+	}
+	// The request cannot have a higher priority than this once it is parsed.
+	pending.priority = selectPriority(pending.isPrecertificate, 0, false)
+	return cmp.Or(pending.shard.window.CheckBacklog(pending.priority, pending.client), h.pipeline.checkBacklog(pending.priority, pending.client))
+}
+
+// parseChain selects the first step and the priority of pending, and sheds it by that priority.
+func (h *Handler) parseChain(ctx context.Context, pending *submission, headerTime time.Time) (err error) {
+	pending.parsed, err = h.policy.validateChain(ctx, pending.shard.Shard, pending.certificates, pending.isPrecertificate)
+	switch {
+	case err == nil:
+		pending.priority = selectPriority(pending.isPrecertificate, headerTime.Sub(pending.parsed.NotBefore()), h.reputation.IsSuspect(pending.client))
+	case isRejection(err):
+		pending.rejectChain(err)
+	default:
+		return err
+	}
+	pending.clock.endPhase(phaseParse)
+	return pending.checkAdmission()
 }

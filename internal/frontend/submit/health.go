@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
 const (
@@ -17,12 +20,37 @@ const (
 	maxCommitGap = 5 * time.Second
 )
 
+// HealthChecker decides whether this node can obtain receipts.
+type HealthChecker struct {
+	roots         *roots.Store
+	sequencer     Sequencer
+	prober        *tiles.Prober
+	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
+	shards        map[ct.ShardName]*shardHealth
+	isDraining    atomic.Bool
+}
+
+type shardHealth struct {
+	name         ct.ShardName
+	progress     progress
+	reachability reachability
+}
+
+func newHealthChecker(options Options) *HealthChecker {
+	h := &HealthChecker{roots: options.Roots, sequencer: options.Sequencer, describeShard: options.DescribeShard, shards: map[ct.ShardName]*shardHealth{}}
+	h.prober = options.Tiles.NewProber(h.checkProbedProgress)
+	for _, shard := range options.Shards {
+		h.shards[shard.Signer.Name] = &shardHealth{name: shard.Signer.Name}
+	}
+	return h
+}
+
 // Drain makes CheckHealth fail from now on. Submissions are still served.
-func (h *Handler) Drain() { h.isDraining.Store(true) }
+func (h *HealthChecker) Drain() { h.isDraining.Store(true) }
 
 // CheckHealth returns nil if this node reaches a majority of the write set of any
 // shard that is committing, and the sequencer of every such shard.
-func (h *Handler) CheckHealth(ctx context.Context) error {
+func (h *HealthChecker) CheckHealth(ctx context.Context) error {
 	if h.isDraining.Load() {
 		return errors.New("the node is shutting down")
 	}
@@ -46,7 +74,7 @@ func (h *Handler) CheckHealth(ctx context.Context) error {
 	return nil
 }
 
-func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
+func (h *HealthChecker) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
 	if gap := h.shards[name].progress.measureGap(checkpoint.Timestamp, time.Now()); gap > maxCommitGap {
 		return refusal.SequencerUnavailable.Errorf("shard %s: no commit for %s", name, gap.Round(time.Second))
 	}
@@ -54,7 +82,7 @@ func (h *Handler) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) err
 }
 
 // checkProbedProgress also accepts a shard that commits without changing its pinned checkpoint.
-func (h *Handler) checkProbedProgress(ctx context.Context, name ct.ShardName, checkpoint ct.Checkpoint) error {
+func (h *HealthChecker) checkProbedProgress(ctx context.Context, name ct.ShardName, checkpoint ct.Checkpoint) error {
 	if h.checkProgress(name, checkpoint) == nil {
 		return nil
 	}

@@ -6,47 +6,59 @@ import (
 	"errors"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
+	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
+// chainPolicy applies each shard's replicated rules for new entries.
+type chainPolicy struct {
+	roots               *roots.Store
+	validator           *chain.Validator
+	tiles               *tiles.Reader
+	getSettings         func(context.Context, ct.ShardName) (protocol.Settings, error)
+	getLatestCheckpoint func(ct.ShardName) ct.Checkpoint
+}
+
 // validateChain applies the rules for new entries, apart from their signatures.
-func (h *Handler) validateChain(ctx context.Context, shard *shardState, certificates [][]byte, isPrecertificate bool) (*chain.Submission, error) {
-	if err := h.waitForRoots(ctx); err != nil {
+func (p *chainPolicy) validateChain(ctx context.Context, shard Shard, certificates [][]byte, isPrecertificate bool) (*chain.Submission, error) {
+	if err := p.waitForRoots(ctx); err != nil {
 		return nil, err
 	}
-	policy, err := h.getPolicy(ctx, shard)
+	policy, err := p.getPolicy(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
 	// The local clock may be wrong by any amount. A checkpoint's timestamp comes from f+1 clocks.
 	if policy.RejectExpired {
-		if latest := h.getLatestCheckpoint(shard.Signer.Name).Timestamp.Time(); latest.After(time.Now()) {
+		if latest := p.getLatestCheckpoint(shard.Signer.Name).Timestamp.Time(); latest.After(time.Now()) {
 			policy.Now = latest
 		}
 	}
-	parsed, err := h.validator.Parse(certificates, isPrecertificate, policy)
+	parsed, err := p.validator.Parse(certificates, isPrecertificate, policy)
 	if invalid, ok := errors.AsType[*chain.Error](err); !ok || invalid.Reason != chain.ReasonExpired {
 		return parsed, err
 	}
-	checkpoint, readErr := h.tiles.ReadCheckpoint(ctx, shard.Signer.Name)
+	checkpoint, readErr := p.tiles.ReadCheckpoint(ctx, shard.Signer.Name)
 	if readErr != nil {
 		return nil, refusal.SequencerUnavailable.Wrap(readErr)
 	}
 	policy.Now = checkpoint.Timestamp.Time().Add(idleCommitPeriod)
-	return h.validator.Parse(certificates, isPrecertificate, policy)
+	return p.validator.Parse(certificates, isPrecertificate, policy)
 }
 
 // waitForRoots leaves half of the time until the deadline of ctx for answering a duplicate.
-func (h *Handler) waitForRoots(ctx context.Context) error {
-	if h.roots.IsSynchronized() {
+func (p *chainPolicy) waitForRoots(ctx context.Context) error {
+	if p.roots.IsSynchronized() {
 		return nil
 	}
 	deadline, _ := ctx.Deadline()
 	ctx, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
 	defer cancel()
-	return h.roots.WaitUntilSynchronized(ctx)
+	return p.roots.WaitUntilSynchronized(ctx)
 }
 
 // isRejection reports whether err forbids a new entry, but not the receipt of a logged one.
@@ -56,8 +68,8 @@ func isRejection(err error) bool {
 }
 
 // getPolicy returns the shard's replicated requirements, so that every node gives the same answer.
-func (h *Handler) getPolicy(ctx context.Context, shard *shardState) (chain.Policy, error) {
-	settings, err := h.getSettings(ctx, shard.Signer.Name)
+func (p *chainPolicy) getPolicy(ctx context.Context, shard Shard) (chain.Policy, error) {
+	settings, err := p.getSettings(ctx, shard.Signer.Name)
 	if err != nil {
 		return chain.Policy{}, refusal.SequencerUnavailable.Wrap(err)
 	}

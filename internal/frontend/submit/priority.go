@@ -9,8 +9,8 @@ import (
 
 // Priorities, from last shed to first shed. See journal/overload.md.
 const (
-	// priorityCommitted is the signature of a new entry, whose other costs are spent.
-	priorityCommitted admission.Priority = iota
+	// priorityVerified is that of a new entry after its verification, when most of its cost is spent.
+	priorityVerified admission.Priority = iota
 	priorityPrecertificate
 	priorityCertificate
 	priorityOld
@@ -31,7 +31,7 @@ const MaxMemoryBytes = memoryBytes
 
 var (
 	maxQueueDelays = [...]time.Duration{
-		priorityCommitted:      maxSigningDelay,
+		priorityVerified:       maxSigningDelay,
 		priorityPrecertificate: time.Second,
 		priorityCertificate:    700 * time.Millisecond,
 		priorityOld:            500 * time.Millisecond,
@@ -70,7 +70,7 @@ func (s *submission) checkAdmission() error {
 	if err := s.reservation.Grow(0, memoryLimitPercents[s.priority]); err != nil {
 		return err
 	}
-	return s.handler.processors.CheckBacklog(s.priority, s.client)
+	return s.pipeline.checkBacklog(s.priority, s.client)
 }
 
 // classifyShedding takes the request's result.

@@ -20,12 +20,12 @@ func TestSheddingOrderAsMemoryFills(t *testing.T) {
 		"certificate":    selectPriority(false, time.Hour, false),
 		"precertificate": selectPriority(true, 48*time.Hour, false),
 	}
-	h := &Handler{memory: admission.NewMemory(memoryBytes), processors: newProcessorQueue()}
-	reservation := h.memory.NewReservation(admission.Client{})
+	shared := &services{pipeline: newTestPipeline(nil)}
+	reservation := admission.NewMemory(memoryBytes).NewReservation(admission.Client{})
 	var shed []string
 	for reservation.Grow(requestBytes, 100) == nil {
 		for name, priority := range classes {
-			if (&submission{handler: h, reservation: &reservation, priority: priority}).checkAdmission() != nil && !slices.Contains(shed, name) {
+			if (&submission{services: shared, reservation: reservation, priority: priority}).checkAdmission() != nil && !slices.Contains(shed, name) {
 				shed = append(shed, name)
 			}
 		}
@@ -46,7 +46,7 @@ func TestSheddingDependsOnWhichShardsCommit(t *testing.T) {
 			h.shards[name].window.ReleaseCredit(true)
 		}
 		classifyRefusal := func(kind refusal.Kind, priority admission.Priority) admission.Shedding {
-			return (&submission{handler: h, shard: h.shards["own"], priority: priority}).classifyShedding(kind.Errorf("refused"))
+			return (&submission{shard: h.shards["own"], priority: priority}).classifyShedding(kind.Errorf("refused"))
 		}
 		requireNoThrottling := func() {
 			for _, kind := range []refusal.Kind{refusal.QueueDelay, refusal.SequencerUnavailable} {

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -10,19 +11,30 @@ import (
 )
 
 const (
-	// yieldPeriod is the amount of signature work between yields. The two highest
-	// priorities use urgentYieldPeriod, or refusing other requests would starve them.
+	// yieldPeriod is the amount of signature work between yields. Precertificates and
+	// committed entries use urgentYieldPeriod, or refusing other requests would starve them.
 	yieldPeriod       = time.Millisecond
 	urgentYieldPeriod = 10 * time.Millisecond
 )
 
-// processorQueue runs signature work below the priority of all other goroutines,
-// so that a backlog forms here, where it is ordered and shed, and not in the Go
+// The stages that need a processor. Signing comes first, because the other costs of its entries are spent.
+const (
+	stageSign admission.Priority = iota
+	stageVerify
+)
+
+// processorQueue runs batches of signature work below the priority of all other goroutines,
+// so that a backlog forms in the pipeline, where it is ordered and shed, and not in the Go
 // scheduler or its poller, where it would delay heartbeats and commits.
 type processorQueue struct {
-	*admission.Queue
+	slots *admission.Queue
 	// workSinceYield is in nanoseconds.
 	workSinceYield atomic.Int64
+}
+
+type processorSlot struct {
+	queue     *processorQueue
+	startTime time.Time
 }
 
 func newProcessorQueue() *processorQueue {
@@ -31,24 +43,32 @@ func newProcessorQueue() *processorQueue {
 		// With every processor busy, the runtime polls the network only every 10 ms.
 		slotCount--
 	}
-	return &processorQueue{Queue: admission.NewQueue(slotCount, maxQueueDelays[:]...)}
+	const unlimitedDelay = time.Duration(math.MaxInt64)
+	return &processorQueue{slots: admission.NewQueue(slotCount, unlimitedDelay, unlimitedDelay)}
 }
 
-func (q *processorQueue) runWork(ctx context.Context, priority admission.Priority, client admission.Client, work func() error) error {
-	if err := q.Acquire(ctx, priority, client); err != nil {
-		return err
+// acquireSlot waits for a processor.
+func (q *processorQueue) acquireSlot(stage admission.Priority) processorSlot {
+	// Only a full queue refuses, and its batches must finish too.
+	for q.slots.Acquire(context.Background(), stage, admission.Client{}) != nil {
+		time.Sleep(yieldPeriod)
 	}
-	defer q.Release()
-	start := time.Now()
-	err := work()
+	return processorSlot{q, time.Now()}
+}
+
+func (s processorSlot) release(isUrgent bool) {
 	period := yieldPeriod
-	if priority <= priorityPrecertificate {
+	if isUrgent {
 		period = urgentYieldPeriod
 	}
-	if q.workSinceYield.Add(int64(time.Since(start))) >= int64(period) {
-		q.workSinceYield.Store(0)
-		// The slot stays taken until the connections that are now ready have been served.
-		admission.YieldToNetwork()
+	if s.queue.workSinceYield.Add(int64(time.Since(s.startTime))) < int64(period) {
+		s.queue.slots.Release()
+		return
 	}
-	return err
+	s.queue.workSinceYield.Store(0)
+	// The slot stays taken until the connections that are now ready have been served. Its batch does not wait for that.
+	go func() {
+		admission.YieldToNetwork()
+		s.queue.slots.Release()
+	}()
 }

@@ -40,7 +40,7 @@ type sequencerProbe struct {
 
 // startProbe starts a probe if one is due. It returns nil if a probe passed within
 // probeValidity, and otherwise the probe whose result decides the health check.
-func (h *Handler) startProbe(shard *shardState) *sequencerProbe {
+func (h *HealthChecker) startProbe(shard *shardHealth) *sequencerProbe {
 	r := &shard.reachability
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -67,8 +67,8 @@ func (h *Handler) startProbe(shard *shardState) *sequencerProbe {
 // probeSequencer sends empty batches. It returns an error only if none is answered
 // while the shard commits and the write set receives heartbeats in one epoch, which
 // excludes a halted shard, a failed sequencer and a takeover.
-func (h *Handler) probeSequencer(shard *shardState) error {
-	name := shard.Signer.Name
+func (h *HealthChecker) probeSequencer(shard *shardHealth) error {
+	name := shard.name
 	// An answer cancels ctx.
 	ctx, cancel := context.WithTimeout(context.Background(), tiles.ProbeTimeout)
 	defer cancel()

@@ -16,7 +16,7 @@ import (
 
 const (
 	// MaxBodyBytes is the limit of a request body.
-	MaxBodyBytes = 256 << 10
+	MaxBodyBytes = 512 << 10
 	// pooledBufferBytes holds a typical body of 3 to 8 KB.
 	pooledBufferBytes = 16 << 10
 	// requestBytes is what a typical request retains: the connection's buffers and

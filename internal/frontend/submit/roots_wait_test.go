@@ -29,7 +29,7 @@ func TestGetRootsWaitsForTheFirstReadOfTheLock(t *testing.T) {
 		manager := testutil.Must(roots.NewManager(roots.Options{
 			Files: roots.Files{Roots: []string{rootsFile}}, StatePath: rootsFile + ".state", Signers: []*ct.Signer{signer},
 		}))
-		handler, headerTime := &Handler{roots: manager.Store()}, time.Now()
+		handler, headerTime := &rootsEndpoint{roots: manager.Store()}, time.Now()
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
 		require.ErrorIs(t, handler.serveRoots(httptest.NewRecorder(), request, headerTime), roots.ErrNotSynchronized)
 		require.Equal(t, admission.HoldTimeout, time.Since(headerTime)) // The clock is virtual.

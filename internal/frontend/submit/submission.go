@@ -12,7 +12,6 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
-	"navarretrust.example/tilelog/internal/frontend/tiles"
 	"navarretrust.example/tilelog/internal/storage/dedup"
 )
 
@@ -29,32 +28,45 @@ var (
 	errFrozen         = refusal.ShardFrozen.Errorf("the shard is read-only")
 )
 
+// step is where a submission continues, after a retry too.
+type step uint8
+
+const (
+	// stepLookUp asks the deduplication index for the entry.
+	stepLookUp step = iota
+	// stepSearchEncodings searches the log for the other encodings of a precertificate that is not canonical DER.
+	stepSearchEncodings
+	// stepLog passes the entry through the pipeline.
+	stepLog
+	// stepSearchRejected searches the log for a chain that must not become a new entry.
+	stepSearchRejected
+	// stepDone means that the receipt's entry is in a published checkpoint.
+	stepDone
+)
+
 // submission is one add-chain or add-pre-chain request.
 type submission struct {
-	handler       *Handler
+	*services
 	shard         *shardState
 	client        admission.Client
 	clientContext context.Context
-	reservation   *admission.Reservation
+	reservation   admission.Reservation
 	priority      admission.Priority
+	clock         phaseClock
 
 	certificates     [][]byte
 	isPrecertificate bool
+
+	step step
 	// parsed is valid unless rejection is set. That is the answer if the log lacks the entry.
 	parsed    *chain.Submission
 	rejection error
-	// hasCredit holds from the verification until the entry is logged or refused.
+	// miss is valid in stepSearchEncodings and stepLog.
+	miss dedup.Result
+	// receipt is valid in stepDone.
+	receipt receipt
+	// hasCredit holds from before the verification until the entry is logged or refused.
 	hasCredit bool
-	// batch is the last one that forwarded the entry, or nil.
-	batch         *batch[sequencer.Submission, forwardResult]
-	batchPosition int
-
-	// miss is valid while isMiss, and forwarded once isVerified.
-	miss               dedup.Result
-	forwarded          sequencer.Submission
-	isMiss, isVerified bool
-	// otherEncodings must be absent from the log before the entry is forwarded.
-	otherEncodings []ct.Leaf
 }
 
 // receipt is an entry that a published checkpoint contains.
@@ -65,54 +77,39 @@ type receipt struct {
 	signature   []byte
 }
 
-func (s *submission) obtainReceipt(ctx context.Context) (receipt, error) {
-	logged, err := s.logWithRetries(ctx)
-	if err != nil && s.batch != nil {
-		go releaseCreditAfterBatch(s.shard.window, s.batch, s.batchPosition)
-	} else if s.hasCredit {
-		s.shard.window.ReleaseCredit(err == nil)
-	}
-	if err != nil || logged.signature != nil {
-		return logged, err
-	}
-	// This includes a new entry that became a duplicate through a retry.
-	if s.isVerified {
-		s.priority = priorityCommitted
+// obtainReceipt sets s.receipt, or returns a refusal.
+func (s *submission) obtainReceipt(ctx context.Context) error {
+	err := s.runStepsWithRetries(ctx)
+	s.releaseCredit(err == nil)
+	if err != nil || s.receipt.signature != nil {
+		return err
 	}
 	// The queue's delay limit applies, and ctx does not: the entry is logged.
-	err = s.runOnProcessor(context.Background(), s.priority, func() (err error) {
-		logged.signature, err = s.shard.Signer.SignReceipt(logged.leaf)
-		return err
-	})
-	return logged, err
+	signed, err := s.runJob(context.Background(), jobSign)
+	if err == nil {
+		s.receipt = signed.receipt
+	}
+	return err
 }
 
-// releaseCreditAfterBatch keeps the entry of an expired request in the window while it is in flight.
-// Otherwise the window would admit more entries the slower the commits become.
-func releaseCreditAfterBatch(window *admission.Window, pending *batch[sequencer.Submission, forwardResult], position int) {
-	result, err := pending.waitForResult(context.Background(), position)
-	window.ReleaseCredit(err == nil && result.Outcome == sequencer.Committed)
-}
-
-// logWithRetries holds the request across transient failures until ctx ends. During an
+// runStepsWithRetries holds the request across transient failures until ctx ends. During an
 // outage, held requests would only accumulate.
-func (s *submission) logWithRetries(ctx context.Context) (receipt, error) {
+func (s *submission) runStepsWithRetries(ctx context.Context) error {
 	var previousErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		logged, err := s.logOnce(ctx)
+		err := s.runSteps(ctx)
 		// The step that the deadline interrupts is not the cause of the retries. A batch's timer may fire before that of ctx.
 		if deadline, _ := ctx.Deadline(); previousErr != nil && errors.Is(err, context.DeadlineExceeded) && !time.Now().Before(deadline) {
-			return receipt{}, previousErr
+			return previousErr
 		}
 		previousErr = err
-		if err == nil || !isRetryable(err) || s.handler.sequencer.IsInOutage(s.shard.Signer.Name) {
-			return logged, err
+		// An abandoned job implies that ctx has ended, so no retry shares its chain.
+		if err == nil || !isRetryable(err) || s.sequencer.IsInOutage(s.shard.Signer.Name) || !wait.Sleep(ctx, delay) || ctx.Err() != nil {
+			return err
 		}
-		if !wait.Sleep(ctx, delay) {
-			return receipt{}, err
-		}
+		s.clock.endPhase(phaseRetryWait)
 		if s.clientContext.Err() != nil {
-			return receipt{}, errClientGone
+			return errClientGone
 		}
 	}
 }
@@ -123,146 +120,194 @@ func isRetryable(err error) bool {
 		refused.Kind == refusal.DuplicateUnverified)
 }
 
-// lookupKey batches only the lookups that need a disk or another node.
-func (s *submission) lookupKey(ctx context.Context, key ct.DedupKey) (dedup.Result, error) {
-	if results := s.handler.index.LookupInMemory(s.shard.Signer.Name, []ct.DedupKey{key}); results != nil {
-		return results[0], nil
-	}
-	return s.shard.lookups.sendItem(ctx, key, lookupCost)
-}
-
-// logOnce resumes after the steps that earlier attempts completed.
-func (s *submission) logOnce(ctx context.Context) (receipt, error) {
-	if s.rejection != nil {
-		return s.answerRejectedChain(ctx)
-	}
-	if !s.isMiss {
-		found, err := s.lookupKey(ctx, s.parsed.Leaf().Key())
-		if err != nil {
-			return receipt{}, refusal.IndexUnavailable.Wrap(err)
-		}
-		if found.Found {
-			return s.verifyHit(ctx, s.parsed.Leaf(), found)
-		}
-		s.miss, s.isMiss = found, true
-	}
-	if name := s.shard.Signer.Name; s.handler.sequencer.IsInOutage(name) {
-		// Clients retry every second, so an empty batch precedes the costly verification.
-		if _, err := s.handler.sequencer.Submit(ctx, name, nil); err != nil {
-			return receipt{}, refusal.SequencerUnavailable.Wrap(err)
+// runSteps continues until stepDone, or until a step fails.
+func (s *submission) runSteps(ctx context.Context) (err error) {
+	for s.step != stepDone && err == nil {
+		switch s.step {
+		case stepLookUp:
+			err = s.lookUpEntry(ctx)
+		case stepSearchEncodings:
+			err = s.searchEncodings(ctx)
+		case stepLog:
+			err = s.logEntry(ctx)
+		case stepSearchRejected:
+			err = s.searchRejectedChain(ctx)
+		case stepDone:
 		}
 	}
-	if !s.isVerified {
-		if err := s.shard.window.AcquireCredit(ctx, s.priority, s.client); err != nil {
-			return receipt{}, err
-		}
-		s.hasCredit = true
-		if err := s.runOnProcessor(ctx, s.priority, s.verifySignatures); isRejection(err) {
-			s.shard.window.ReleaseCredit(false)
-			s.hasCredit, s.rejection, s.priority = false, err, priorityDuplicate
-			return s.answerRejectedChain(ctx)
-		} else if err != nil {
-			return receipt{}, err
-		}
-	}
-	if len(s.otherEncodings) > 0 {
-		// The entry itself may be above the watermark, and then has precedence.
-		leaves := append([]ct.Leaf{s.parsed.Leaf()}, s.otherEncodings...)
-		if logged, isFound, err := s.findLoggedEntry(ctx, slices.Values(leaves)); isFound || err != nil {
-			return logged, err
-		}
-	}
-	s.otherEncodings = nil
-	return s.forwardEntry(ctx)
-}
-
-// answerRejectedChain never forwards the entry.
-func (s *submission) answerRejectedChain(ctx context.Context) (receipt, error) {
-	var searchErr error
-	leaves := s.handler.validator.ListPossibleEntries(s.certificates, s.isPrecertificate, func(subject []byte) [][]byte {
-		issuers, err := s.handler.findIssuers(ctx, s.shard.Signer.Name, subject)
-		searchErr = errors.Join(searchErr, err)
-		return issuers
-	})
-	if logged, isFound, err := s.findLoggedEntry(ctx, leaves); isFound || err != nil {
-		return logged, err
-	} else if searchErr != nil {
-		return receipt{}, refusal.IndexUnavailable.Wrap(searchErr)
-	}
-	return receipt{}, s.rejection
-}
-
-func (s *submission) verifySignatures() (err error) {
-	s.forwarded.Leaf, s.forwarded.Issuers, err = s.parsed.Verify()
-	if s.isVerified = err == nil; s.isVerified {
-		s.otherEncodings = s.parsed.ListOtherEncodings()
-	}
-	s.handler.reputation.RecordRequest(s.client, s.isVerified)
 	return err
 }
 
-func (s *submission) forwardEntry(ctx context.Context) (receipt, error) {
-	s.forwarded.Watermark = s.miss.Watermark
-	leaf := s.forwarded.Leaf
-	size := len(leaf.Bytes())
-	for _, issuer := range s.forwarded.Issuers {
-		size += len(issuer.DER)
+func (s *submission) lookUpEntry(ctx context.Context) error {
+	found, err := s.shard.finder.lookUpKey(ctx, s.parsed.Leaf().Key())
+	s.clock.endPhase(phaseLookup)
+	switch {
+	case err != nil:
+		return err
+	case found.Found:
+		return s.answerHit(ctx, found)
+	case s.parsed.MayHaveOtherEncodings():
+		s.step = stepSearchEncodings
+	default:
+		s.step = stepLog
 	}
-	s.batch, s.batchPosition = s.shard.submissions.joinBatch(s.forwarded, size)
-	result, err := s.batch.waitForResult(ctx, s.batchPosition)
-	if err != nil {
-		return receipt{}, refusal.SequencerUnavailable.Wrap(err)
-	}
-	switch result.Outcome {
-	case sequencer.Committed:
-		return result.committed, nil
-	case sequencer.Unverified:
-		return s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
-	case sequencer.StaleWatermark:
-		s.handler.index.ReportStaleMiss(s.miss)
-		s.isMiss = false
-		return receipt{}, errStaleWatermark
-	case sequencer.Retry:
-		return receipt{}, errTakeover
-	case sequencer.Overloaded:
-		return receipt{}, errOverloaded
-	case sequencer.Frozen:
-		return receipt{}, errFrozen
-	}
-	return receipt{}, refusal.Unavailable.Errorf("unknown sequencer outcome %d", result.Outcome)
+	s.miss = found
+	return nil
 }
 
-func (s *submission) verifyHit(ctx context.Context, leaf ct.Leaf, hit dedup.Result) (receipt, error) {
-	if !s.isVerified {
+func (s *submission) answerHit(ctx context.Context, hit dedup.Result) error {
+	defer s.clock.endPhase(phaseDuplicate)
+	// A new entry can become a duplicate through a retry, and then keeps its priority.
+	if s.priority != priorityVerified {
 		s.priority = priorityDuplicate
 		if err := s.checkAdmission(); err != nil {
-			return receipt{}, err
+			return err
 		}
-		wait.Sleep(ctx, s.handler.duplicates.planDelay(s.handler.congestion.GetExcessLatency(), time.Since(hit.Timestamp.Time())))
+		wait.Sleep(ctx, s.duplicates.planDelay(s.congestion.GetExcessLatency(), time.Since(hit.Timestamp.Time())))
 	}
-	logged, err := s.verifyDuplicate(ctx, leaf, hit.Index, hit.Timestamp)
-	if errors.Is(err, tiles.ErrNotIncluded) || errors.Is(err, tiles.ErrNotFound) {
-		s.handler.index.ReportFalseHit(s.shard.Signer.Name, leaf.Key(), hit)
-	}
-	return logged, err
+	return s.acceptReceipt(s.shard.finder.verifyHit(ctx, s.parsed.Leaf(), hit))
 }
 
-// verifyDuplicate checks an untrusted index and timestamp. The leaf hash covers
-// everything that the receipt signs.
-func (s *submission) verifyDuplicate(ctx context.Context, leaf ct.Leaf, index ct.LeafIndex, timestamp ct.Timestamp) (receipt, error) {
-	leaf.Assign(index, timestamp)
-	if err := s.handler.tiles.VerifyInclusion(ctx, s.shard.Signer.Name, index, leaf.Hash()); err != nil {
-		return receipt{}, refusal.DuplicateUnverified.Wrap(err)
+// searchEncodings verifies the chain first, because the search can be costly.
+func (s *submission) searchEncodings(ctx context.Context) error {
+	if s.priority != priorityVerified {
+		if _, err := s.runChainJob(ctx, jobVerify); err != nil || s.step == stepSearchRejected {
+			return err
+		}
 	}
-	return receipt{leaf: leaf, isDuplicate: true}, nil
+	if others := s.parsed.ListOtherEncodings(); len(others) > 0 {
+		// The entry itself may be above the watermark, and then has precedence.
+		leaves := append([]ct.Leaf{s.parsed.Leaf()}, others...)
+		logged, isFound, err := s.shard.finder.findLoggedEntry(ctx, slices.Values(leaves), searchAllEntries)
+		s.clock.endPhase(phaseDuplicate)
+		if isFound || err != nil {
+			return s.acceptReceipt(logged, err)
+		}
+	}
+	s.step = stepLog
+	return nil
 }
 
-// runOnProcessor skips work whose client has gone, which CAs do routinely.
-func (s *submission) runOnProcessor(ctx context.Context, priority admission.Priority, work func() error) error {
-	return s.handler.processors.runWork(ctx, priority, s.client, func() error {
-		if s.clientContext.Err() != nil {
-			return errClientGone
-		}
-		return work()
+func (s *submission) logEntry(ctx context.Context) error {
+	finished, err := s.runChainJob(ctx, jobLog)
+	if err != nil || s.step == stepSearchRejected {
+		return err
+	}
+	switch result := finished.result; result.Outcome {
+	case sequencer.Committed:
+		return s.acceptReceipt(finished.receipt, nil)
+	case sequencer.Unverified:
+		defer s.clock.endPhase(phaseDuplicate)
+		return s.acceptReceipt(s.shard.finder.verifyDuplicate(ctx, s.parsed.Leaf(), result.Index, result.Timestamp))
+	case sequencer.StaleWatermark:
+		s.shard.finder.index.ReportStaleMiss(s.miss)
+		s.step = stepLookUp
+		return errStaleWatermark
+	case sequencer.Retry:
+		return errTakeover
+	case sequencer.Overloaded:
+		return errOverloaded
+	case sequencer.Frozen:
+		return errFrozen
+	}
+	return refusal.Unavailable.Errorf("unknown sequencer outcome %d", finished.result.Outcome)
+}
+
+// searchRejectedChain never forwards the entry.
+func (s *submission) searchRejectedChain(ctx context.Context) error {
+	defer s.clock.endPhase(phaseDuplicate)
+	var searchErr error
+	leaves := s.pipeline.validator.ListPossibleEntries(s.certificates, s.isPrecertificate, func(subject []byte) [][]byte {
+		issuers, err := s.findIssuers(ctx, s.shard.Signer.Name, subject)
+		searchErr = errors.Join(searchErr, err)
+		return issuers
 	})
+	// Anyone can derive a rejected chain with a logged entry's key, and a scan is costly.
+	if logged, isFound, err := s.shard.finder.findLoggedEntry(ctx, leaves, searchFirstEntry); isFound || err != nil {
+		return s.acceptReceipt(logged, err)
+	}
+	if searchErr != nil {
+		return refusal.IndexUnavailable.Wrap(searchErr)
+	}
+	return s.rejection
+}
+
+// acceptReceipt ends the steps, unless err is set.
+func (s *submission) acceptReceipt(logged receipt, err error) error {
+	if err == nil {
+		s.receipt = logged
+		s.step = stepDone
+	}
+	return err
+}
+
+func (s *submission) rejectChain(rejection error) {
+	s.releaseCredit(false)
+	s.rejection = rejection
+	s.priority = priorityDuplicate
+	s.step = stepSearchRejected
+}
+
+// runChainJob runs a job that verifies the chain. An invalid chain is no error: it leads to stepSearchRejected.
+func (s *submission) runChainJob(ctx context.Context, kind jobKind) (*job, error) {
+	if err := s.acquireCredit(ctx); err != nil {
+		return nil, err
+	}
+	finished, err := s.runJob(ctx, kind)
+	if isRejection(err) {
+		s.rejectChain(err)
+		return nil, nil
+	}
+	if finished != nil && s.parsed.IsVerified() {
+		s.priority = priorityVerified
+	}
+	return finished, err
+}
+
+// runJob returns nil in place of a job that the pipeline still owns.
+func (s *submission) runJob(ctx context.Context, kind jobKind) (*job, error) {
+	pending := &job{
+		kind: kind, signer: s.shard.Signer, priority: s.priority, client: s.client, clientContext: s.clientContext,
+		chain: s.parsed, watermark: s.miss.Watermark, receipt: s.receipt, clock: s.clock,
+	}
+	isAbandoned, err := s.pipeline.runJob(ctx, pending)
+	if isAbandoned {
+		// The entry stays in the window while it is in flight. Otherwise the window would
+		// admit more entries the slower the commits become.
+		s.hasCredit = false
+		go releaseCreditAfterJob(s.shard.window, pending)
+		return nil, err
+	}
+	s.clock = pending.clock
+	s.clock.endPhase(phaseWakeup)
+	return pending, err
+}
+
+func releaseCreditAfterJob(window *admission.Window, pending *job) {
+	<-pending.done
+	window.ReleaseCredit(pending.receipt.signature != nil)
+}
+
+// acquireCredit keeps a credit that the submission already has.
+func (s *submission) acquireCredit(ctx context.Context) error {
+	defer s.clock.endPhase(phaseCreditWait)
+	if name := s.shard.Signer.Name; s.sequencer.IsInOutage(name) {
+		// Clients retry every second, so an empty batch precedes the costly verification.
+		if _, err := s.sequencer.Submit(ctx, name, nil); err != nil {
+			return refusal.SequencerUnavailable.Wrap(err)
+		}
+	}
+	if s.hasCredit {
+		return nil
+	}
+	err := s.shard.window.AcquireCredit(ctx, s.priority, s.client)
+	s.hasCredit = err == nil
+	return err
+}
+
+func (s *submission) releaseCredit(isCommitted bool) {
+	if s.hasCredit {
+		s.hasCredit = false
+		s.shard.window.ReleaseCredit(isCommitted)
+	}
 }

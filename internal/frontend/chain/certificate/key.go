@@ -88,19 +88,3 @@ func (c *Certificate) ParsePublicKey() (*PublicKey, error) {
 	}
 	return &PublicKey{rsa: prepared}, nil
 }
-
-// Verify reports whether the key made signature.
-func (k *PublicKey) Verify(verifier *sigverify.Verifier, signature Signature) bool {
-	hasher := signature.hash.New()
-	hasher.Write(signature.message)
-	digest := hasher.Sum(nil)
-	switch signature.scheme {
-	case schemePKCS1:
-		return k.rsa != nil && k.rsa.VerifyPKCS1v15(signature.hash, digest, signature.value)
-	case schemePSS:
-		return k.rsa != nil && k.rsa.VerifyPSS(signature.hash, digest, signature.value, signature.saltLength)
-	case schemeECDSA:
-		return k.ecdsa != nil && verifier.VerifyECDSA(k.ecdsa, digest, signature.value)
-	}
-	return false
-}

@@ -71,7 +71,7 @@ func (b *Benchmark) MeasureCombinedInputs(ctx context.Context, scale, connection
 
 // runStalledUploads sends the first node all but the end of the largest body, until ctx ends.
 func (b *Benchmark) runStalledUploads(ctx context.Context) {
-	const bodyBytes = 256 << 10
+	const bodyBytes = 512 << 10
 	target, _ := url.Parse(b.Cluster.Target.Logs[0].Endpoints[0].SubmissionPrefix + "ct/v1/add-pre-chain") // The load has parsed it.
 	request := fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n", target.Path, target.Host, bodyBytes)
 	request = append(request, make([]byte, bodyBytes-1)...)

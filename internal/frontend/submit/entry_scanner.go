@@ -33,10 +33,10 @@ func newEntryScanner() entryScanner {
 
 // findLaterEntry returns the receipt of an entry that has the key and the precertificate of leaf. The
 // entry lowestIndex has that key with another precertificate, and only an imported log has a key twice.
-func (s *submission) findLaterEntry(ctx context.Context, leaf ct.Leaf, lowestIndex ct.LeafIndex) (_ receipt, isFound bool, _ error) {
-	scanner, precertificate := s.handler.scanner, leaf.Entry().Precertificate
-	id := scanID{s.shard.Signer.Name, leaf.Key(), sha256.Sum256(precertificate)}
-	checkpoint, err := s.handler.tiles.ReadCheckpoint(ctx, id.shard)
+func (f *entryFinder) findLaterEntry(ctx context.Context, leaf ct.Leaf, lowestIndex ct.LeafIndex) (_ receipt, isFound bool, _ error) {
+	scanner, precertificate := f.scanner, leaf.Entry().Precertificate
+	id := scanID{f.shard, leaf.Key(), sha256.Sum256(precertificate)}
+	checkpoint, err := f.tiles.ReadCheckpoint(ctx, id.shard)
 	if err == nil {
 		err = scanner.lock.Acquire(ctx, 1)
 	}
@@ -46,7 +46,7 @@ func (s *submission) findLaterEntry(ctx context.Context, leaf ct.Leaf, lowestInd
 	defer scanner.lock.Release(1)
 	start, _ := scanner.cursors.Get(id)
 	for start = max(start, ct.TreeSize(lowestIndex)+1); start < checkpoint.Size; scanner.cursors.Add(id, start) {
-		result, err := s.handler.index.Scan(ctx, id.shard, id.key, start, checkpoint.Size)
+		result, err := f.index.Scan(ctx, id.shard, id.key, start, checkpoint.Size)
 		if err != nil {
 			return receipt{}, false, refusal.IndexUnavailable.Wrap(err)
 		}
@@ -54,9 +54,9 @@ func (s *submission) findLaterEntry(ctx context.Context, leaf ct.Leaf, lowestInd
 			continue
 		}
 		scanner.cursors.Add(id, ct.TreeSize(result.Index))
-		logged, err := s.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
+		logged, err := f.verifyDuplicate(ctx, leaf, result.Index, result.Timestamp)
 		if err == nil {
-			isFound, err = s.hasPrecertificate(ctx, result.Index, precertificate)
+			isFound, err = f.hasPrecertificate(ctx, result.Index, precertificate)
 		}
 		if isFound || err != nil {
 			return logged, isFound, err

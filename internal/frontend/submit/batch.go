@@ -1,0 +1,152 @@
+package submit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/chain"
+	"navarretrust.example/tilelog/internal/frontend/refusal"
+)
+
+// maxForwardBytes is below the sequencer's limit for one call.
+const maxForwardBytes = 2 << 20
+
+// runBatch takes the waiting jobs through their stages, and finishes each.
+func (p *pipeline) runBatch() {
+	// Jobs stay in the queue, where they are ordered and shed, until a processor is free.
+	slot := p.processors.acquireSlot(stageVerify)
+	jobs := p.takeBatch()
+	isUrgent := len(jobs) > 0 && jobs[0].priority <= priorityPrecertificate
+	endPhaseOfJobs(jobs, phaseBatchWait)
+	unverified, unsigned := splitJobs(jobs)
+	verified := p.verifyJobs(unverified)
+	signReceipts(unsigned)
+	groups := groupForForwarding(verified)
+	if len(groups) == 0 {
+		slot.release(isUrgent)
+		return
+	}
+	for _, group := range groups[1:] {
+		go p.forwardJobs(group)
+	}
+	slot.release(isUrgent)
+	p.forwardJobs(groups[0])
+}
+
+// splitJobs finishes the jobs whose clients have gone, which CAs do routinely. It reuses jobs for unverified.
+func splitJobs(jobs []*job) (unverified, unsigned []*job) {
+	unverified = jobs[:0]
+	for _, current := range jobs {
+		switch {
+		case current.clientContext.Err() != nil:
+			current.finish(errClientGone)
+		case current.kind == jobSign:
+			unsigned = append(unsigned, current)
+		default:
+			unverified = append(unverified, current)
+		}
+	}
+	return unverified, unsigned
+}
+
+// verifyJobs returns the jobs to forward, and finishes the others. It reuses jobs.
+func (p *pipeline) verifyJobs(jobs []*job) (verified []*job) {
+	chains := make([]*chain.Submission, len(jobs))
+	for i, current := range jobs {
+		chains[i] = current.chain
+	}
+	errs := p.validator.VerifyBatch(chains)
+	endPhaseOfJobs(jobs, phaseVerify)
+	verified = jobs[:0]
+	for i, current := range jobs {
+		p.reputation.RecordRequest(current.client, errs[i] == nil)
+		if errs[i] != nil || current.kind == jobVerify {
+			current.finish(errs[i])
+		} else {
+			verified = append(verified, current)
+		}
+	}
+	return verified
+}
+
+// forwardGroup is the part of a batch for one call to the sequencer. submissions[i] belongs to jobs[i].
+type forwardGroup struct {
+	jobs        []*job
+	submissions []sequencer.Submission
+	byteCount   int
+}
+
+// groupForForwarding divides verified jobs by shard and by maxForwardBytes.
+func groupForForwarding(jobs []*job) (groups []forwardGroup) {
+	for i, current := range jobs {
+		leaf, issuers := current.chain.GetVerifiedEntry()
+		byteCount := len(leaf.Bytes())
+		for _, issuer := range issuers {
+			byteCount += len(issuer.DER)
+		}
+		index := slices.IndexFunc(groups, func(group forwardGroup) bool {
+			return group.jobs[0].signer == current.signer && group.byteCount+byteCount <= maxForwardBytes
+		})
+		if index < 0 {
+			index = len(groups)
+			// The first group is usually the largest, and each further one smaller.
+			capacity := max(1, (len(jobs)-i)>>index)
+			groups = append(groups, forwardGroup{jobs: make([]*job, 0, capacity), submissions: make([]sequencer.Submission, 0, capacity)})
+		}
+		group := &groups[index]
+		group.jobs = append(group.jobs, current)
+		group.submissions = append(group.submissions, sequencer.Submission{Leaf: leaf, Watermark: current.watermark, Issuers: issuers})
+		group.byteCount += byteCount
+	}
+	return groups
+}
+
+// forwardJobs submits the entries, signs the receipts of the committed ones, and finishes every job.
+func (p *pipeline) forwardJobs(group forwardGroup) {
+	results, err := p.submitGroup(group)
+	endPhaseOfJobs(group.jobs, phaseCommit)
+	committed := group.jobs[:0]
+	for i, current := range group.jobs {
+		if err != nil {
+			current.finish(refusal.SequencerUnavailable.Wrap(err))
+			continue
+		}
+		current.result = results[i]
+		if current.result.Outcome != sequencer.Committed {
+			current.finish(nil)
+			continue
+		}
+		current.receipt.leaf = group.submissions[i].Leaf
+		current.receipt.leaf.Assign(current.result.Index, current.result.Timestamp)
+		committed = append(committed, current)
+	}
+	if len(committed) > 0 {
+		defer p.processors.acquireSlot(stageSign).release(true)
+		endPhaseOfJobs(committed, phaseSignWait)
+		signReceipts(committed)
+	}
+}
+
+func (p *pipeline) submitGroup(group forwardGroup) ([]sequencer.Result, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), admission.HoldTimeout)
+	defer cancel()
+	results, err := p.sequencer.Submit(ctx, group.jobs[0].signer.Name, group.submissions)
+	if err == nil && len(results) != len(group.submissions) {
+		err = fmt.Errorf("received %d results for %d submissions", len(results), len(group.submissions))
+	}
+	return results, err
+}
+
+// signReceipts finishes the jobs. A published checkpoint must contain each receipt's entry.
+func signReceipts(jobs []*job) {
+	for _, current := range jobs {
+		current.receipt.signature, current.err = current.signer.SignReceipt(current.receipt.leaf)
+	}
+	endPhaseOfJobs(jobs, phaseSign)
+	for _, current := range jobs {
+		current.finish(current.err)
+	}
+}
