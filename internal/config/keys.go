@@ -3,11 +3,11 @@ package config
 import (
 	"crypto/ecdsa"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
 	"os"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 // Keys holds the shards' identities, in the order of Node.Shards.
@@ -75,18 +75,24 @@ func readKey[Key *ecdsa.PublicKey | *ecdsa.PrivateKey](path string) (Key, error)
 	if content, err = DecryptKey(content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	blocks, err := pemfile.Decode(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var keys []Key
-	for block, rest := pem.Decode(normalizeText(content)); block != nil; block, rest = pem.Decode(rest) {
+	for _, block := range blocks {
 		var parsed any
-		switch block.Type {
+		switch block.Label {
 		case "PUBLIC KEY":
-			parsed, err = x509.ParsePKIXPublicKey(block.Bytes)
+			parsed, err = x509.ParsePKIXPublicKey(block.DER)
 		case "PRIVATE KEY":
-			parsed, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+			parsed, err = x509.ParsePKCS8PrivateKey(block.DER)
 		case "EC PRIVATE KEY":
-			parsed, err = x509.ParseECPrivateKey(block.Bytes)
-		default:
+			parsed, err = x509.ParseECPrivateKey(block.DER)
+		case "EC PARAMETERS", pemfile.LabelCertificate: // OpenSSL writes these beside a key.
 			continue
+		default:
+			err = fmt.Errorf("PEM block is %q, expected an unencrypted PEM key for P-256", block.Label)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

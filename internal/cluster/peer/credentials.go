@@ -7,12 +7,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/pki"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 // Credentials is a TLS identity. Its files are read again for each handshake,
@@ -26,7 +25,7 @@ type Credentials struct {
 }
 
 type keyMaterial struct {
-	contents    [3]string // CA, certificate and key files
+	contents    [3]pemfile.File // CA, certificate and key files
 	authorities *x509.CertPool
 	keyPair     tls.Certificate
 }
@@ -42,27 +41,26 @@ func LoadCredentials(files pki.Files) (*Credentials, error) {
 
 // readKeyMaterial returns previous if the files are unchanged.
 func readKeyMaterial(files pki.Files, previous *keyMaterial) (*keyMaterial, error) {
-	var contents [3]string
+	var contents [3]pemfile.File
 	for i, path := range []string{files.CAFile, files.CertificateFile, files.KeyFile} {
-		content, err := os.ReadFile(path)
-		if err != nil {
+		var err error
+		if contents[i], err = pemfile.ReadFile(path); err != nil {
 			return nil, err
-		}
-		contents[i] = strings.TrimPrefix(string(content), "\ufeff")
-		if err := pki.CheckPEMBlocks([]byte(contents[i])); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if previous != nil && previous.contents == contents {
 		return previous, nil
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM([]byte(contents[0])) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", files.CAFile)
-	}
-	keyPair, err := tls.X509KeyPair([]byte(contents[1]), []byte(contents[2]))
+	authorities, err := pemfile.ParsePool([]byte(contents[0].Content))
 	if err != nil {
-		return nil, fmt.Errorf("load %s and %s: %w", files.CertificateFile, files.KeyFile, err)
+		return nil, fmt.Errorf("%s: %w", files.CAFile, err)
+	}
+	if _, err := pemfile.ParseCertificates([]byte(contents[1].Content)); err != nil {
+		return nil, fmt.Errorf("%s: %w", files.CertificateFile, err)
+	}
+	keyPair, err := pemfile.ParseKeyPair(contents[1], contents[2])
+	if err != nil {
+		return nil, err
 	}
 	if name := pki.HolderName(keyPair.Leaf); previous != nil && name != pki.HolderName(previous.keyPair.Leaf) {
 		return nil, fmt.Errorf("%s is for %q, expected %q", files.CertificateFile, name, pki.HolderName(previous.keyPair.Leaf))

@@ -15,6 +15,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 // Validity periods in years from issuance. Certificates are backdated so that
@@ -72,7 +73,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 // OpenAuthority loads the CA that CreateAuthority stored in directory.
 func OpenAuthority(directory string) (*Authority, error) {
 	files := FilesIn(directory)
-	keyPair, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	keyPair, err := pemfile.LoadKeyPair(files.CertificateFile, files.KeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load cluster CA from %s: %w", directory, err)
 	}
@@ -106,7 +107,7 @@ func (a *Authority) Issue(directory string, name topology.NodeName, roles ...top
 // roles and is valid for another year.
 func (a *Authority) Renew(directory string, name topology.NodeName, roles ...topology.Role) (Files, error) {
 	files := FilesIn(directory)
-	current, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	current, err := pemfile.LoadKeyPair(files.CertificateFile, files.KeyFile)
 	if err != nil || current.Leaf.CheckSignatureFrom(a.keyPair.Leaf) != nil || current.Leaf.NotAfter.Before(time.Now().AddDate(1, 0, 0)) ||
 		CheckHolder(current.Leaf, name, roles) != nil || len(current.Leaf.Subject.OrganizationalUnit) != len(roles) {
 		return a.Issue(directory, name, roles...)

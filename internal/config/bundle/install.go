@@ -3,7 +3,6 @@ package bundle
 import (
 	"cmp"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 // stagingDirectory, within the installed bundle, holds the next one while it is checked.
@@ -53,15 +53,12 @@ func (s Summary) CheckSuccessor(next Summary, isDisconnected bool) error {
 // trustsCertificateOf is true if a file is missing or damaged, or the certificate has
 // expired, because an installation repairs that.
 func (s Summary) trustsCertificateOf(holder Summary) bool {
-	authorities := x509.NewCertPool()
-	block, _ := pem.Decode(holder.CertificatePEM)
-	if block == nil || !authorities.AppendCertsFromPEM(s.AuthorityPEM) {
+	authorities, authorityErr := pemfile.ParsePool(s.AuthorityPEM)
+	chain, chainErr := pemfile.ParseCertificates(holder.CertificatePEM)
+	if authorityErr != nil || chainErr != nil {
 		return true
 	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err == nil {
-		_, err = certificate.Verify(x509.VerifyOptions{Roots: authorities})
-	}
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: authorities})
 	return !errors.As(err, new(x509.UnknownAuthorityError))
 }
 

@@ -1,12 +1,10 @@
 package bundle
 
 import (
-	"bytes"
 	"crypto/ecdsa"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
 	"fmt"
 	"io/fs"
 	"os"
@@ -20,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 var (
@@ -92,17 +91,16 @@ func describeFiles(directory string) (map[string]string, error) {
 
 func describeCertificates(content []byte) string {
 	var lines []string
-	// Deleting NUL bytes converts PEM in UTF-16, which a roots file may have.
-	for text := range bytes.SplitAfterSeq(bytes.ReplaceAll(content, []byte{0}, nil), []byte("-----END CERTIFICATE-----")) {
-		block, _ := pem.Decode(text[max(0, bytes.LastIndex(text, []byte("-----BEGIN CERTIFICATE-----"))):])
-		if block == nil || block.Type != "CERTIFICATE" {
+	blocks, _ := pemfile.Decode(content) // The hash alone describes any other file.
+	for _, block := range blocks {
+		if block.Label != pemfile.LabelCertificate {
 			continue
 		}
 		description := "certificate"
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+		if certificate, err := x509.ParseCertificate(block.DER); err == nil {
 			description = fmt.Sprintf("certificate %q until %s", certificate.Subject, certificate.NotAfter.Format(time.DateOnly))
 		}
-		lines = append(lines, fmt.Sprintf("%s, fingerprint %.8x\n", description, sha256.Sum256(block.Bytes)))
+		lines = append(lines, fmt.Sprintf("%s, fingerprint %.8x\n", description, sha256.Sum256(block.DER)))
 	}
 	return strings.Join(lines, "")
 }

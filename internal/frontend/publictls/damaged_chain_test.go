@@ -1,6 +1,7 @@
 package publictls
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -26,9 +27,10 @@ func TestDamagedIntermediateDoesNotReplaceAWorkingChain(t *testing.T) {
 			working := source.current.Load()
 
 			require.NoError(t, os.WriteFile(files.CertificateFile, []byte(leaf+damage(issuer)), 0o600))
-			require.ErrorContains(t, source.readFiles(), "PEM block 2")
+			expected := fmt.Sprintf("line %d: PEM block", strings.Count(leaf, "\n")+1)
+			require.ErrorContains(t, source.readFiles(), expected)
 			require.Same(t, working, source.current.Load())
-			require.ErrorContains(t, CheckFiles(files.CertificateFile, files.KeyFile), "PEM block 2")
+			require.ErrorContains(t, CheckFiles(files.CertificateFile, files.KeyFile), expected)
 			_, err := OpenFiles(files.CertificateFile, files.KeyFile)
 			require.NoError(t, err, "a node still starts")
 		})

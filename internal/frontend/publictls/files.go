@@ -6,17 +6,15 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/cluster/pki"
-	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 const refreshInterval = time.Second
@@ -67,25 +65,9 @@ func CheckFiles(certificateFile, keyFile string) error {
 	if err := source.readFiles(); err != nil {
 		return err
 	}
-	chain, err := config.ReadTextFile(certificateFile)
-	return errors.Join(err, checkChain(chain), CheckValidity(source.current.Load().Leaf))
-}
-
-// checkChain parses every certificate. tls.X509KeyPair parses only the first, and skips blocks with other labels.
-func checkChain(chain []byte) error {
-	for number := 1; ; number++ {
-		var block *pem.Block
-		switch block, chain = pem.Decode(chain); {
-		case block == nil:
-			return nil
-		case block.Type == "CERTIFICATE":
-			if _, err := x509.ParseCertificate(block.Bytes); err != nil {
-				return fmt.Errorf("PEM block %d is damaged: %w", number, err)
-			}
-		case strings.HasSuffix(block.Type, "CERTIFICATE"):
-			return fmt.Errorf("PEM block %d has the label %q, expected CERTIFICATE", number, block.Type)
-		}
-	}
+	chain, err := os.ReadFile(certificateFile)
+	_, chainErr := pemfile.ParseCertificates(chain)
+	return errors.Join(err, chainErr, CheckValidity(source.current.Load().Leaf))
 }
 
 // CheckValidity returns an error unless the certificate's validity period includes the current time.
@@ -101,20 +83,18 @@ func CheckValidity(certificate *x509.Certificate) error {
 }
 
 func (s *fileSource) readFiles() error {
-	chain, chainErr := config.ReadTextFile(s.certificateFile)
-	key, keyErr := config.ReadTextFile(s.keyFile)
+	chain, chainErr := pemfile.ReadFile(s.certificateFile)
+	key, keyErr := pemfile.ReadFile(s.keyFile)
 	if err := errors.Join(chainErr, keyErr); err != nil {
 		return err
 	}
-	if err := pki.CheckPEMBlocks(chain); err != nil {
-		return fmt.Errorf("%s: %w", s.certificateFile, err)
-	}
-	certificate, err := tls.X509KeyPair(chain, key)
+	certificate, err := pemfile.ParseKeyPair(chain, key)
 	if err != nil {
-		return fmt.Errorf("load %s and %s: %w", s.certificateFile, s.keyFile, err)
+		return err
 	}
 	if previous := s.current.Load(); previous != nil && CheckValidity(previous.Leaf) == nil {
-		if err := errors.Join(checkChain(chain), CheckValidity(certificate.Leaf)); err != nil {
+		_, chainErr := pemfile.ParseCertificates([]byte(chain.Content))
+		if err := errors.Join(chainErr, CheckValidity(certificate.Leaf)); err != nil {
 			return fmt.Errorf("%s: %w", s.certificateFile, err)
 		}
 	}

@@ -1,7 +1,6 @@
 package roots
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
@@ -11,11 +10,13 @@ import (
 	"regexp"
 	"strings"
 
+	"navarretrust.example/tilelog/internal/format/pemfile"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
+const labelPublicKey = "PUBLIC KEY"
+
 var (
-	lineEndPattern  = regexp.MustCompile(`\r\n?|\n`)
 	nonASCIIPattern = regexp.MustCompile(`[^ -~]`)
 	// hashLinePattern also matches a list item, a pin of curl, and the output of sha256sum and `openssl dgst` for a pipe.
 	// Their output for a file is excluded, because that may be the hash of PEM text or of a certificate.
@@ -27,13 +28,12 @@ var (
 
 // parseBlockedKeys ignores only text that cannot be meant as a key, so that no listed key stays accepted.
 func parseBlockedKeys(content []byte) ([]certificate.KeyHash, error) {
-	hashes, err := parsePEM(content, parseBlockedKeyBlock)
-	if err != nil && !errors.Is(err, errNoBlock) {
+	hashes, err := pemfile.Parse(content, parseBlockedKeyBlock)
+	if err != nil && !errors.Is(err, pemfile.ErrNoBlock) {
 		return nil, err
 	}
-	outsideBlocks := pemPattern.ReplaceAllFunc(decodeASCII(content), func(block []byte) []byte { return bytes.Join(lineEndPattern.FindAll(block, -1), nil) })
-	for index, line := range lineEndPattern.Split(string(outsideBlocks), -1) {
-		line, _, _ = strings.Cut(line, "#")
+	for index, text := range pemfile.ListOtherLines(content) {
+		line, _, _ := strings.Cut(string(text), "#")
 		line = strings.TrimSpace(nonASCIIPattern.ReplaceAllString(line, " "))
 		if hash, isHash := parseKeyHash(line); isHash {
 			hashes = append(hashes, hash)
@@ -60,17 +60,17 @@ func parseKeyHash(line string) (hash certificate.KeyHash, isHash bool) {
 	return hash, err == nil
 }
 
-func parseBlockedKeyBlock(blockType string, der []byte) (certificate.KeyHash, error) {
-	switch blockType {
-	case blockPublicKey:
-		_, err := x509.ParsePKIXPublicKey(der)
-		return sha256.Sum256(der), err
-	case blockCertificate:
-		parsed, err := certificate.Parse(der)
+func parseBlockedKeyBlock(block pemfile.Block) (certificate.KeyHash, error) {
+	switch block.Label {
+	case labelPublicKey:
+		_, err := x509.ParsePKIXPublicKey(block.DER)
+		return sha256.Sum256(block.DER), err
+	case pemfile.LabelCertificate:
+		parsed, err := certificate.Parse(block.DER)
 		if err != nil {
 			return certificate.KeyHash{}, err
 		}
 		return parsed.ListKeyHashes()[0], nil
 	}
-	return certificate.KeyHash{}, fmt.Errorf("PEM block is %q, expected %q or %q", blockType, blockPublicKey, blockCertificate)
+	return certificate.KeyHash{}, fmt.Errorf("PEM block is %q, expected %q or %q", block.Label, labelPublicKey, pemfile.LabelCertificate)
 }

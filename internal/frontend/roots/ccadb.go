@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"navarretrust.example/tilelog/internal/format/pemfile"
 )
 
 const (
@@ -66,7 +68,7 @@ func parseCCADB(report io.Reader, reportSkipped func(error)) ([][]byte, error) {
 		if row[certificateIndex] == "" || !strings.Contains(row[usageIndex], ccadbServerAuth) && !strings.Contains(row[usageIndex], ccadbMonitoring) {
 			continue
 		}
-		parsed, err := parsePEM([]byte(row[certificateIndex]), parseRootBlock)
+		parsed, err := pemfile.Parse([]byte(row[certificateIndex]), parseRootBlock)
 		if err != nil {
 			reportSkipped(fmt.Errorf("row %d: %w", index+2, err))
 		}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"navarretrust.example/tilelog/internal/format/pemfile"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 )
 
@@ -82,7 +83,7 @@ func TestBothReportsAreReadAndUnusableRootsSkipped(t *testing.T) {
 
 func TestRootsFileErrorListsEveryUnusableRoot(t *testing.T) {
 	unusable := &chaintest.Certificate{DER: []byte{1}}
-	if _, err := parsePEM([]byte(chaintest.EncodePEM(unusable, rootA, unusable)), parseRootBlock); strings.Count(fmt.Sprint(err), "line ") != 2 {
+	if _, err := pemfile.Parse([]byte(chaintest.EncodePEM(unusable, rootA, unusable)), parseRootBlock); strings.Count(fmt.Sprint(err), "line ") != 2 {
 		t.Errorf("the error is %v, expected two line numbers", err)
 	}
 }

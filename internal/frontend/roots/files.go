@@ -1,24 +1,13 @@
 package roots
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/format/pemfile"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
-)
-
-const (
-	blockCertificate = "CERTIFICATE"
-	blockPublicKey   = "PUBLIC KEY"
-
-	// algorithmOIDPrefix encodes 1.2.840, which is in the DER of every RSA or ECDSA key, and is invalid UTF-8.
-	algorithmOIDPrefix = "\x2a\x86\x48"
 )
 
 // Files lists the paths of PEM files. Descriptive text between blocks is ignored.
@@ -55,9 +44,10 @@ func (f Files) read() (certificates [][]byte, blockedKeys []certificate.KeyHash,
 	return certificates, blockedKeys, nil
 }
 
-func parseRootBlock(blockType string, der []byte) ([]byte, error) {
-	if blockType != blockCertificate {
-		return nil, fmt.Errorf("PEM block is %q, expected %q", blockType, blockCertificate)
+func parseRootBlock(block pemfile.Block) ([]byte, error) {
+	der := block.DER
+	if block.Label != pemfile.LabelCertificate {
+		return nil, fmt.Errorf("PEM block is %q, expected %q", block.Label, pemfile.LabelCertificate)
 	}
 	if len(der) > maxRecordBytes {
 		return nil, fmt.Errorf("root certificate has %d bytes, expected at most %d", len(der), maxRecordBytes)
@@ -72,8 +62,8 @@ func parseRootBlock(blockType string, der []byte) ([]byte, error) {
 	return der, nil
 }
 
-func readPEMFiles[T any](paths []string, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
-	return readFiles(paths, func(content []byte) ([]T, error) { return parsePEM(content, parseBlock) })
+func readPEMFiles[T any](paths []string, parseBlock func(pemfile.Block) (T, error)) ([]T, error) {
+	return readFiles(paths, func(content []byte) ([]T, error) { return pemfile.Parse(content, parseBlock) })
 }
 
 func readFiles[T any](paths []string, parseFile func(content []byte) ([]T, error)) ([]T, error) {
@@ -88,52 +78,6 @@ func readFiles[T any](paths []string, parseFile func(content []byte) ([]T, error
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		values = append(values, parsed...)
-	}
-	return values, nil
-}
-
-// pemPattern matches a complete block, or else the marker of a damaged one,
-// which encoding/pem would skip silently.
-var pemPattern = regexp.MustCompile(`-----BEGIN ([A-Z0-9 ]+)-----([^-]*)-----END [A-Z0-9 ]+-----|---(?:BEGIN|END)`)
-
-var errNoBlock = errors.New(`no PEM block found, expected a line such as "-----BEGIN CERTIFICATE-----"`)
-
-// decodeASCII deletes NUL bytes. That decodes ASCII text in UTF-16, also where only a part of the file has that encoding.
-func decodeASCII(content []byte) []byte { return bytes.ReplaceAll(content, []byte{0}, nil) }
-
-func parsePEM[T any](content []byte, parseBlock func(blockType string, der []byte) (T, error)) ([]T, error) {
-	if before, _, hasDER := bytes.Cut(content, []byte(algorithmOIDPrefix)); hasDER {
-		return nil, fmt.Errorf("line %d: binary DER content, expected PEM; convert a certificate with `openssl x509 -inform der`", 1+bytes.Count(before, []byte("\n")))
-	}
-	text := decodeASCII(content)
-	var values []T
-	var errs []error
-	for _, match := range pemPattern.FindAllSubmatchIndex(text, -1) {
-		addError := func(err error) {
-			errs = append(errs, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:match[0]], []byte("\n")), err))
-		}
-		if match[2] < 0 {
-			addError(errors.New("PEM block is truncated or has a damaged BEGIN or END line"))
-			continue
-		}
-		body := bytes.ToValidUTF8(text[match[4]:match[5]], nil) // A UTF-16 no-break space leaves one invalid byte.
-		der, err := base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(body), nil))
-		if err != nil {
-			addError(err)
-			continue
-		}
-		value, err := parseBlock(string(text[match[2]:match[3]]), der)
-		if err != nil {
-			addError(err)
-			continue
-		}
-		values = append(values, value)
-	}
-	if len(errs) > 0 {
-		return nil, errors.Join(errs...)
-	}
-	if len(values) == 0 {
-		return nil, errNoBlock
 	}
 	return values, nil
 }

@@ -89,7 +89,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{Files{Roots: createFiles(t, b), BlockedKeys: createFiles(t, a+string(rootC.PublicKeyInfo.FullBytes))}, secondBlock + "binary DER content"},
 		{Files{Roots: createFiles(t, a+b[:100])}, secondBlock + "PEM block is truncated"},
 		{Files{Roots: createFiles(t, a[:100]+b)}, "line 1: PEM block is truncated"},
-		{Files{Roots: createFiles(t, a[10:]+b)}, "damaged BEGIN"},
+		{Files{Roots: createFiles(t, a[10:]+b)}, "line 2: base64 text outside a PEM block"},
 		{Files{Roots: createFiles(t, a+b[:50]+"!"+b[51:])}, secondBlock + "illegal base64"},
 		{Files{Roots: createFiles(t, a+b[:50]+b[54:])}, secondBlock + "malformed root"},
 		{Files{Roots: createFiles(t, strings.ReplaceAll(a, "CERTIFICATE", "PRIVATE KEY"))}, `"PRIVATE KEY"`},
@@ -136,14 +136,4 @@ func TestLoadDebianBundle(t *testing.T) {
 			t.Errorf("root %d is missing", index)
 		}
 	}
-}
-
-func FuzzParsePEM(f *testing.F) {
-	f.Add([]byte("# comment\r\n" + chaintest.EncodePEM(rootA, rootB)))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		certificates, err := parsePEM(content, parseRootBlock)
-		if err == nil && len(certificates) < len(chaintest.DecodePEM(content)) {
-			t.Fatal("a block that encoding/pem finds was skipped without an error")
-		}
-	})
 }
