@@ -233,9 +233,9 @@ func (n *node) openSegments(c *components) (err error) {
 		LockNeverRollsBack: len(n.config.ExternalLock.Endpoints) == 0,
 		WriteSetSize:       n.config.WriteSetSize,
 		GetReplica:         func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
-		ReadWriteSet: func(ctx context.Context, shard ct.ShardName) ([]topology.NodeName, error) {
+		ReadWriteSet: func(ctx context.Context, shard ct.ShardName) ([]topology.NodeName, topology.NodeName, error) {
 			description, err := c.writeSets.Describe(ctx, shard)
-			return description.WriteSet, err
+			return description.WriteSet, description.Sequencer, err
 		},
 		Fail:       n.reportDiskFault,
 		Registerer: n.metrics,

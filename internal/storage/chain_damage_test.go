@@ -69,13 +69,13 @@ type damagingReplica struct {
 	damaged *atomic.Pointer[[]byte]
 }
 
-func (r damagingReplica) ReadTilePage(tile ct.Tile, offset, pageBytes int, committed []ct.TreeHead) ([]byte, int, error) {
-	if tile == r.tile {
+func (r damagingReplica) ReadDataPage(buffer []byte, tile ct.Tile, offset, pageBytes int) ([]byte, int, error) {
+	if tile == r.tile && pageBytes == segment.PageBytes {
 		if damaged := r.damaged.Swap(nil); damaged != nil {
 			return *damaged, tile.Width, nil
 		}
 	}
-	return r.Replica.ReadTilePage(tile, offset, pageBytes, committed)
+	return r.Replica.ReadDataPage(buffer, tile, offset, pageBytes)
 }
 
 // Each read verifies the previous page, so the last page needs a separate check.

@@ -191,8 +191,8 @@ func (n *testNode) start() {
 	options.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)
 	options.Fail = func(err error) { c.t.Errorf("node %s failed: %v", n.Name, err) }
 	options.GetReplica = func(ct.ShardName) storage.Replica { return n.replica }
-	options.ReadWriteSet = func(context.Context, ct.ShardName) ([]topology.NodeName, error) {
-		return []topology.NodeName{"n1", "n2", "n3"}, nil
+	options.ReadWriteSet = func(context.Context, ct.ShardName) ([]topology.NodeName, topology.NodeName, error) {
+		return []topology.NodeName{"n1", "n2", "n3"}, "", nil
 	}
 	c.configure(&options)
 	store, err := storage.Open(options)
@@ -341,9 +341,17 @@ func (r *fakeReplica) ReadTile(tile ct.Tile) ([]byte, error) {
 
 func (*fakeReplica) GetSealedRoot(ct.SegmentIndex) (ct.Hash, bool) { return ct.Hash{}, false }
 
-func (r *fakeReplica) ReadTilePage(tile ct.Tile, _, _ int, _ []ct.TreeHead) ([]byte, int, error) {
+func (r *fakeReplica) ReadDataPage(_ []byte, tile ct.Tile, _, _ int) ([]byte, int, error) {
 	content, err := r.ReadTile(tile)
 	return content, tile.Width, err
+}
+
+func (r *fakeReplica) VerifyEntries(start ct.LeafIndex, end ct.TreeSize, entries []byte) error {
+	expected, err := r.ReadTile(ct.Tile{Kind: ct.DataTile, Index: uint64(start / ct.TileWidth), Width: int(end) - int(start)})
+	if err == nil && !bytes.Equal(entries, expected) {
+		err = fmt.Errorf("entries [%d, %d) differ from the log's", start, end)
+	}
+	return err
 }
 
 func (r *fakeReplica) Trim(size ct.TreeSize) error {

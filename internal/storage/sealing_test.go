@@ -68,7 +68,7 @@ func TestCorruptWALIsNotSealed(t *testing.T) {
 	cluster.nodes[1].replica.published.Store(ct.SegmentSize)
 	cluster.nodes[2].replica.published.Store(ct.SegmentSize)
 	testutil.WaitUntil(t, waitTimeout, "a corrupt WAL has been read twice", func() bool {
-		return max(cluster.nodes[1].replica.readCount.Load(), cluster.nodes[2].replica.readCount.Load()) > 2*ct.TileWidth // A build reads each tile twice.
+		return max(cluster.nodes[1].replica.readCount.Load(), cluster.nodes[2].replica.readCount.Load()) > 2*ct.TileWidth+2 // A build reads two timestamps, and each tile twice.
 	})
 	for _, node := range cluster.nodes {
 		if _, err := os.Stat(node.getPath(getID(0))); err == nil {

@@ -92,8 +92,8 @@ type Options struct {
 	// record but never returns an old one. A starting node then causes no call to
 	// every other node. See journal/segment-catalog.md.
 	LockNeverRollsBack bool
-	// ReadWriteSet returns the members of a shard's write set.
-	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
+	// ReadWriteSet returns the members of a shard's write set, and its sequencer.
+	ReadWriteSet func(context.Context, ct.ShardName) (members []topology.NodeName, sequencer topology.NodeName, err error)
 	// Fail is called after an unrecoverable disk error.
 	Fail       func(error)
 	Registerer prometheus.Registerer

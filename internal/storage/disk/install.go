@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/base/vfs"
@@ -17,9 +19,9 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// syncIntervalBytes bounds the dirty pages of a file that is being written, so
+// writebackIntervalBytes bounds the dirty pages of a file that is being written, so
 // that its fsync cannot queue a whole segment ahead of the WAL's writes.
-const syncIntervalBytes = 1 << 20
+const writebackIntervalBytes = 1 << 20
 
 // ReservePolicy says whether a new copy may take space from the reserve.
 type ReservePolicy int
@@ -58,7 +60,7 @@ func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.Wr
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	if err := write(&syncingWriter{disk: d, file: file, policy: policy}); err != nil {
+	if err := write(&writebackWriter{disk: d, file: file, policy: policy}); err != nil {
 		return err
 	}
 	info, err := file.Stat()
@@ -135,22 +137,23 @@ func (d *Disk) checkFault(err error) error {
 	return err
 }
 
-// syncingWriter fsyncs its file after every syncIntervalBytes.
-type syncingWriter struct {
+// writebackWriter starts the writeback of its file after every writebackIntervalBytes, once the previous
+// one has ended. Unlike an fsync, that neither commits the file system's journal nor flushes the disk's cache.
+type writebackWriter struct {
 	disk       *Disk
 	file       *os.File
 	policy     ReservePolicy
 	dirtyBytes int
 }
 
-func (w *syncingWriter) WriteAt(content []byte, offset int64) (int, error) {
+func (w *writebackWriter) WriteAt(content []byte, offset int64) (int, error) {
 	length, err := w.file.WriteAt(content, offset)
-	if w.dirtyBytes += length; err != nil || w.dirtyBytes < syncIntervalBytes {
+	if w.dirtyBytes += length; err != nil || w.dirtyBytes < writebackIntervalBytes {
 		return length, w.disk.checkFault(err)
 	}
 	w.dirtyBytes = 0
-	if err := w.file.Sync(); err != nil {
-		return length, w.disk.checkFault(err)
+	if err := unix.SyncFileRange(int(w.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE); err != nil {
+		return length, w.disk.checkFault(&fs.PathError{Op: "sync_file_range", Path: w.file.Name(), Err: err})
 	}
 	return length, w.disk.checkSpace(w.policy)
 }

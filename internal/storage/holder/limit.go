@@ -6,20 +6,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
 const (
-	// slotsPerPriority bounds the memory of incoming transfers, about 10 MB each.
-	slotsPerPriority = 3
-	// sealingBytesPerSecond keeps a new segment's transfer from delaying commits. See journal/commit-latency.md.
+	// The slots bound the memory of incoming transfers, about 10 MB each.
+	repairSlotCount, sealingSlotCount = 3, 8
+	// sealingBytesPerSecond keeps a new segment's transfer from delaying commits, unless
+	// the log grows so fast that the request raises it. See journal/commit-latency.md.
 	sealingBytesPerSecond = 48 << 20
 	// A background transfer waits for urgent ones for at most maxDeferral, so
 	// that an unrecoverable segment cannot stop all other repair.
@@ -48,26 +49,26 @@ func (s *Server) newPacer(limiter *rate.Limiter) admission.Pacer {
 
 // limitTransfer applies limiter, except that each transfer of sealing has its own.
 // Sealing is never slowed, because the WAL grows until it completes.
-func (s *Server) limitTransfer(ctx context.Context, output io.Writer, limiter *rate.Limiter, priority storagepb.Priority) io.Writer {
-	if priority == storagepb.Priority_PRIORITY_SEALING {
-		return limitRate(ctx, output, admission.Pacer{Limiter: NewLimiter(sealingBytesPerSecond)})
+func (s *Server) limitTransfer(ctx context.Context, output io.Writer, limiter *rate.Limiter, request *storagepb.TransferRequest) io.Writer {
+	if request.GetPriority() == storagepb.Priority_PRIORITY_SEALING {
+		return limitRate(ctx, output, admission.Pacer{Limiter: NewLimiter(max(sealingBytesPerSecond, int(request.GetBytesPerSecond())))})
 	}
 	return limitRate(ctx, output, s.newPacer(limiter))
 }
 
 // transferQueue admits incoming transfers by priority.
 type transferQueue struct {
-	slots map[storagepb.Priority]*semaphore.Weighted
+	slots map[storagepb.Priority]*segment.Slots
 	// urgentCount is the number of running urgent transfers.
 	urgentCount atomic.Int64
 }
 
 func newTransferQueue() *transferQueue {
-	queue := &transferQueue{slots: make(map[storagepb.Priority]*semaphore.Weighted)}
-	for priority := range storagepb.Priority_name {
-		queue.slots[storagepb.Priority(priority)] = semaphore.NewWeighted(slotsPerPriority)
-	}
-	return queue
+	return &transferQueue{slots: map[storagepb.Priority]*segment.Slots{
+		storagepb.Priority_PRIORITY_BACKGROUND: segment.NewSlots(repairSlotCount),
+		storagepb.Priority_PRIORITY_URGENT:     segment.NewSlots(repairSlotCount),
+		storagepb.Priority_PRIORITY_SEALING:    segment.NewSlots(sealingSlotCount),
+	}}
 }
 
 func (q *transferQueue) acquire(ctx context.Context, priority storagepb.Priority) (release func(), err error) {
@@ -75,7 +76,7 @@ func (q *transferQueue) acquire(ctx context.Context, priority storagepb.Priority
 	if !found {
 		return nil, status.Errorf(codes.InvalidArgument, "unknown priority %d", priority)
 	}
-	if err := slots.Acquire(ctx, 1); err != nil {
+	if err := slots.Acquire(ctx); err != nil {
 		return nil, err
 	}
 	var urgentDelta int64
@@ -92,6 +93,6 @@ func (q *transferQueue) acquire(ctx context.Context, priority storagepb.Priority
 	}
 	return func() {
 		q.urgentCount.Add(-urgentDelta)
-		slots.Release(1)
+		slots.Release()
 	}, nil
 }

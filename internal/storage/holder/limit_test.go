@@ -15,14 +15,16 @@ import (
 func TestTransferRateFollowsReceiptLatency(t *testing.T) {
 	const mebibyte = 1 << 20
 	for name, test := range map[string]struct {
-		priority     storagepb.Priority
-		latency      time.Duration
-		expectedRate float64
+		priority      storagepb.Priority
+		latency       time.Duration
+		requestedRate uint64
+		expectedRate  float64
 	}{
-		"tolerated delay": {storagepb.Priority_PRIORITY_URGENT, 100 * time.Millisecond, 64},
-		"delay":           {storagepb.Priority_PRIORITY_URGENT, 160 * time.Millisecond, 16},
-		"minimum rate":    {storagepb.Priority_PRIORITY_BACKGROUND, time.Second, 8},
-		"sealing":         {storagepb.Priority_PRIORITY_SEALING, time.Second, 48},
+		"tolerated delay":       {storagepb.Priority_PRIORITY_URGENT, 100 * time.Millisecond, 0, 64},
+		"delay":                 {storagepb.Priority_PRIORITY_URGENT, 160 * time.Millisecond, 0, 16},
+		"minimum rate":          {storagepb.Priority_PRIORITY_BACKGROUND, time.Second, 0, 8},
+		"sealing":               {storagepb.Priority_PRIORITY_SEALING, time.Second, 0, 48},
+		"sealing of a fast log": {storagepb.Priority_PRIORITY_SEALING, time.Second, 200, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -30,7 +32,7 @@ func TestTransferRateFollowsReceiptLatency(t *testing.T) {
 				congestion.RecordLatency("shard", 10*time.Millisecond)
 				time.Sleep(time.Second)
 				server := NewServer(Options{RepairBytesPerSecond: 64 * mebibyte, Congestion: &congestion})
-				output := server.limitTransfer(t.Context(), io.Discard, server.sendLimiter, test.priority)
+				output := server.limitTransfer(t.Context(), io.Discard, server.sendLimiter, &storagepb.TransferRequest{Priority: test.priority, BytesPerSecond: test.requestedRate * mebibyte})
 				const chunkCount = 100
 				chunk, start := make([]byte, mebibyte), time.Now()
 				for range chunkCount {

@@ -14,7 +14,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -30,37 +29,48 @@ func (s *Server) Fetch(ctx context.Context, request *storagepb.TransferRequest) 
 		return nil, err
 	}
 	defer release()
-	_, err, _ = s.fetches.Do(fmt.Sprintf("%x/%d", id.Log, id.Index), func() (any, error) {
-		return nil, s.fetchCopy(ctx, id, storagepb.ParseNames(request.GetSources()), request.GetPriority())
-	})
+	verifiedHeaderHash, err, _ := s.fetches.Do(fmt.Sprintf("%x/%d", id.Log, id.Index), func() (any, error) { return s.fetchCopy(ctx, id, request) })
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return s.announceCopy(ctx, id)
+	report, err := s.announceCopy(ctx, id)
+	if err == nil {
+		report.VerifiedHeaderHash = verifiedHeaderHash.([]byte)
+	}
+	return report, err
 }
 
-// fetchCopy tries the sources in random order, unless the local copy is intact.
-func (s *Server) fetchCopy(ctx context.Context, id segment.ID, sources []topology.NodeName, priority storagepb.Priority) error {
-	_, err := s.VerifyCopy(ctx, id, s.verifyLimiter)
-	if err == nil {
-		return nil
+// fetchCopy tries the sources in random order, unless the local copy is intact. It returns
+// the hash of the new copy's header if it has verified the entries.
+func (s *Server) fetchCopy(ctx context.Context, id segment.ID, request *storagepb.TransferRequest) (verifiedHeaderHash []byte, err error) {
+	if _, err = s.VerifyCopy(ctx, id, s.verifyLimiter); err == nil {
+		return nil, nil
 	}
-	waitForTile := func(ctx context.Context, content []byte) error {
-		return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, len(content))
+	waitForTile := func(content []byte) error { return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, len(content)) }
+	if priority := request.GetPriority(); priority == storagepb.Priority_PRIORITY_SEALING {
+		pacer := segment.Pacer{Slots: s.transfers.slots[priority]}
+		waitForTile = func(content []byte) error { return pacer.WaitForTile(ctx, content) }
 	}
-	if priority == storagepb.Priority_PRIORITY_SEALING {
-		waitForTile = new(segment.Pacer).WaitForTile
+	verifyContent := func(reader *segment.Reader) error {
+		if bytes.Equal(reader.HashHeader(), request.GetVerifiedHeaderHash()) {
+			verifiedHeaderHash = nil
+			_, err := reader.WriteTo(io.Discard)
+			return err
+		}
+		verifiedHeaderHash = reader.HashHeader()
+		return reader.VerifyEntries(waitForTile)
 	}
+	sources := storagepb.ParseNames(request.GetSources())
 	for _, i := range rand.Perm(len(sources)) {
 		download := func(output io.Writer) error {
-			return s.options.Client.Download(ctx, s.limitTransfer(ctx, output, s.receiveLimiter, priority), sources[i], id, priority)
+			return s.options.Client.Download(ctx, s.limitTransfer(ctx, output, s.receiveLimiter, request), sources[i], request)
 		}
-		if err = s.installCopy(ctx, id, waitForTile, download); err == nil {
-			return nil
+		if err = s.installCopy(ctx, id, download, verifyContent); err == nil {
+			return verifiedHeaderHash, nil
 		}
 		err = fmt.Errorf("copy from node %s: %w", sources[i], err)
 	}
-	return err
+	return nil, err
 }
 
 // Upload implements the Segments service.
@@ -77,7 +87,7 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 	if err != nil {
 		return err
 	}
-	err = s.installCopy(ctx, id, func(ctx context.Context, _ []byte) error { return ctx.Err() }, func(output io.Writer) (err error) {
+	receive := func(output io.Writer) (err error) {
 		for ; err == nil; message, err = stream.Recv() {
 			if _, err := output.Write(message.GetContent()); err != nil {
 				return err
@@ -87,8 +97,11 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 			return nil
 		}
 		return err
-	})
-	if err != nil {
+	}
+	verifyContent := func(reader *segment.Reader) error {
+		return reader.VerifyEntries(func([]byte) error { return ctx.Err() })
+	}
+	if err := s.installCopy(ctx, id, receive, verifyContent); err != nil {
 		return convertError(err)
 	}
 	report, err := s.announceCopy(ctx, id)
@@ -98,20 +111,19 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 	return stream.SendAndClose(report)
 }
 
-// installCopy stores the file that receive writes, after recomputing its hashes
-// and keys from its entries. It never replaces a copy that has another root.
-func (s *Server) installCopy(ctx context.Context, id segment.ID, waitForTile func(context.Context, []byte) error, receive func(io.Writer) error) error {
+// installCopy stores the file that receive writes, if it has the published root and
+// passes verifyContent. It never replaces a copy that has another root.
+func (s *Server) installCopy(ctx context.Context, id segment.ID, receive func(io.Writer) error, verifyContent func(*segment.Reader) error) error {
 	verifyRoot, err := s.newRootVerifier(ctx, id)
 	if err != nil {
 		return err
 	}
 	write := func(file io.WriterAt) error { return receive(io.NewOffsetWriter(file, 0)) }
-	visitPage := func(content []byte) error { return waitForTile(ctx, content) }
 	return s.options.Disk.Install(id, write, func(reader *segment.Reader) error {
 		if err := verifyRoot(reader); err != nil {
 			return err
 		}
-		if err := reader.VerifyEntries(visitPage); err != nil {
+		if err := verifyContent(reader); err != nil {
 			return err
 		}
 		root := reader.Root()

@@ -127,7 +127,7 @@ func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream
 	if err != nil {
 		return err
 	}
-	output := s.limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request.GetPriority())
+	output := s.limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request)
 	return convertError(s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
 		_, err := reader.WriteTo(output)
 		return err

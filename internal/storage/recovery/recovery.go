@@ -51,8 +51,8 @@ type Options struct {
 	SilentPeerTimeout time.Duration
 	// IsExistenceKnown reports whether a shard is known to exist, or was proved not to.
 	IsExistenceKnown func(ct.ShardName) bool
-	// ReadWriteSet returns the members of a shard's write set.
-	ReadWriteSet func(context.Context, ct.ShardName) ([]topology.NodeName, error)
+	// ReadWriteSet returns the members of a shard's write set, and its sequencer.
+	ReadWriteSet func(context.Context, ct.ShardName) (members []topology.NodeName, sequencer topology.NodeName, err error)
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
 	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
 	Disk      *disk.Disk

@@ -109,7 +109,7 @@ func (s *shard) confirmHolders(ctx context.Context, id segment.ID) ([]topology.N
 
 // findWALHolders returns the nodes whose WAL has the entries of segment id with the given root.
 func (s *shard) findWALHolders(ctx context.Context, id segment.ID, root ct.Hash) (holders []topology.NodeName) {
-	members, _ := s.options.ReadWriteSet(ctx, s.log.Name) // After an error, fewer nodes are asked.
+	members, _, _ := s.options.ReadWriteSet(ctx, s.log.Name) // After an error, fewer nodes are asked.
 	for _, reply := range s.options.Client.FindCopies(ctx, id, remote.StatTimeout, members...) {
 		if bytes.Equal(reply.Value.GetWalRoot(), root[:]) {
 			holders = append(holders, reply.Node)

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,19 @@ type Replication struct {
 	Priority   storagepb.Priority
 	// Timeout applies to each target, which is then replaced by the next.
 	Timeout time.Duration
+	// BytesPerSecond raises the rate limit of each transfer with PRIORITY_SEALING.
+	BytesPerSecond uint64
+	// Verifier, if not nil, saves all targets but one the verification of the entries.
+	Verifier *VerifierPolicy
+}
+
+// VerifierPolicy has one target, the verifier, fetch the copy and verify its entries. The other targets then
+// fetch the verifier's copy, and verify only its checksums and its root. See journal/sealing-throughput.md.
+type VerifierPolicy struct {
+	// BusyNodes are the last choices for the verifier, in order.
+	BusyNodes []topology.NodeName
+	// HedgeDelay is the longest wait for the verifier. The other targets then verify the entries themselves.
+	HedgeDelay time.Duration
 }
 
 // Replicate creates the missing copies. It returns the chosen nodes, which are
@@ -48,13 +62,7 @@ func (c *Client) Replicate(ctx context.Context, replication Replication) (retain
 		if len(targets) == 0 {
 			return retainedHolders, failures
 		}
-		request := &storagepb.TransferRequest{
-			Segment: storagepb.EncodeID(replication.ID), Priority: replication.Priority, Sources: storagepb.EncodeNames(sources),
-		}
-		fetch := func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
-			return node.Fetch(ctx, request)
-		}
-		for _, reply := range callAll(ctx, c, targets, replication.Timeout, fetch) {
+		for _, reply := range c.createCopies(ctx, replication, sources, targets) {
 			if reply.Err == nil {
 				holders = append(holders, reply.Node)
 			} else {
@@ -62,6 +70,39 @@ func (c *Client) Replicate(ctx context.Context, replication Replication) (retain
 			}
 		}
 	}
+}
+
+// createCopies returns the reply of each target.
+func (c *Client) createCopies(ctx context.Context, replication Replication, sources, targets []topology.NodeName) []Copy {
+	policy := replication.Verifier
+	if policy == nil || len(targets) == 1 {
+		return c.callFetch(ctx, replication, sources, targets, nil)
+	}
+	slices.SortStableFunc(targets, func(a, b topology.NodeName) int {
+		return cmp.Compare(slices.Index(policy.BusyNodes, a), slices.Index(policy.BusyNodes, b))
+	})
+	verifier, others, verified := targets[:1], targets[1:], make(chan []Copy, 1)
+	go func() { verified <- c.callFetch(ctx, replication, sources, verifier, nil) }()
+	select {
+	case replies := <-verified:
+		if headerHash := replies[0].Value.GetVerifiedHeaderHash(); len(headerHash) > 0 {
+			return append(replies, c.callFetch(ctx, replication, verifier, others, headerHash)...)
+		}
+		return append(replies, c.callFetch(ctx, replication, sources, others, nil)...)
+	case <-time.After(policy.HedgeDelay):
+		replies := c.callFetch(ctx, replication, sources, others, nil)
+		return append(replies, <-verified...)
+	}
+}
+
+func (c *Client) callFetch(ctx context.Context, replication Replication, sources, targets []topology.NodeName, verifiedHeaderHash []byte) []Copy {
+	request := &storagepb.TransferRequest{
+		Segment: storagepb.EncodeID(replication.ID), Priority: replication.Priority, Sources: storagepb.EncodeNames(sources),
+		BytesPerSecond: replication.BytesPerSecond, VerifiedHeaderHash: verifiedHeaderHash,
+	}
+	return callAll(ctx, c, targets, replication.Timeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
+		return node.Fetch(ctx, request)
+	})
 }
 
 // NewShortageError reports that segment id has too few copies because of failures.

@@ -39,13 +39,13 @@ func (c *Client) Upload(ctx context.Context, target topology.NodeName, id segmen
 	return JoinErrors(callAll(ctx, c, []topology.NodeName{target}, TransferTimeout, upload))
 }
 
-// Download writes the file of segment id from source to output.
-func (c *Client) Download(ctx context.Context, output io.Writer, source topology.NodeName, id segment.ID, priority storagepb.Priority) error {
+// Download writes the file of the requested segment from source to output.
+func (c *Client) Download(ctx context.Context, output io.Writer, source topology.NodeName, request *storagepb.TransferRequest) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stallTimer := time.AfterFunc(stallTimeout, cancel)
 	defer stallTimer.Stop()
-	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, &storagepb.TransferRequest{Segment: storagepb.EncodeID(id), Priority: priority})
+	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, request)
 	if err != nil {
 		return err
 	}

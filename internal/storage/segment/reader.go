@@ -1,20 +1,25 @@
 package segment
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 	"syscall"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// copyBufferBytes holds an ordinary tile.
-const copyBufferBytes = 512 << 10
+// copyBufferBytes nearly fills one of gRPC's pooled buffers of 1 MiB, which it clears for any message above 32 KiB.
+const copyBufferBytes = 1<<20 - 64
+
+var copyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, copyBufferBytes) }}
 
 // Reader reads one segment file. It returns only bytes that match their
 // checksum, and is safe for concurrent use.
@@ -40,6 +45,9 @@ func NewReader(file io.ReaderAt, id ID) (*Reader, error) {
 
 // Root returns the Merkle root that the header states.
 func (r *Reader) Root() ct.Hash { return r.root }
+
+// HashHeader identifies the content of the file, since the header has the checksum of every block.
+func (r *Reader) HashHeader() []byte { return new(sha256.Sum256(r.encode()))[:] }
 
 // Size returns the file length that the header states.
 func (r *Reader) Size() int64 { return r.offsets[blockCount] }
@@ -78,12 +86,21 @@ func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
 // WriteTo copies the file to output. It verifies the checksum of each block before it
 // writes the last part of that block.
 func (r *Reader) WriteTo(output io.Writer) (int64, error) {
-	parts := []io.Reader{bytes.NewReader(r.encode())}
-	for block := range blockCount {
-		parts = append(parts, &blockReader{source: r, block: block})
+	buffered := copyBuffers.Get().(*bufio.Writer)
+	defer copyBuffers.Put(buffered)
+	defer buffered.Reset(nil)
+	buffered.Reset(struct{ io.Writer }{output}) // The wrapper hides ReadFrom, which would use a smaller buffer.
+	_, err := buffered.Write(r.encode())
+	length := int64(headerSize)
+	for block := 0; block < blockCount && err == nil; block++ {
+		var blockLength int64
+		blockLength, err = buffered.ReadFrom(&blockReader{source: r, block: block})
+		length += blockLength
 	}
-	// The wrappers hide WriteTo and ReadFrom, which would use smaller buffers.
-	return io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{io.MultiReader(parts...)}, make([]byte, copyBufferBytes))
+	if err == nil {
+		err = buffered.Flush()
+	}
+	return length - int64(buffered.Buffered()), err
 }
 
 // VerifyEntries decompresses and parses every entry, and verifies that the hash

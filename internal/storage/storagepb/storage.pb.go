@@ -28,7 +28,7 @@ const (
 	Priority_PRIORITY_BACKGROUND Priority = 0
 	// Rate-limited. For recovery, and for segments with fewer than f+1 copies.
 	Priority_PRIORITY_URGENT Priority = 1
-	// Unlimited, because it must keep up with writes.
+	// Never slowed by congestion, because it must keep up with writes.
 	Priority_PRIORITY_SEALING Priority = 2
 )
 
@@ -451,9 +451,14 @@ type TransferRequest struct {
 	Segment  *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Priority Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=tilelog.storage.v1.Priority" json:"priority,omitempty"`
 	// Node names. ReadFile ignores them.
-	Sources       []string `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sources []string `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Raises the rate limit of a transfer with PRIORITY_SEALING.
+	BytesPerSecond uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Another node's CopyStatus.verified_header_hash. In a file with that header, Fetch
+	// verifies only the checksums and the root.
+	VerifiedHeaderHash []byte `protobuf:"bytes,5,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TransferRequest) Reset() {
@@ -503,6 +508,20 @@ func (x *TransferRequest) GetPriority() Priority {
 func (x *TransferRequest) GetSources() []string {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetVerifiedHeaderHash() []byte {
+	if x != nil {
+		return x.VerifiedHeaderHash
 	}
 	return nil
 }
@@ -676,9 +695,12 @@ type CopyStatus struct {
 	// The node is building or distributing the segment.
 	IsSealing bool `protobuf:"varint,4,opt,name=is_sealing,json=isSealing,proto3" json:"is_sealing,omitempty"`
 	// The segment root, if the node's WAL has all of the segment's entries. Only Stat sets it.
-	WalRoot       []byte `protobuf:"bytes,5,opt,name=wal_root,json=walRoot,proto3" json:"wal_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WalRoot []byte `protobuf:"bytes,5,opt,name=wal_root,json=walRoot,proto3" json:"wal_root,omitempty"`
+	// The SHA-256 hash of the file's header, which has the checksum of every block. Only
+	// Fetch sets it, and only if it has recomputed the hashes and keys from the entries.
+	VerifiedHeaderHash []byte `protobuf:"bytes,6,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CopyStatus) Reset() {
@@ -742,6 +764,13 @@ func (x *CopyStatus) GetIsSealing() bool {
 func (x *CopyStatus) GetWalRoot() []byte {
 	if x != nil {
 		return x.WalRoot
+	}
+	return nil
+}
+
+func (x *CopyStatus) GetVerifiedHeaderHash() []byte {
+	if x != nil {
+		return x.VerifiedHeaderHash
 	}
 	return nil
 }
@@ -981,11 +1010,13 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +
 	"\vlast_prefix\x18\x03 \x01(\rR\n" +
-	"lastPrefix\"\x9e\x01\n" +
+	"lastPrefix\"\xfa\x01\n" +
 	"\x0fTransferRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x128\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1c.tilelog.storage.v1.PriorityR\bpriority\x12\x18\n" +
-	"\asources\x18\x03 \x03(\tR\asources\"o\n" +
+	"\asources\x18\x03 \x03(\tR\asources\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x120\n" +
+	"\x14verified_header_hash\x18\x05 \x01(\fR\x12verifiedHeaderHash\"o\n" +
 	"\rVerifyRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12%\n" +
 	"\x0everify_entries\x18\x02 \x01(\bR\rverifyEntries\"b\n" +
@@ -994,7 +1025,7 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\x91\x01\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xc3\x01\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
@@ -1002,7 +1033,8 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\fis_cataloged\x18\x03 \x01(\bR\visCataloged\x12\x1d\n" +
 	"\n" +
 	"is_sealing\x18\x04 \x01(\bR\tisSealing\x12\x19\n" +
-	"\bwal_root\x18\x05 \x01(\fR\awalRoot\"M\n" +
+	"\bwal_root\x18\x05 \x01(\fR\awalRoot\x120\n" +
+	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\"M\n" +
 	"\tInventory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\fR\x04held\x12\x12\n" +

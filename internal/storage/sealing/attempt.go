@@ -1,0 +1,107 @@
+package sealing
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/disk"
+	"navarretrust.example/tilelog/internal/storage/placement"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
+)
+
+const (
+	// transferSpeedup is the rate of each transfer as a multiple of the rate at which the log filled the segment.
+	transferSpeedup = 2
+	// slowTransferBytesPerSecond is a quarter of the lowest rate limit.
+	slowTransferBytesPerSecond = 12 << 20
+	// The verifier has a third of its timeout before the other targets start. That covers its pacing, at most 4 s.
+	hedgesPerTimeout = 3
+)
+
+func estimateSlowTransfer(fileSize int64) time.Duration {
+	return time.Duration(fileSize/(slowTransferBytesPerSecond/1000)) * time.Millisecond
+}
+
+// attempt builds a segment if necessary, and copies it from the holders to the nodes that placement chooses.
+type attempt struct {
+	*Sealer
+	id      segment.ID
+	replica Replica
+	root    ct.Hash
+	// members is a result of rankMembers.
+	members, holders []topology.NodeName
+	// fileSize is that of a holder's copy.
+	fileSize      int64
+	needsBuild    bool
+	reservePolicy disk.ReservePolicy
+	// baseTimeout is that of a transfer of no bytes.
+	baseTimeout time.Duration
+}
+
+// run returns nil if f+1 hosts then have a copy.
+func (a *attempt) run(ctx context.Context) error {
+	a.sealing.Store(a.id, struct{}{})
+	defer a.sealing.Delete(a.id)
+	// Once f+1 hosts have copies, the entries may leave the WAL.
+	fillDuration, err := measureFillDuration(a.replica, a.id)
+	if err == nil && a.needsBuild {
+		err = a.buildCopy(ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	// The builder keeps its copy only if placement chooses it too; otherwise
+	// write set members would fill up first. Repair removes the surplus copy.
+	writable := a.options.Client.GetTable().Filter(placement.IsWritable)
+	if a.reservePolicy == disk.UseReserve {
+		writable = writable.Filter(func(node topology.Node) bool { return node.Name != a.options.Name })
+	}
+	timeout := a.baseTimeout + estimateSlowTransfer(a.fileSize)
+	replication := remote.Replication{
+		ID: a.id, Holders: a.holders, Candidates: writable.Select(writable.Choose(a.id, nil)),
+		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: timeout,
+		BytesPerSecond: uint64(transferSpeedup * float64(a.fileSize) / fillDuration.Seconds()),
+		Verifier:       &remote.VerifierPolicy{BusyNodes: a.members, HedgeDelay: timeout / hedgesPerTimeout},
+	}
+	retainedHolders, failures := a.options.Client.Replicate(ctx, replication)
+	if len(failures) > 0 {
+		replication.Holders = slices.Concat(a.holders, retainedHolders)
+		replication.Candidates = writable.Filter(func(node topology.Node) bool { return !remote.HasReply(failures, node.Name) })
+		retainedHolders, _ = a.options.Client.Replicate(ctx, replication)
+	}
+	hostCount := a.options.Client.GetTable().Select(append(retainedHolders, a.holders...)).CountHosts()
+	if requiredCopies := a.options.GetRequiredCopies(); hostCount < requiredCopies {
+		return remote.NewShortageError(a.id, hostCount, requiredCopies, failures)
+	}
+	return nil
+}
+
+// buildCopy writes the local copy from the WAL, and adds it to the holders.
+func (a *attempt) buildCopy(ctx context.Context) error {
+	if err := a.buildSlots.Acquire(ctx); err != nil {
+		return err
+	}
+	defer a.buildSlots.Release()
+	pacer, entries := segment.Pacer{Slots: a.buildSlots}, walReader{replica: a.replica}
+	err := a.options.Disk.Build(a.id, a.root, a.reservePolicy, entries.verifyLastPage, func(tile ct.Tile) ([]byte, error) {
+		content, err := entries.readEntries(tile)
+		if err != nil {
+			return nil, err
+		}
+		return content, pacer.WaitForTile(ctx, content)
+	})
+	if err != nil {
+		return err
+	}
+	a.holders = append(a.holders, a.options.Name)
+	return a.options.Disk.Inspect(a.id, func(reader *segment.Reader) error {
+		a.fileSize = reader.Size()
+		return nil
+	})
+}
