@@ -47,7 +47,7 @@ func TestAlteredBlockIsAnError(t *testing.T) {
 			"commented out":      "# " + strings.ReplaceAll(block, "\n", "\n# "),
 			"no markers":         body,
 			"JSON string":        fmt.Sprintf(`{"certificates": [%q]}`, strings.ReplaceAll(body, "\n", "")),
-			"no END line":        block[:strings.Index(block, "-----END")],
+			"no END line":        strings.Split(block, "-----END")[0],
 		} {
 			for _, content := range []string{firstPEM + altered, encodeUTF16(firstPEM + altered)} {
 				_, err := Decode([]byte(content))
