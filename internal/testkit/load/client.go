@@ -21,13 +21,27 @@ const maxDetailBytes = 200
 type client struct {
 	start   time.Time
 	newPool func(target *url.URL) *pool
-	// pools maps an origin to its *pool.
+	// pools maps an origin, and each prefix that has been used, to its *pool.
 	pools sync.Map
 }
 
 type origin struct{ scheme, host string }
 
-var buffers = sync.Pool{New: func() any { return bufio.NewReadWriter(bufio.NewReader(nil), bufio.NewWriter(nil)) }}
+// call describes a request. It is encoded only once it has a connection, so that a backlog takes little memory.
+type call struct {
+	prefix, path string
+	timeout      time.Duration
+	// completeRequest, if set, adds to a GET request without a body.
+	completeRequest func(*fasthttp.Request)
+}
+
+// writeBufferBytes lets an ordinary submission take one system call.
+const writeBufferBytes = 16 << 10
+
+var (
+	readers = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+)
 
 // newClient returns a client whose connections close when ctx ends.
 func (r *run) newClient(ctx context.Context) *client {
@@ -40,24 +54,23 @@ func (r *run) newClient(ctx context.Context) *client {
 	}}
 }
 
-func (c *client) getPool(target *fasthttp.URI) *pool {
-	key := origin{string(target.Scheme()), string(target.Host())}
-	found, isFound := c.pools.Load(key)
+func (c *client) getPool(prefix string) *pool {
+	found, isFound := c.pools.Load(prefix)
 	if !isFound {
-		found, _ = c.pools.LoadOrStore(key, c.newPool(&url.URL{Scheme: key.scheme, Host: key.host}))
+		target, _ := url.Parse(prefix) // checkEndpoints has parsed it.
+		found, _ = c.pools.LoadOrStore(origin{target.Scheme, target.Host}, c.newPool(target))
+		c.pools.Store(prefix, found)
 	}
 	return found.(*pool)
 }
 
 // roundTrip sends request and fills in the event's times, status and error detail. It reports whether the
-// status is 200. A wait for a slot precedes event.Start and timeout, and counts in a submission's latency.
-func (c *client) roundTrip(event *history.Event, request *fasthttp.Request, response *fasthttp.Response, timeout time.Duration) bool {
-	request.Header.SetUserAgent(history.UserAgent)
-	request.URI().DisablePathNormalizing = true
-	connections := c.getPool(request.URI())
+// status is 200. A wait for a slot precedes event.Start and the timeout, and counts in a submission's latency.
+func (c *client) roundTrip(event *history.Event, request call, response *fasthttp.Response) bool {
+	connections := c.getPool(request.prefix)
 	connections.slots <- struct{}{}
 	event.Start = time.Since(c.start)
-	err := sendRequest(connections, request, response, time.Now().Add(timeout))
+	err := sendRequest(connections, request, response)
 	event.End = time.Since(c.start)
 	<-connections.slots
 	if err != nil {
@@ -71,17 +84,17 @@ func (c *client) roundTrip(event *history.Event, request *fasthttp.Request, resp
 	return event.Status == http.StatusOK
 }
 
-func sendRequest(connections *pool, request *fasthttp.Request, response *fasthttp.Response, deadline time.Time) error {
+func sendRequest(connections *pool, request call, response *fasthttp.Response) error {
+	deadline := time.Now().Add(request.timeout)
 	acquired, err := connections.acquireConnection(deadline)
 	if err != nil {
 		return err
 	}
-	buffer := buffers.Get().(*bufio.ReadWriter)
-	defer buffers.Put(buffer)
-	buffer.Reader.Reset(acquired)
-	buffer.Writer.Reset(acquired)
-	if err = cmp.Or(acquired.SetDeadline(deadline), request.Write(buffer.Writer), buffer.Flush()); err == nil {
-		err = response.ReadLimitBody(buffer.Reader, history.MaxResponseBytes)
+	if err = cmp.Or(acquired.SetDeadline(deadline), request.writeTo(acquired)); err == nil {
+		reader := readers.Get().(*bufio.Reader)
+		reader.Reset(acquired)
+		err = response.ReadLimitBody(reader, history.MaxResponseBytes)
+		readers.Put(reader)
 	}
 	if err != nil || response.ConnectionClose() {
 		acquired.abort()
@@ -89,6 +102,20 @@ func sendRequest(connections *pool, request *fasthttp.Request, response *fasthtt
 		connections.releaseConnection(acquired)
 	}
 	return err
+}
+
+func (c call) writeTo(output *connection) error {
+	request, writer := fasthttp.AcquireRequest(), writers.Get().(*bufio.Writer)
+	defer fasthttp.ReleaseRequest(request)
+	defer writers.Put(writer)
+	request.SetRequestURI(history.JoinURL(c.prefix, c.path))
+	request.Header.SetUserAgent(history.UserAgent)
+	request.URI().DisablePathNormalizing = true
+	if c.completeRequest != nil {
+		c.completeRequest(request)
+	}
+	writer.Reset(output)
+	return cmp.Or(request.Write(writer), writer.Flush())
 }
 
 func truncateDetail(detail []byte) string { return string(detail[:min(len(detail), maxDetailBytes)]) }

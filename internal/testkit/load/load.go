@@ -59,6 +59,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer cancel()
 	// A failure of the leaf supply or of the record ends the run.
 	group, ctx := errgroup.WithContext(ctx)
+	growDescriptorTable()
 	r.startWeightPolls(ctx)
 	r.workload = r.startWorkload(ctx, group)
 	r.start = time.Now()

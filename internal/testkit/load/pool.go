@@ -34,6 +34,16 @@ func computeConnectionLimit(endpointCount int) int {
 	return max(1, min((lastPort-firstPort)*portPercent, int(descriptors.Cur)*descriptorPercent/endpointCount)/100)
 }
 
+// growDescriptorTable makes room for all connections in advance. Each time that Linux doubles the table, it blocks every
+// new socket for tens of milliseconds, and the open loop reacts by opening yet more.
+func growDescriptorTable() {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	if highest, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur-1, maxPendingSubmissions))); err == nil {
+		_ = unix.Close(highest)
+	}
+}
+
 // pool holds the connections to one address.
 type pool struct {
 	dial func(deadline time.Time) (*connection, error)

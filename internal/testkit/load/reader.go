@@ -41,17 +41,15 @@ func (r *reader) advanceEndpoint() { r.endpoint = (r.endpoint + 1) % len(r.logs[
 
 // readPath makes and records one request. It reports whether it succeeded.
 func (r *reader) readPath(ctx context.Context, kind history.Kind, path string) (*history.Event, bool) {
-	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(request)
+	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	request.SetRequestURI(history.JoinURL(r.logs[r.log].Endpoints[r.endpoint].MonitoringPrefix, path))
-	timeout := r.options.AttemptTimeout
+	request := call{prefix: r.logs[r.log].Endpoints[r.endpoint].MonitoringPrefix, path: path, timeout: r.options.AttemptTimeout}
 	if kind == history.KindTile {
-		request.Header.Set("Accept-Encoding", "gzip")
-		timeout = max(timeout, tileTimeout)
+		request.completeRequest = func(request *fasthttp.Request) { request.Header.Set("Accept-Encoding", "gzip") }
+		request.timeout = max(request.timeout, tileTimeout)
 	}
 	event := &history.Event{Kind: kind, Log: r.log, Endpoint: r.endpoint, Path: path}
-	ok := r.readClient.roundTrip(event, request, response, timeout)
+	ok := r.readClient.roundTrip(event, request, response)
 	if ok && kind == history.KindCheckpoint {
 		event.Content = bytes.Clone(response.Body())
 	} else if ok {

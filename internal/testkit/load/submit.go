@@ -59,29 +59,20 @@ func (r *run) submit(ctx context.Context, s *submission) {
 }
 
 func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *history.Event {
-	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(request)
+	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	path := "ct/v1/add-chain"
+	request := call{
+		prefix: r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path: "ct/v1/add-chain", timeout: timeout,
+		completeRequest: func(request *fasthttp.Request) { r.encodeSubmission(request, s.leaf) },
+	}
 	if s.leaf.Precertificate {
-		path = "ct/v1/add-pre-chain"
+		request.path = "ct/v1/add-pre-chain"
 	}
-	request.SetRequestURI(history.JoinURL(r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path))
-	request.Header.SetMethod(http.MethodPost)
-	request.Header.SetContentType("application/json")
-	body := request.SwapBody(nil)
-	body = append(body[:0], `{"chain":["`...)
-	body = base64.StdEncoding.AppendEncode(body, s.leaf.DER)
-	if s.leaf.Subordinate != nil {
-		body = base64.StdEncoding.AppendEncode(append(body, `","`...), s.leaf.Subordinate)
-	}
-	request.SwapBody(append(body, r.issuers[s.leaf.Issuer].bodySuffix...))
-
 	event := &history.Event{
 		Kind: history.KindSubmission, Log: s.leaf.Log, Endpoint: endpoint,
 		Class: s.class, Key: s.leaf.Key, ChainDigest: s.leaf.ChainDigest,
 	}
-	if r.submitClient.roundTrip(event, request, response, timeout) {
+	if r.submitClient.roundTrip(event, request, response) {
 		var receipt history.Receipt
 		if json.Unmarshal(response.Body(), &receipt) == nil && len(receipt.Signature) > 0 {
 			event.Receipt = &receipt
@@ -90,6 +81,17 @@ func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *h
 		}
 	}
 	return event
+}
+
+func (r *run) encodeSubmission(request *fasthttp.Request, submitted *leaf) {
+	request.Header.SetMethod(http.MethodPost)
+	request.Header.SetContentType("application/json")
+	body := append(request.SwapBody(nil)[:0], `{"chain":["`...)
+	body = base64.StdEncoding.AppendEncode(body, submitted.DER)
+	if submitted.Subordinate != nil {
+		body = base64.StdEncoding.AppendEncode(append(body, `","`...), submitted.Subordinate)
+	}
+	request.SwapBody(append(body, r.issuers[submitted.Issuer].bodySuffix...))
 }
 
 // retryPolicy is that of the certificate-transparency-go client behind a load

@@ -62,31 +62,29 @@ func (r *run) startWeightPolls(ctx context.Context) {
 	var firstPolls sync.WaitGroup
 	startPolls := func(prefix, path string, weight *atomic.Int32) {
 		address, _ := url.Parse(prefix) // checkEndpoints has parsed it.
-		address = address.ResolveReference(&url.URL{Path: path})
+		request := call{prefix: address.ResolveReference(&url.URL{Path: "/"}).String(), path: path, timeout: weightPollInterval}
 		firstPolls.Go(func() {
-			pollWeight(healthClient, address.String(), weight)
+			pollWeight(healthClient, request, weight)
 			go func() {
 				// The jitter spreads the polls of all endpoints over the interval.
 				for wait.Sleep(ctx, weightPollInterval/2+rand.N(weightPollInterval)) {
-					pollWeight(healthClient, address.String(), weight)
+					pollWeight(healthClient, request, weight)
 				}
 			}()
 		})
 	}
 	for i, endpoint := range endpoints {
-		startPolls(endpoint.SubmissionPrefix, "/health", &r.submitWeights[i])
-		startPolls(endpoint.MonitoringPrefix, "/health/read", &r.readWeights[i])
+		startPolls(endpoint.SubmissionPrefix, "health", &r.submitWeights[i])
+		startPolls(endpoint.MonitoringPrefix, "health/read", &r.readWeights[i])
 	}
 	firstPolls.Wait()
 }
 
 // pollWeight keeps the weight of an unhealthy endpoint, so that the report shows what its failure costs.
-func pollWeight(healthClient *client, address string, weight *atomic.Int32) {
-	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(request)
+func pollWeight(healthClient *client, request call, weight *atomic.Int32) {
+	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	request.SetRequestURI(address)
-	if healthClient.roundTrip(new(history.Event), request, response, weightPollInterval) {
+	if healthClient.roundTrip(new(history.Event), request, response) {
 		announced, err := strconv.Atoi(string(response.Header.Peek(weightHeader)))
 		if err != nil || announced < 1 || announced > maxWeight {
 			announced = maxWeight
