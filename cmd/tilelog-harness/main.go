@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.etcdBinary, "etcd-binary", "", "etcd binary for the external lock")
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
 		newColdStartsCommand(space), newSlowNodeCommand(space), newSaturateCommand(space), newIdleCommand(space), newStallCommand(space),
-		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space))
+		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space), newThroughputCommand(space))
 	return root
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"navarretrust.example/tilelog/internal/testkit/load"
 	"navarretrust.example/tilelog/internal/testkit/testca"
@@ -46,21 +45,9 @@ func newLoadCommand() *cobra.Command {
 	flags.Float64Var(&options.Rate, "rate", options.Rate, "mean submissions per second, duplicates and invalid ones included; 0 runs only the readers")
 	flags.IntVar(&options.Connections, "connections", 0, "run a closed loop with this many concurrent submissions instead of a rate")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the run; 0 runs until a signal")
-	addLeafFlags(flags, &options)
-	flags.Float64Var(&options.DuplicateShare, "duplicate-share", options.DuplicateShare, "fraction of submissions that repeat an earlier leaf")
-	flags.Float64Var(&options.InvalidShare, "invalid-share", 0, "fraction of submissions with a bad signature or truncated DER")
+	options.AddLeafFlags(flags)
 	flags.StringVar(&options.CorpusFile, "corpus", "", "take new leaves from this `file` (see create-corpus)")
-	flags.IntVar(&options.TailingMonitors, "tailing-monitors", options.TailingMonitors, "monitors that download new entries")
-	flags.IntVar(&options.BulkMonitors, "bulk-monitors", 0, "monitors that download a whole shard repeatedly, from different offsets")
-	flags.Float64Var(&options.BulkRate, "bulk-rate", 0, "entries per second of each bulk monitor; 0 is unlimited")
-	flags.IntVar(&options.Pollers, "pollers", options.Pollers, "clients that read only checkpoints")
-	flags.DurationVar(&options.PollInterval, "poll-interval", options.PollInterval, "period of tailing monitors and pollers")
-	flags.Float64Var(&options.ProbeRate, "probe-rate", options.ProbeRate, "maximum checkpoint reads per second that directly follow a receipt on another endpoint")
-	flags.IntVar(&options.StalledConnections, "stalled-connections", 0, "connections held open in the middle of a request or response")
-	flags.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "when an unanswered attempt moves to the next endpoint")
-	flags.DurationVar(&options.RetryTimeout, "retry-timeout", options.RetryTimeout, "how long a submission is retried")
-	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "how long to wait for pending submissions at the end")
-	flags.BoolVar(&options.FollowWeights, "follow-weights", true, "split the traffic by the weights that the endpoints' health checks announce, instead of equally")
+	options.AddTrafficFlags(flags)
 	flags.StringVar(&options.RecordFile, "record", "", "new `file` for the record (default load-TIME-PID.history, beside the cluster file if there is one)")
 	flags.BoolVar(&noRecord, "no-record", false, "write no record; the responses then cannot be verified")
 	flags.StringVar(&reportFile, "json", "", "also write the report, with time series, to this `file`")
@@ -74,16 +61,8 @@ func newLoadCommand() *cobra.Command {
 	return command
 }
 
-func addLeafFlags(flags *pflag.FlagSet, options *load.Options) {
-	flags.StringSliceVar(&options.Shards, "shards", nil, "shard `names` in Zipf rank order (default all)")
-	flags.Uint64Var(&options.Seed, "seed", 0, "workload seed (default random)")
-	flags.StringVar(&options.KeyMix, "key-mix", options.KeyMix, "issuer keys: rsa2048, p256, p384 or mix")
-	flags.Float64Var(&options.PrecertificateShare, "precertificate-share", options.PrecertificateShare, "fraction of new leaves that are precertificates")
-	flags.Float64Var(&options.OldShare, "old-share", 0, "fraction of new leaves with a NotBefore 60 days ago")
-	options.AddSizeFlags(flags)
-}
-
 func runLoad(command *cobra.Command, options load.Options, reportFile string) error {
+	load.TuneGarbageCollector()
 	report, err := load.Run(command.Context(), options)
 	if err != nil {
 		return err
@@ -134,7 +113,7 @@ func newLoadCreateCorpusCommand() *cobra.Command {
 		},
 	}
 	target.addFlags(command)
-	addLeafFlags(command.Flags(), &options)
+	options.AddLeafFlags(command.Flags())
 	command.Flags().IntVar(&leafCount, "count", 100_000, "number of leaves")
 	return command
 }

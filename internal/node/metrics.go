@@ -1,16 +1,19 @@
 package node
 
 import (
+	"os"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"navarretrust.example/tilelog/internal/base/hostmetrics"
 	"navarretrust.example/tilelog/internal/base/version"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 func (n *node) registerMetrics() {
-	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), hostmetrics.Collector{PID: os.Getpid()})
 	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
 	}

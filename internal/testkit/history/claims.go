@@ -51,6 +51,7 @@ func (checker *treeChecker) addClaim(c claim) error {
 	if queued, _ := checker.recentClaims.ContainsOrAdd(identity, struct{}{}); queued {
 		return nil
 	}
+	checker.firstTile = min(checker.firstTile, getTileIndex(c.Size))
 	return checker.claims.addItem(getTileIndex(c.Size)/tilesPerPartition, c)
 }
 

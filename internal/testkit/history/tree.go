@@ -41,6 +41,8 @@ type treeChecker struct {
 	// size and timestamp come from the final checkpoint.
 	size      int64
 	timestamp uint64
+	// firstTile is the index of the first data tile to download. No claim concerns an earlier one.
+	firstTile int64
 	// upperLevels[L] holds all hashes of tile level L >= 1: one byte per 8 entries.
 	upperLevels [maxLevel + 1][]byte
 
@@ -118,7 +120,7 @@ func (checker *treeChecker) checkTree(ctx context.Context) error {
 	if err := checker.checkDataTiles(ctx); err != nil {
 		return err
 	}
-	checker.result.Entries += checker.size
+	checker.result.Entries += checker.size - checker.firstTile*TileWidth
 	for range checker.issuers.Range {
 		checker.result.Issuers++
 	}
@@ -192,8 +194,8 @@ func ignoreNotFound(err error) error {
 func (checker *treeChecker) checkDataTiles(parent context.Context) error {
 	group, ctx := newWorkerGroup(parent)
 	claims := make(map[int64][]*claim)
-	for index := int64(0); index <= getTileIndex(checker.size) && ctx.Err() == nil; index++ {
-		if index%tilesPerPartition == 0 {
+	for index := checker.firstTile; index <= getTileIndex(checker.size) && ctx.Err() == nil; index++ {
+		if index%tilesPerPartition == 0 || index == checker.firstTile {
 			clear(claims)
 			err := checker.claims.drainPartition(index/tilesPerPartition, func(c *claim) {
 				claims[getTileIndex(c.Size)] = append(claims[getTileIndex(c.Size)], c)

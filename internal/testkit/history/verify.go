@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -38,6 +39,11 @@ type VerifyOptions struct {
 	ClockTolerance time.Duration
 	// TLS configures https endpoints; nil uses the system's roots.
 	TLS *tls.Config
+	// SkipsEarlierEntries omits the download of the data tiles before the first that any response concerns.
+	// RuleUniqueKey then ignores their entries.
+	SkipsEarlierEntries bool
+	// TemporaryDirectory needs room for about the size of the records. Empty means the system's.
+	TemporaryDirectory string
 }
 
 // verification is the state of one call of Verify.
@@ -57,7 +63,7 @@ func Verify(ctx context.Context, options VerifyOptions) (*Result, error) {
 	if options.MaxWriteGap < 0 || options.ClockTolerance < 0 {
 		return result, fmt.Errorf("maximum write gap %s and clock tolerance %s must not be negative", options.MaxWriteGap, options.ClockTolerance)
 	}
-	directory, err := os.MkdirTemp("", "tilelog-verify-")
+	directory, err := os.MkdirTemp(options.TemporaryDirectory, "tilelog-verify-")
 	if err != nil {
 		return result, err
 	}
@@ -162,6 +168,9 @@ func (v *verification) openTree(ctx context.Context, log Log) (*treeChecker, err
 	tree, err := newTreeChecker(log, v.client, v.directory, v.result)
 	if err != nil {
 		return nil, err
+	}
+	if v.options.SkipsEarlierEntries {
+		tree.firstTile = math.MaxInt64
 	}
 	v.trees = append(v.trees, tree)
 	return tree, tree.fetchFinalCheckpoint(ctx)

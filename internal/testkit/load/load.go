@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
@@ -62,6 +65,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	growDescriptorTable()
 	r.startWeightPolls(ctx)
 	r.workload = r.startWorkload(ctx, group)
+	wait.Sleep(ctx, time.Until(options.StartTime))
 	r.start = time.Now()
 	if err := r.startRecorder(ctx, group); err != nil {
 		cancel()
@@ -145,6 +149,14 @@ func (r *run) sendTraffic(ctx context.Context) *Report {
 	stopDrain()
 	r.background.Wait()
 	return r.buildReport(length, measureCPU()-initialCPU)
+}
+
+// TuneGarbageCollector trades memory for speed in a process that is dedicated to Run, unless GOGC is set. Each collection
+// scans the stack of every pending submission, so by default a backlog slows the client down and thereby grows.
+func TuneGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+	}
 }
 
 func measureCPU() time.Duration {

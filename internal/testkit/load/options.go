@@ -35,6 +35,10 @@ type Options struct {
 	MaxPending int
 	// Duration is how long submissions are scheduled. Zero means until the context ends.
 	Duration time.Duration
+	// RampUp is the first part of Duration, in which the rate or the number of connections rises linearly from zero.
+	RampUp time.Duration
+	// StartTime, if it is in the future, delays the schedule.
+	StartTime time.Time
 
 	// KeyMix is "rsa2048", "p256", "p384" or "mix".
 	KeyMix string

@@ -32,6 +32,9 @@ type Report struct {
 	// StalledConnectionsOpened includes reconnections after the server closed one.
 	StalledConnectionsOpened int64            `json:"stalled_connections_opened"`
 	Generator                GeneratorSummary `json:"generator"`
+
+	// secondLatencies is parallel to Series.
+	secondLatencies []histogram
 }
 
 // Summary describes a group of submissions.

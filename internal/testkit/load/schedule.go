@@ -41,7 +41,11 @@ func (r *run) runOpenLoop(ctx context.Context, end time.Duration, pending *sync.
 	defer close(idleWorkers)
 	workerCount := 0
 	random := rand.New(rand.NewPCG(r.options.Seed, 2))
-	for seconds := 0.0; seconds < end.Seconds(); seconds += random.ExpFloat64() / r.options.Rate {
+	for steadySeconds := 0.0; ; steadySeconds += random.ExpFloat64() / r.options.Rate {
+		seconds := applyRampUp(steadySeconds, r.options.RampUp.Seconds())
+		if seconds >= end.Seconds() {
+			break
+		}
 		next := r.workload.drawSubmission(ctx)
 		if next == nil {
 			return
@@ -73,12 +77,21 @@ func (r *run) runOpenLoop(ctx context.Context, end time.Duration, pending *sync.
 	r.sleepUntil(ctx, end)
 }
 
+// applyRampUp converts the time of an arrival at a constant rate to that at a rate that rises linearly for rampSeconds.
+func applyRampUp(steadySeconds, rampSeconds float64) float64 {
+	if steadySeconds < rampSeconds/2 {
+		return math.Sqrt(2 * rampSeconds * steadySeconds)
+	}
+	return steadySeconds + rampSeconds/2
+}
+
 func (r *run) runClosedLoop(ctx context.Context, end time.Duration, pending *sync.WaitGroup, submit func(*submission)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for range r.options.Connections {
+	for i := range r.options.Connections {
 		pending.Go(func() {
 			defer cancel()
+			r.sleepUntil(ctx, r.options.RampUp/time.Duration(r.options.Connections)*time.Duration(i))
 			for ctx.Err() == nil {
 				next := r.workload.drawSubmission(ctx)
 				if next == nil {

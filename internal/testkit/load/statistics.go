@@ -2,14 +2,11 @@ package load
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/DataDog/sketches-go/ddsketch"
 
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
@@ -23,32 +20,6 @@ const (
 	maxLagShare     = 0.25
 	maxStarvedShare = 0.05
 )
-
-// histogram estimates quantiles within 1%. The zero value is empty.
-type histogram struct {
-	sketch  *ddsketch.DDSketch
-	maximum float64
-}
-
-func (h *histogram) addDuration(duration time.Duration) {
-	if h.sketch == nil {
-		h.sketch, _ = ddsketch.LogUnboundedDenseDDSketch(0.01) // fails only for an accuracy outside (0, 1)
-	}
-	microseconds := float64(duration.Microseconds())
-	_ = h.sketch.Add(microseconds) // every int64 is in range
-	h.maximum = max(h.maximum, microseconds)
-}
-
-func (h *histogram) getLatency() Latency {
-	if h.sketch == nil {
-		return Latency{}
-	}
-	getQuantile := func(quantile float64) float64 {
-		microseconds, _ := h.sketch.GetValueAtQuantile(quantile) // the sketch is not empty
-		return math.Round(min(microseconds, h.maximum)) / 1000
-	}
-	return Latency{P50: getQuantile(0.5), P90: getQuantile(0.9), P99: getQuantile(0.99), P999: getQuantile(0.999), Max: h.maximum / 1000}
-}
 
 // groupStatistics accumulates a Summary.
 type groupStatistics struct {
@@ -223,6 +194,7 @@ func (r *run) buildReport(length, cpu time.Duration) *Report {
 		Version: reportVersion, Seed: r.options.Seed, Start: r.start, Seconds: length.Seconds(),
 		Summary: s.total.buildSummary(), ReceiptsPerSecond: s.receiptsPerSecond,
 		Classes: make(map[string]Summary), Endpoints: make(map[string]Summary), Readers: make(map[string]ReaderSummary),
+		secondLatencies:          s.total.secondLatencies,
 		WriteGaps:                []history.Gap{},
 		StalledConnectionsOpened: r.stalledCount.Load(),
 		Generator: GeneratorSummary{

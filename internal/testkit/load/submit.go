@@ -86,7 +86,8 @@ func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *h
 func (r *run) encodeSubmission(request *fasthttp.Request, submitted *leaf) {
 	request.Header.SetMethod(http.MethodPost)
 	request.Header.SetContentType("application/json")
-	body := append(request.SwapBody(nil)[:0], `{"chain":["`...)
+	body := request.SwapBody(nil)
+	body = append(body[:0], `{"chain":["`...)
 	body = base64.StdEncoding.AppendEncode(body, submitted.DER)
 	if submitted.Subordinate != nil {
 		body = base64.StdEncoding.AppendEncode(append(body, `","`...), submitted.Subordinate)

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ type Target struct {
 	CADirectory string
 }
 
-// ReadCluster reads the cluster.json that `tilelog dev` writes.
+// ReadCluster reads the cluster.json that `tilelog dev` writes. A relative path in it starts at its directory.
 func ReadCluster(path string) (Target, error) {
 	content, err := ReadTextFile(path)
 	if err != nil {
@@ -43,10 +44,16 @@ func ReadCluster(path string) (Target, error) {
 	if err := json.Unmarshal(content, &cluster); err != nil {
 		return Target{}, fmt.Errorf("parse %s: %w", path, err)
 	}
-	target := Target{CADirectory: cluster.CADirectory}
+	resolvePath := func(listed string) string {
+		if listed == "" || filepath.IsAbs(listed) {
+			return listed
+		}
+		return filepath.Join(filepath.Dir(path), listed)
+	}
+	target := Target{CADirectory: resolvePath(cluster.CADirectory)}
 	for _, shard := range cluster.Shards {
 		log := history.Log{Name: shard.Name, Origin: shard.Origin, NotAfterStart: shard.NotAfterStart, NotAfterLimit: shard.NotAfterLimit}
-		if log.PublicKey, err = ReadPublicKey(shard.PublicKeyFile); err != nil {
+		if log.PublicKey, err = ReadPublicKey(resolvePath(shard.PublicKeyFile)); err != nil {
 			return Target{}, fmt.Errorf("shard %q in %s: %w", shard.Name, path, err)
 		}
 		for _, node := range cluster.Nodes {

@@ -67,7 +67,7 @@ func (r *run) startWeightPolls(ctx context.Context) {
 			pollWeight(healthClient, request, weight)
 			go func() {
 				// The jitter spreads the polls of all endpoints over the interval.
-				for wait.Sleep(ctx, weightPollInterval/2+rand.N(weightPollInterval)) {
+				for wait.Sleep(ctx, weightPollInterval-rand.N(weightPollInterval/2)) {
 					pollWeight(healthClient, request, weight)
 				}
 			}()
@@ -80,15 +80,14 @@ func (r *run) startWeightPolls(ctx context.Context) {
 	firstPolls.Wait()
 }
 
-// pollWeight keeps the weight of an unhealthy endpoint, so that the report shows what its failure costs.
+// pollWeight keeps the weight of an endpoint that fails without announcing one, so that the report shows what its failure costs.
 func pollWeight(healthClient *client, request call, weight *atomic.Int32) {
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
-	if healthClient.roundTrip(new(history.Event), request, response) {
-		announced, err := strconv.Atoi(string(response.Header.Peek(weightHeader)))
-		if err != nil || announced < 1 || announced > maxWeight {
-			announced = maxWeight
-		}
+	isHealthy := healthClient.roundTrip(new(history.Event), request, response)
+	if announced, err := strconv.Atoi(string(response.Header.Peek(weightHeader))); err == nil && announced >= 1 && announced <= maxWeight {
 		weight.Store(int32(announced))
+	} else if isHealthy {
+		weight.Store(maxWeight)
 	}
 }
