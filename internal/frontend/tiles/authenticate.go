@@ -45,9 +45,18 @@ func (r *Reader) VerifyInclusion(ctx context.Context, shard ct.ShardName, index 
 }
 
 // OpenTree returns the authenticated hashes of a tree of at least size entries,
-// for proofs. The result reads under ctx.
+// for proofs. The result reads under ctx. ErrNotFound proves that no node has served that tree's entries.
 func (r *Reader) OpenTree(ctx context.Context, shard ct.ShardName, size ct.TreeSize) (tlog.HashReader, error) {
 	treeEdge, err := r.readEdge(ctx, shard, size)
+	if errors.Is(err, ErrNotFound) {
+		// The tree may be committed but unpublished. This wait is outside readEdge, whose callers share one fetch.
+		var checkpoint ct.Checkpoint
+		if checkpoint, err = r.ReadCheckpointForSize(ctx, shard, size); err == nil && checkpoint.Size < size {
+			err = newSizeError(size, checkpoint.Size)
+		} else if err == nil {
+			treeEdge, err = r.readEdge(ctx, shard, size)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,8 @@ type Log struct {
 	IsLatestUnknown atomic.Bool
 	// IsWriteSetSilent makes ReadTilePage wait until its context ends.
 	IsWriteSetSilent atomic.Bool
+	// LaggingCheckpoint, if set, is what the majority has published of the committed entries, as during a failover.
+	LaggingCheckpoint atomic.Pointer[ct.Checkpoint]
 	// ClockOffset is the time.Duration by which timestamps are ahead of the local clock.
 	ClockOffset atomic.Int64
 	// TileReads counts the successful tile reads of both sources.
@@ -171,8 +173,16 @@ func (l *Log) getState() (ct.Checkpoint, ct.TreeSize) {
 }
 
 // ReadCheckpointForSize implements tiles.WriteSet.
-func (l *Log) ReadCheckpointForSize(ctx context.Context, shard ct.ShardName, _ ct.TreeSize) (ct.Checkpoint, error) {
-	return l.ReadCheckpoint(ctx, shard)
+func (l *Log) ReadCheckpointForSize(ctx context.Context, shard ct.ShardName, size ct.TreeSize) (ct.Checkpoint, error) {
+	checkpoint, err := l.ReadCheckpoint(ctx, shard)
+	if published := l.LaggingCheckpoint.Load(); err == nil && published != nil {
+		if published.Size < size && size <= checkpoint.Size {
+			<-ctx.Done()
+			return ct.Checkpoint{}, ctx.Err()
+		}
+		return *published, nil
+	}
+	return checkpoint, err
 }
 
 // ReadCheckpoint returns the checkpoint that a majority has.
