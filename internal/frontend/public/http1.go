@@ -104,17 +104,23 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	if header.Peek(oversizedField) != nil {
 		request.ContentLength = math.MaxInt64
 	}
-	var hops []string
-	for _, value := range header.PeekAll(fasthttp.HeaderXForwardedFor) {
-		hops = append(hops, string(value))
-	}
-	if hops != nil {
-		request.Header = http.Header{fasthttp.HeaderXForwardedFor: hops}
+	copyField(&request, header, fasthttp.HeaderXForwardedFor)
+	if !header.IsPost() {
+		copyField(&request, header, fasthttp.HeaderAcceptEncoding)
 	}
 	shedding := s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()
 	if s.recordResponse(client, shedding) {
 		exchange.SetConnectionClose()
+	}
+}
+
+func copyField(request *http.Request, header *fasthttp.RequestHeader, name string) {
+	for _, value := range header.PeekAll(name) {
+		if request.Header == nil {
+			request.Header = http.Header{}
+		}
+		request.Header[name] = append(request.Header[name], string(value))
 	}
 }
 

@@ -114,7 +114,9 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	defer stream.release()
 	isOversized := measureHeader(request) > maxHeaderBytes
 	// A waiting stream retains only what the handlers read.
-	request.Header = http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
+	request.Header = http.Header{
+		fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor], fasthttp.HeaderAcceptEncoding: request.Header[fasthttp.HeaderAcceptEncoding],
+	}
 	writer := &http2Response{response, stream, request.Body}
 	deadline, client := time.Now().Add(admission.HoldTimeout), connection.client
 	if isOversized {

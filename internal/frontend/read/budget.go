@@ -44,7 +44,7 @@ const (
 	// budgetBytes is the memory of each class.
 	budgetBytes = 64 << 20
 	// MaxMemoryBytes is the sum of the four classes and the Handler's cache.
-	MaxMemoryBytes = 4*budgetBytes + namesCacheBytes
+	MaxMemoryBytes = 4*budgetBytes + convertedCacheBytes
 
 	// These are reserved before a page is produced. A response of one page then keeps only its length.
 	issuerWorkingBytes     = 256 << 10

@@ -42,13 +42,13 @@ type Options struct {
 
 // Handler serves the monitoring API of all shards.
 type Handler struct {
-	tiles      *tiles.Reader
-	clients    admission.Identifier
-	traffic    traffic.Meter
-	refusals   *refusal.Writer
-	shards     map[ct.ShardName]*ct.Log
-	prober     *tiles.Prober
-	namesTiles *cache.Cache[namesKey, []byte]
+	tiles     *tiles.Reader
+	clients   admission.Identifier
+	traffic   traffic.Meter
+	refusals  *refusal.Writer
+	shards    map[ct.ShardName]*ct.Log
+	prober    *tiles.Prober
+	converted *cache.Cache[convertedKey, []byte]
 
 	budgets
 
@@ -56,24 +56,17 @@ type Handler struct {
 	suspensions              prometheus.Counter
 }
 
-const namesCacheBytes = 8 << 20
-
-type namesKey struct {
-	shard ct.ShardName
-	tile  ct.Tile
-}
-
 // NewHandler registers the handler's metrics.
 func NewHandler(options Options) *Handler {
 	metrics := promauto.With(options.Registerer)
 	h := &Handler{
-		tiles:      options.Tiles,
-		clients:    options.Clients,
-		traffic:    traffic.Meter{Limit: options.ClientLimit},
-		refusals:   options.Refusals,
-		shards:     map[ct.ShardName]*ct.Log{},
-		namesTiles: cache.NewBytes[namesKey](namesCacheBytes),
-		prober:     options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
+		tiles:     options.Tiles,
+		clients:   options.Clients,
+		traffic:   traffic.Meter{Limit: options.ClientLimit},
+		refusals:  options.Refusals,
+		shards:    map[ct.ShardName]*ct.Log{},
+		converted: cache.NewBytes[convertedKey](convertedCacheBytes),
+		prober:    options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tilelog_read_responses_total", Help: "Successful responses of the monitoring API.",
 		}, []string{"endpoint"}),
@@ -123,9 +116,10 @@ func (c clientByteCounter) Add(byteCount float64) {
 type query struct {
 	shard ct.ShardName
 	// path is relative to the monitoring prefix.
-	path     string
-	rawQuery string
-	client   admission.Client
+	path           string
+	rawQuery       string
+	acceptEncoding []string
+	client         admission.Client
 	// clientContext ends only when the client disconnects.
 	clientContext context.Context
 	// deadline covers all of the request's waits for other nodes and for disks.
@@ -167,6 +161,8 @@ var (
 	issuerHeader     = newHeader("application/pkix-cert", immutable, "")
 	// A cache that ignored the query string would serve wrong proofs.
 	jsonHeader = newHeader("application/json", noStore, "")
+	// No cache stores it, so it needs no Vary.
+	gzipJSONHeader = newHeader("application/json", noStore, "gzip")
 )
 
 const (
@@ -231,7 +227,10 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), timing.Deadline)
 	defer cancel()
-	q := query{shard, path, request.URL.RawQuery, h.clients.IdentifyClient(request), request.Context(), timing.Deadline, request.Method == http.MethodHead}
+	q := query{
+		shard: shard, path: path, rawQuery: request.URL.RawQuery, acceptEncoding: request.Header["Accept-Encoding"], client: h.clients.IdentifyClient(request),
+		clientContext: request.Context(), deadline: timing.Deadline, isHead: request.Method == http.MethodHead,
+	}
 	var source resource
 	err := h.traffic.AdmitRequest(q.client, timing.HeaderTime)
 	if err == nil {
@@ -295,26 +294,20 @@ func (h *Handler) getNamesTile(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	key := namesKey{q.shard, tile}
-	result := resource{header: namesTileHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: func() paged.Reader {
-		return paged.OpenCached(h.namesTiles, key, func() paged.Reader { return h.openNamesTile(key) })
-	}}
-	if content, _ := h.namesTiles.Peek(key); content != nil {
-		result.budget = h.bulk
-	}
-	return result, nil
+	open := func() paged.Reader { return h.openNames(q.shard, tile) }
+	return h.describeConverted(convertedKey{shard: q.shard, namesTile: tile}, namesTileHeader, open), nil
 }
 
-func (h *Handler) openNamesTile(key namesKey) paged.Reader {
-	readEntries := h.tiles.OpenUncompressed(key.shard, key.tile, 0)
-	return h.tiles.CompressPages(func(ctx context.Context) ([]byte, bool, error) {
+func (h *Handler) openNames(shard ct.ShardName, tile ct.Tile) paged.Reader {
+	readEntries := h.tiles.OpenUncompressed(shard, tile, 0)
+	return func(ctx context.Context) ([]byte, bool, error) {
 		entries, isLast, err := readEntries(ctx)
 		if err != nil {
 			return nil, false, err
 		}
 		lines, err := names.BuildTile(entries)
 		return lines, isLast, err
-	})
+	}
 }
 
 // resolveTile parses path and refuses a tile that provably does not exist.

@@ -102,13 +102,17 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 	if end, err = h.limitRange(ctx, q.shard, start, min(end, start|(ct.TileWidth-1))); err != nil {
 		return resource{}, err
 	}
-	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: openOnePage(func(ctx context.Context) ([]byte, error) {
+	open := openOnePage(func(ctx context.Context) ([]byte, error) {
 		entries, err := h.readEntries(ctx, q.shard, start, end)
 		if err != nil {
 			return nil, err
 		}
 		return encodeEntries(entries)
-	})}, nil
+	})
+	if acceptsGzip(q.acceptEncoding) {
+		return h.describeConverted(convertedKey{shard: q.shard, firstEntry: start, lastEntry: end}, gzipJSONHeader, open), nil
+	}
+	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: open}, nil
 }
 
 // limitRange lowers end to the last committed entry. Without a majority it uses the known size,

@@ -35,7 +35,9 @@ func (r *Reader) OpenTile(shard ct.ShardName, tile ct.Tile) paged.Reader {
 }
 
 func (r *Reader) selectCache(shard ct.ShardName, tile ct.Tile) *cache.Cache[tileKey, []byte] {
-	switch {
+	switch _, wasRecent := r.recent.Peek(tileKey{shard, tile}); {
+	case wasRecent: // Above 30,000 entries/s, monitors that poll each second read older tiles too.
+		return r.recent
 	case !r.IsRecent(shard, tile):
 		return r.sealed
 	case tile.Width < ct.TileWidth:
