@@ -24,7 +24,8 @@ func TestGetEntriesHonorsAcceptEncoding(t *testing.T) {
 		getEntries := func(query, acceptEncoding string) (body string, isGzip bool) {
 			request := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.url+"/2027h1/ct/v1/get-entries?"+query, nil))
 			request.Header.Set("Accept-Encoding", acceptEncoding)
-			response := testutil.Must(f.client.Do(request))
+			response, err := f.client.Do(request)
+			require.NoError(t, err)
 			defer response.Body.Close()
 			require.Equal(t, http.StatusOK, response.StatusCode)
 			if response.Header.Get("Content-Encoding") != "gzip" {
