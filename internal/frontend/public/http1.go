@@ -2,6 +2,7 @@ package public
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -140,9 +141,14 @@ func (b http1Body) Read(buffer []byte) (int, error) {
 
 func (http1Body) Close() error { return nil }
 
-// releaseRequest drops the buffers that fasthttp would keep for the connection, which
-// grow to many times maxHeaderBytes.
+// releaseRequest drops the buffers of an unusual header. fasthttp would keep one for each field,
+// and together they grow to many times maxHeaderBytes.
 func releaseRequest(request *fasthttp.Request) {
+	const maxUsualBytes, maxUsualFieldCount = 512, 12
+	header := &request.Header
+	if len(header.RequestURI())+len(header.RawHeaders()) <= maxUsualBytes && bytes.Count(header.RawHeaders(), []byte("\n")) <= maxUsualFieldCount {
+		return
+	}
 	*request.URI() = fasthttp.URI{}
 	request.Header = fasthttp.RequestHeader{}
 }
@@ -228,6 +234,9 @@ func (r *http1Response) getHeaderTime() time.Time {
 }
 
 func (r *http1Response) SetReadDeadline(deadline time.Time) error {
+	if deadline.Equal(getSocket(r.exchange.Conn()).getReadDeadline()) {
+		return nil
+	}
 	return r.exchange.Conn().SetReadDeadline(deadline)
 }
 
