@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 
 	"github.com/minio/minlz"
 	"google.golang.org/protobuf/proto"
@@ -31,11 +29,7 @@ const (
 	minCompressedBytes = 4 << 10
 	// maxRecompressedBytes applies to a service with CarriesBlocks.
 	maxRecompressedBytes = 16 << 10
-	// A buffer above maxRetainedBytes is freed once a use has filled less than 1/maxSlackRatio of it.
-	maxRetainedBytes, maxSlackRatio = 1 << 20, 16
 )
-
-var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func appendFrame(output []byte, id callID, kind frameKind, payload []byte) []byte {
 	output = binary.BigEndian.AppendUint32(output, uint32(len(payload)))
@@ -54,23 +48,15 @@ func appendMessage(output []byte, id callID, message proto.Message, mayCompress 
 		return output, fmt.Errorf("message has %d bytes, expected at most %d", len(payload), MaxMessageBytes)
 	}
 	if mayCompress && len(payload) >= minCompressedBytes {
-		scratch := compressionBuffers.Get().(*[]byte)
-		defer compressionBuffers.Put(scratch)
+		scratch := takeBuffer(minlz.MaxEncodedLen(len(payload)))
+		defer scratch.release()
 		// A payload above minlz.MaxBlockSize stays uncompressed.
-		if compressed, err := minlz.Encode(*scratch, payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
-			*scratch = recycleBuffer(compressed)
+		if compressed, err := minlz.Encode(scratch.bytes, payload, minlz.LevelFastest); err == nil && len(compressed) < len(payload) {
 			return appendFrame(extended[:start], id, compressedFrame, compressed), nil
 		}
 	}
 	binary.BigEndian.PutUint32(extended[start:], uint32(len(payload)))
 	return extended, nil
-}
-
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > max(maxRetainedBytes, maxSlackRatio*len(buffer)) {
-		return nil
-	}
-	return buffer[:0]
 }
 
 // frame has an uncompressed payload, which is valid until the next read.
@@ -82,8 +68,8 @@ type frame struct {
 
 type frameReader struct {
 	*bufio.Reader
-	header               [frameHeaderBytes]byte
-	buffer, decompressed []byte
+	header                 [frameHeaderBytes]byte
+	received, decompressed *buffer
 }
 
 func newFrameReader(input io.Reader) *frameReader {
@@ -92,7 +78,9 @@ func newFrameReader(input io.Reader) *frameReader {
 }
 
 func (r *frameReader) readFrame() (frame, error) {
-	r.buffer, r.decompressed = recycleBuffer(r.buffer), recycleBuffer(r.decompressed)
+	r.received.release()
+	r.decompressed.release()
+	r.received, r.decompressed = nil, nil
 	if _, err := io.ReadFull(r, r.header[:]); err != nil {
 		return frame{}, err
 	}
@@ -100,16 +88,17 @@ func (r *frameReader) readFrame() (frame, error) {
 	if length > MaxMessageBytes || kind > errorFrame {
 		return frame{}, fmt.Errorf("frame has kind %d and %d bytes, expected at most %d", kind, length, MaxMessageBytes)
 	}
-	r.buffer = slices.Grow(r.buffer, length)[:length]
-	result := frame{id: callID(binary.BigEndian.Uint64(r.header[4:])), isError: kind == errorFrame, payload: r.buffer}
-	if _, err := io.ReadFull(r, r.buffer); err != nil || kind != compressedFrame {
+	r.received = takeBuffer(length)
+	received := r.received.bytes[:length]
+	result := frame{id: callID(binary.BigEndian.Uint64(r.header[4:])), isError: kind == errorFrame, payload: received}
+	if _, err := io.ReadFull(r, received); err != nil || kind != compressedFrame {
 		return result, err
 	}
-	length, err := minlz.DecodedLen(r.buffer)
+	length, err := minlz.DecodedLen(received)
 	if err != nil || length > MaxMessageBytes {
 		return frame{}, fmt.Errorf("compressed frame is malformed or exceeds %d bytes", MaxMessageBytes)
 	}
-	r.decompressed, err = minlz.Decode(r.decompressed, r.buffer)
-	result.payload = r.decompressed
+	r.decompressed = takeBuffer(length)
+	result.payload, err = minlz.Decode(r.decompressed.bytes, received)
 	return result, err
 }

@@ -75,23 +75,33 @@ type pendingCall struct {
 
 // frameWriter collects frames for one write. It has no connection before the handshake.
 type frameWriter struct {
-	frames     []byte
+	// frames is nil while nothing is queued.
+	frames     *buffer
 	connection *tls.Conn
 	socket     *socket
 }
 
 func (w *frameWriter) isBacklogged() bool {
-	return len(w.frames) > maxBacklogBytes || w.socket != nil && w.socket.getBacklogBytes() > maxBacklogBytes
+	return w.frames != nil && len(w.frames.bytes) > maxBacklogBytes || w.socket != nil && w.socket.getBacklogBytes() > maxBacklogBytes
+}
+
+// getFrames returns the buffer to append to.
+func (w *frameWriter) getFrames() *buffer {
+	if w.frames == nil {
+		w.frames = takeBuffer(0)
+	}
+	return w.frames
 }
 
 func (w *frameWriter) flush() {
-	if w.connection == nil || len(w.frames) == 0 {
+	if w.connection == nil || w.frames == nil {
 		return
 	}
-	if _, err := w.connection.Write(w.frames); err != nil {
+	if _, err := w.connection.Write(w.frames.bytes); err != nil {
 		w.socket.Close() // The reader reports the failure.
 	}
-	w.frames = recycleBuffer(w.frames)
+	w.frames.release()
+	w.frames = nil
 	w.socket.flush()
 }
 
@@ -129,7 +139,8 @@ func (l *Link) queueCall(request proto.Message, call pendingCall) (err error) {
 	l.lastCallID++
 	// An unanswered call suggests that the link is the limit. Otherwise compression only costs time.
 	mayCompress := len(s.calls) > 0 && (!l.service.CarriesBlocks || proto.Size(request) <= maxRecompressedBytes)
-	if s.frames, err = appendMessage(s.frames, l.lastCallID, request, mayCompress); err != nil {
+	frames := s.getFrames()
+	if frames.bytes, err = appendMessage(frames.bytes, l.lastCallID, request, mayCompress); err != nil {
 		return err
 	}
 	s.calls[l.lastCallID] = call

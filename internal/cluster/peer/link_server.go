@@ -37,11 +37,12 @@ func (r Responder) Queue(response proto.Message, err error) {
 		r.writer.socket.Close()
 		return
 	}
+	frames := r.writer.getFrames()
 	if err == nil {
-		r.writer.frames, err = appendMessage(r.writer.frames, r.id, response, false)
+		frames.bytes, err = appendMessage(frames.bytes, r.id, response, false)
 	}
 	if err != nil {
-		r.writer.frames = appendFrame(r.writer.frames, r.id, errorFrame, []byte(err.Error()))
+		frames.bytes = appendFrame(frames.bytes, r.id, errorFrame, []byte(err.Error()))
 	}
 }
 

@@ -2,13 +2,18 @@ package replica
 
 import (
 	"fmt"
+	"sync"
 
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
+// copyCompressionRatio is what a copy with blocks expects. It reads that many times MaxChunkBytes of entries.
+const copyCompressionRatio = 3
+
 // readTail returns the next chunk that a sequencer copies to a lagging member. It
-// exceeds MaxChunkBytes by at most one entry and its issuers.
+// exceeds MaxChunkBytes by at most one entry or block, and the issuers of one entry.
 func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
 	r.filesMutex.RLock()
 	defer r.filesMutex.RUnlock()
@@ -21,12 +26,26 @@ func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, err
 	if start < t.base.Size() {
 		return chunk, r.fillIssuerPage(chunk, t, request.IssuerCursor)
 	}
-	entries, err := r.readEntries(nil, t, start, t.findPageEnd(start, limit, r.options.MaxChunkBytes))
+	pageBytes := r.options.MaxChunkBytes
+	if request.AcceptsBlocks {
+		pageBytes *= copyCompressionRatio
+	}
+	page := pages.Get().(*[]byte)
+	defer pages.Put(page)
+	var err error
+	if *page, err = r.readEntries(*page, t, start, t.findPageEnd(start, limit, pageBytes)); err != nil {
+		return nil, err
+	}
+	leaves, err := ct.ParseLeaves(*page)
 	if err != nil {
 		return nil, err
 	}
-	return chunk, r.fillEntries(chunk, entries)
+	// Only an imported entry can be too large for a block.
+	isCompressed := request.AcceptsBlocks && len(*page) <= block.MaxEntryBytes
+	return chunk, r.fillEntries(chunk, leaves, isCompressed)
 }
+
+var pages = sync.Pool{New: func() any { return new([]byte) }}
 
 // fillIssuerPage adds the issuers after cursor, and with the last of them the base of
 // t. The receiver skips the sealed entries, so it needs their issuers first.
@@ -46,26 +65,42 @@ func (r *Replica) fillIssuerPage(chunk *protocolpb.Chunk, t *tail, cursor *proto
 	return nil
 }
 
-// fillEntries adds a prefix of entries with its issuers.
-func (r *Replica) fillEntries(chunk *protocolpb.Chunk, entries []byte) error {
-	leaves, err := ct.ParseLeaves(entries)
+// fillEntries adds a prefix of leaves with its issuers.
+func (r *Replica) fillEntries(chunk *protocolpb.Chunk, leaves []ct.Leaf, isCompressed bool) error {
 	var attached issuerList
-	issuerBytes := 0
-	for _, leaf := range leaves {
-		for fingerprint := range leaf.Fingerprints() {
-			if !attached.isListed[fingerprint] {
-				der, err := r.readReferencedIssuer(fingerprint)
-				if err != nil {
-					return err
-				}
-				attached.add(ct.Issuer{Fingerprint: fingerprint, DER: der})
-				issuerBytes += len(der)
-			}
+	hasRoom := func() bool { return len(chunk.Entries)+len(chunk.Blocks)+attached.length < r.options.MaxChunkBytes }
+	// The entries [start, end) have their issuers attached, and await their block.
+	for start, end, length := 0, 0, 0; end < len(leaves) && hasRoom(); {
+		leaf := leaves[end]
+		if err := r.attachIssuers(&attached, leaf); err != nil {
+			return err
 		}
-		if chunk.Entries = entries[:len(chunk.Entries)+len(leaf.Bytes())]; len(chunk.Entries)+issuerBytes >= r.options.MaxChunkBytes {
-			break
+		end, length = end+1, length+len(leaf.Bytes())
+		if !isCompressed {
+			chunk.Entries = append(chunk.Entries, leaf.Bytes()...)
+		} else if length >= min(block.TargetBytes, r.options.MaxChunkBytes) || end == len(leaves) || !hasRoom() {
+			var err error
+			if chunk.Blocks, _, err = block.Compress(chunk.Blocks, leaves[start:end], length); err != nil {
+				return err
+			}
+			chunk.BlockEntryCount, start, length = uint64(end), end, 0
 		}
 	}
 	chunk.Issuers = attached.encode()
-	return err
+	return nil
+}
+
+// attachIssuers adds the issuers of leaf that attached lacks.
+func (r *Replica) attachIssuers(attached *issuerList, leaf ct.Leaf) error {
+	for fingerprint := range leaf.Fingerprints() {
+		if attached.isListed[fingerprint] {
+			continue
+		}
+		der, err := r.readReferencedIssuer(fingerprint)
+		if err != nil {
+			return err
+		}
+		attached.add(ct.Issuer{Fingerprint: fingerprint, DER: der})
+	}
+	return nil
 }

@@ -12,6 +12,8 @@ import (
 type issuerList struct {
 	issuers  []ct.Issuer
 	isListed map[ct.Fingerprint]bool
+	// length is that of all certificates.
+	length int
 }
 
 func (l *issuerList) add(issuer ct.Issuer) {
@@ -19,6 +21,7 @@ func (l *issuerList) add(issuer ct.Issuer) {
 		l.isListed = map[ct.Fingerprint]bool{}
 	}
 	l.issuers, l.isListed[issuer.Fingerprint] = append(l.issuers, issuer), true
+	l.length += len(issuer.DER)
 }
 
 func (l *issuerList) encode() (certificates [][]byte) {

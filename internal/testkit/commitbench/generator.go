@@ -14,7 +14,11 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
@@ -174,6 +178,19 @@ func (g *generator) sendBatch(ctx context.Context, b *batch, shardIndex int, sch
 	if committedCount == 0 {
 		wait.Sleep(ctx, refusalDelay)
 	}
+}
+
+// hasRecentEntries reports whether member has accepted all that the first shard had committed 200 ms earlier.
+func (g *generator) hasRecentEntries(ctx context.Context, member topology.NodeName) bool {
+	expectedSize := ct.TreeSize(g.watermarks[0].Load())
+	wait.Sleep(ctx, 200*time.Millisecond)
+	query := &protocolpb.Request{Shard: string(g.shards[0]), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}}
+	response, err := writeset.Transport{Pool: g.pool}.Call(ctx, member, query)
+	if err != nil {
+		return false
+	}
+	report, err := protocol.ParseReport(member, response, 0)
+	return err == nil && report.Head.Size >= expectedSize
 }
 
 // takeTotals returns the totals since its last call.

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
@@ -87,7 +88,7 @@ func measureCluster(ctx context.Context, cluster *harness.Dev, load *generator, 
 		}
 	}
 	if o.pause > 0 {
-		tasks.Go(func() error { return pauseMember(ctx, cluster.Exclude(sequencerNode)[0], o.pause) })
+		tasks.Go(func() error { return pauseMember(ctx, cluster.Exclude(sequencerNode)[0], load, o) })
 	}
 	wait.Sleep(ctx, o.duration)
 	totals, elapsed := load.takeTotals(), time.Since(startTime)
@@ -112,12 +113,23 @@ func saveProfile(node *harness.Node, kind string, o options) error {
 	return errors.Join(err, os.MkdirAll(o.profileDirectory, 0o700), os.WriteFile(filepath.Join(o.profileDirectory, node.Name+"."+kind), content, 0o600))
 }
 
-func pauseMember(ctx context.Context, member *harness.Node, duration time.Duration) error {
+// pauseMember prints how long member then needs to follow the checkpoints again.
+func pauseMember(ctx context.Context, member *harness.Node, load *generator, o options) error {
 	if err := syscall.Kill(member.InitialPID, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	wait.Sleep(ctx, duration)
-	return syscall.Kill(member.InitialPID, syscall.SIGCONT)
+	wait.Sleep(ctx, o.pause)
+	if err := syscall.Kill(member.InitialPID, syscall.SIGCONT); err != nil {
+		return err
+	}
+	for resumeTime := time.Now(); time.Since(resumeTime) < o.duration-o.pause && wait.Sleep(ctx, 50*time.Millisecond); {
+		if load.hasRecentEntries(ctx, topology.NodeName(member.Name)) {
+			fmt.Printf("%s held the recent entries %v after its pause\n", member.Name, time.Since(resumeTime).Round(10*time.Millisecond))
+			return nil
+		}
+	}
+	fmt.Printf("%s did not catch up\n", member.Name)
+	return nil
 }
 
 func printReport(nodes []*harness.Node, before, after []sample, totals loadTotals, elapsed time.Duration) {

@@ -361,7 +361,7 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 		end = f.source.verifiedSize
 	}
 	f.isCopying = true
-	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor}
+	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor, AcceptsBlocks: f.acceptsBlocks}
 	f.pendingRead = read
 	startTime := t.env.Now()
 	t.readTail(f, read, func(response *protocolpb.Response, err error) {
@@ -377,12 +377,14 @@ func (t *term) copyChunk(f *follower, end ct.TreeSize) {
 			return
 		}
 		// In a takeover, the last chunk carries the first head, which saves an fsync and a round trip.
-		start := ct.TreeSize(chunk.GetStart())
-		if !t.published.Exists() && len(leaves) > 0 && start+ct.TreeSize(len(leaves)) == t.batches[0].head.Size && f.acceptedTimestamp == 0 {
+		count := uint64(len(leaves)) + chunk.GetBlockEntryCount()
+		if !t.published.Exists() && count > 0 && ct.TreeSize(chunk.Start+count) == t.batches[0].head.Size && f.acceptedTimestamp == 0 {
 			t.sendHead(f, &protocolpb.Chunk{Start: chunk.Start, Entries: chunk.Entries, Blocks: chunk.Blocks, Issuers: chunk.Issuers}, t.batches[0].head)
 			return
 		}
-		next := &protocolpb.ReadTail{Start: uint64(start) + uint64(len(leaves)), End: read.End, IssuerCursor: cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor)}
+		next := &protocolpb.ReadTail{
+			Start: chunk.GetStart() + count, End: read.End, IssuerCursor: cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor), AcceptsBlocks: f.acceptsBlocks,
+		}
 		// Only a long copy gains from reading ahead, and a paced one would read during its pauses.
 		if next.Start < next.End && f.source != nil && t.isFarBehind(f) && !t.isCopyPaced(f.name) {
 			f.readAhead = t.startTailRead(f.source, next)
