@@ -14,7 +14,7 @@ const (
 	// groupBytes is the uncompressed length of the blocks that Scan holds at once.
 	groupBytes = 2 << 20
 	// bytesPerWorker is work of about 300 µs, which is worth waking another thread.
-	bytesPerWorker = 256 << 10
+	bytesPerWorker = 512 << 10
 )
 
 // Fields selects what Scan computes.
@@ -50,16 +50,17 @@ func (c *Content) Parse(entries []byte, fields Fields) error {
 			return fmt.Errorf("entry %d: %w", len(c.Leaves), err)
 		}
 		c.Leaves, entries = append(c.Leaves, leaf), rest
-		if fields&Hashes != 0 {
-			c.Hashes = append(c.Hashes, leaf.Hash())
-		}
-		if fields&Keys != 0 {
-			c.Keys = append(c.Keys, leaf.Key())
-		}
 		if fields&Fingerprints != 0 {
 			c.addFingerprints(leaf)
 		}
 	}
+	if fields&Hashes != 0 {
+		c.Hashes = slices.Grow(c.Hashes, len(c.Leaves))[:len(c.Leaves)]
+	}
+	if fields&Keys != 0 {
+		c.Keys = slices.Grow(c.Keys, len(c.Leaves))[:len(c.Leaves)]
+	}
+	ct.HashLeaves(c.Leaves, c.Hashes, c.Keys)
 	return nil
 }
 

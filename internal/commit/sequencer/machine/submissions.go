@@ -33,9 +33,10 @@ func (s entrySize) add(other entrySize) entrySize {
 }
 
 // getCost returns what the entries count against Limits. It also bounds the work of decompressing them.
+// Block headers, like other overhead of a request, do not count beyond the entries' own length.
 func (s entrySize) getCost() int {
 	const maxCompressionRatio = 4
-	return max(s.compressed, s.uncompressed/maxCompressionRatio)
+	return max(min(s.compressed, s.uncompressed), s.uncompressed/maxCompressionRatio)
 }
 
 // ParseSubmissions does all the work that needs no order, so it may run on any goroutine. blocks
