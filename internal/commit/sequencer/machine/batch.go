@@ -33,6 +33,14 @@ type BatchTimes struct {
 	Dequeued, Sequenced, Durable, Committed time.Time
 }
 
+// answerRequests requires that every checkpoint read covers b.
+func (b *batch) answerRequests() {
+	for _, r := range b.requests {
+		r.done(Answer{Results: r.results, Times: b.times}, nil)
+	}
+	b.requests = nil
+}
+
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
 // the batch is retried until it commits or the term ends.
 func (t *term) cutBatch() {

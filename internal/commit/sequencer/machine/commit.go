@@ -156,10 +156,8 @@ func (t *term) releasePublishedBatches() {
 		end--
 	}
 	for _, b := range t.batches[t.publishedCount:end] {
-		for _, r := range b.requests {
-			r.done(Answer{Results: r.results, Times: b.times}, nil)
-		}
-		b.requests, t.published = nil, b.head
+		b.answerRequests()
+		t.published = b.head
 		t.machine.recordCommitLatency(t.env.Now().Sub(b.times.Dequeued))
 		t.publishedCount++
 		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length

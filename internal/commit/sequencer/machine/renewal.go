@@ -103,6 +103,12 @@ func (t *term) advancePredecessor() {
 	if p.err != nil {
 		t.fail(p.err)
 	} else if p.publishedCount == len(p.batches) || t.published.Exists() {
+		// The term may publish first. Its tree then extends all batches of p, unless it has adopted another tail.
+		if t.published.Exists() && t.adopted.Epoch == p.epoch && t.adopted.TreeHead == p.head.TreeHead {
+			for _, b := range p.batches[p.publishedCount:] {
+				b.answerRequests()
+			}
+		}
 		t.predecessor = nil
 		p.close(errSuperseded)
 	}
