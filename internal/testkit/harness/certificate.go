@@ -8,11 +8,12 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"net"
-	"os"
 	"time"
+
+	"navarretrust.example/tilelog/internal/base/durable"
 )
 
-// WriteLoopbackCertificate writes a self-signed certificate and its key to path,
+// WriteLoopbackCertificate atomically writes a self-signed certificate and its key to path,
 // and returns a client configuration that trusts it.
 func WriteLoopbackCertificate(path string) (*tls.Config, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -33,5 +34,5 @@ func WriteLoopbackCertificate(path string) (*tls.Config, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(content)
 	content = append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})...)
-	return &tls.Config{RootCAs: roots}, os.WriteFile(path, content, 0o600)
+	return &tls.Config{RootCAs: roots}, durable.WritePrivateFile(path, content)
 }
