@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -35,8 +36,12 @@ import (
 )
 
 const (
-	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL.
-	mergeBytesPerSecond = 48 << 20
+	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL. It rises to mergeBytesPerKey for
+	// each key that the node indexes in a second, which allows 16 rewrites of a record.
+	mergeBytesPerSecond, maxMergeBytesPerSecond = 48 << 20, 256 << 20
+	mergeBytesPerKey                            = 16 * 47
+	// flushInterval also bounds the traffic whose keys are read again after a crash, unless that is under a segment.
+	flushInterval = 4 * time.Second
 	// buildKeysPerSecond, over all shards, takes about one core. See journal/repair-pacing.md.
 	buildKeysPerSecond = 1_500_000
 	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
@@ -99,9 +104,10 @@ type Options struct {
 // Index is a node's access to the deduplication index. It is safe for concurrent use.
 type Index struct {
 	options     Options
-	logIDs      map[ct.ShardName]ct.LogID
+	logs        map[ct.ShardName]*logState
 	assignments *assignment.Cache
 	cover       cachedCover
+	flusher     linkFlusher
 	metrics     *metrics
 
 	// hedgingLookup is the one lookup that may hedge without a demotion, or nil.
@@ -120,6 +126,17 @@ type Index struct {
 	buildPacer, verifyPacer, scrubPacer admission.Pacer
 	// verifySlot admits one store at a time to its first scrub.
 	verifySlot *semaphore.Weighted
+	// indexingRate follows appendedKeyCount, the number of keys from the write sets of all shards.
+	indexingRate     rateMeter
+	appendedKeyCount atomic.Uint64
+}
+
+// logState is what every node keeps for the lookups in one log.
+type logState struct {
+	id    ct.LogID
+	route atomic.Pointer[route]
+	// growth follows the largest known tree size.
+	growth rateMeter
 }
 
 // New returns an Index and, on a storage node, registers its service.
@@ -129,7 +146,7 @@ func New(options Options) (*Index, error) {
 	replicaCount := max(2*options.GetRequiredCopies()-1, topology.CopyCount)
 	x := &Index{
 		options:      options,
-		logIDs:       map[ct.ShardName]ct.LogID{},
+		logs:         map[ct.ShardName]*logState{},
 		assignments:  assignment.NewCache(options.Registry, replicaCount),
 		metrics:      newMetrics(options.Registerer),
 		sources:      map[sourceID]*source{},
@@ -144,7 +161,7 @@ func New(options Options) (*Index, error) {
 		fileCache:    keystore.NewFileCache(maxCachedFiles),
 	}
 	for _, log := range options.Logs {
-		x.logIDs[log.Name] = log.ID
+		x.logs[log.Name] = &logState{id: log.ID}
 	}
 	if options.Directory == "" {
 		return x, nil
@@ -189,11 +206,17 @@ func (x *Index) Waiting() (reasons []string) {
 }
 
 func (x *Index) findLogID(shard ct.ShardName) (ct.LogID, error) {
-	logID, found := x.logIDs[shard]
+	log, found := x.logs[shard]
 	if !found {
-		return logID, fmt.Errorf("shard %q is not configured", shard)
+		return ct.LogID{}, fmt.Errorf("shard %q is not configured", shard)
 	}
-	return logID, nil
+	return log.id, nil
+}
+
+// recordAppendedKeys adjusts the rate of merges.
+func (x *Index) recordAppendedKeys(keyCount int) {
+	keysPerSecond := x.indexingRate.observe(x.appendedKeyCount.Add(uint64(keyCount)))
+	x.mergeLimiter.SetLimit(rate.Limit(min(max(mergeBytesPerSecond, keysPerSecond*mergeBytesPerKey), maxMergeBytesPerSecond)))
 }
 
 func (x *Index) connect(name topology.NodeName, class peer.Class) deduppb.IndexClient {

@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +24,7 @@ func (s *server) handleLookup(encoded []byte, responder peer.Responder) {
 	if err != nil {
 		responder.Queue(nil, err)
 	} else if result, err := r.lookup(keys, (*keystore.Store).LookupCached); err == nil {
-		responder.Queue(encodeAnswer(result))
+		responder.Queue(encodeAnswer(result), nil)
 	} else if !s.diskLookups.TryAcquire(1) {
 		responder.Queue(nil, fmt.Errorf("%d lookups are waiting for the disk", maxDiskLookups))
 	} else {
@@ -34,7 +33,7 @@ func (s *server) handleLookup(encoded []byte, responder peer.Responder) {
 			if result, err := r.lookup(keys, (*keystore.Store).Lookup); err != nil {
 				responder.Queue(nil, err)
 			} else {
-				responder.Queue(encodeAnswer(result))
+				responder.Queue(encodeAnswer(result), nil)
 			}
 			responder.Flush()
 		}()
@@ -55,11 +54,4 @@ func (s *server) parseLookup(encoded []byte) (*replica, []ct.DedupKey, error) {
 	}
 	r, err := s.findReplica(request.LogId)
 	return r, keys, err
-}
-
-func encodeAnswer(result answer) (*deduppb.LookupResponse, error) {
-	matches, err := binary.Append(nil, binary.BigEndian, result.matches)
-	return &deduppb.LookupResponse{
-		Matches: matches, Watermarks: encodeWatermarks(result.watermarks), KnownSize: uint64(result.knownSize), FormerHolders: result.formerHolders,
-	}, err
 }

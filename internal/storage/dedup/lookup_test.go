@@ -44,6 +44,9 @@ func TestLookupBypassesDeadAndSilentReplicas(t *testing.T) {
 	// n1 refuses connections. n2 listens, but never answers.
 	c.nodes[0].peer.Stop()
 	c.startNodes(c.nodes[2])
+	c.waitUntilIndexed(c.nodes[2])
+	// A lookup asks one node that has all partitions, so n3 must be the last choice.
+	c.client.getSource(testLog.ID, "n3").demote()
 	c.waitUntilFound(c.client)
 	for _, node := range c.nodes[:2] {
 		if c.client.getSource(testLog.ID, node.peer.Name).demotedAt.Load() == nil {
@@ -73,7 +76,7 @@ func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {
 	c := newCluster(t, 3)
 	c.startNodes(c.nodes...)
 	index, key := c.nodes[0].Index, makeEntry(0).Key
-	l := lookup{index: index, logID: testLog.ID, shard: index.assignments.Get(testLog.ID)}
+	l := lookup{index: index, log: index.logs[testShard], route: index.getRoute(index.logs[testShard])}
 	first := l.chooseSource(keystore.PartitionOf(key))
 	if first.local == nil {
 		t.Fatalf("first choice is node %s, expected the local replica", first.name)
@@ -151,7 +154,7 @@ func TestLookupInMemoryNeedsACurrentUndemotedReplica(t *testing.T) {
 		t.Error("a demoted replica answered")
 	}
 	results[1].source.demotedAt.Store(nil)
-	c.nodes[0].getReplica().updateState(func(state *replicaState) { state.checkpointSize = 2 * maxLag })
+	c.nodes[0].getReplica().updateState(func(state *replicaState) { state.checkpointSize = 2 * minLagLimit })
 	if index.LookupInMemory(testShard, keys) != nil {
 		t.Error("a lagging replica answered")
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,12 +18,8 @@ import (
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
-const (
-	// maxLag is half of the smallest window that a sequencer checks by itself.
-	maxLag = 8192
-	// retryInterval follows a failure that is unlikely to end at once.
-	retryInterval = 500 * time.Millisecond
-)
+// retryInterval follows a failure that is unlikely to end at once.
+const retryInterval = 500 * time.Millisecond
 
 var errNothingHeld = errors.New("the node holds no partition of the shard")
 
@@ -30,6 +27,7 @@ var errNothingHeld = errors.New("the node holds no partition of the shard")
 type replica struct {
 	index       *Index
 	log         *ct.Log
+	logState    *logState
 	writeSet    WriteSet
 	logger      *slog.Logger
 	localSource *source
@@ -73,7 +71,7 @@ type replicaState struct {
 
 func newReplica(index *Index, log *ct.Log) *replica {
 	r := &replica{
-		index: index, log: log, writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
+		index: index, log: log, logState: index.logs[log.Name], writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
 		state: replicaState{unrecovered: keystore.AllPartitions}, formerHolders: map[topology.NodeName]formerHolder{},
 		readRequested: make(chan struct{}, 1),
 	}
@@ -110,23 +108,26 @@ func (r *replica) getWatermarks() keystore.Watermarks {
 // getKnownSize returns the largest tree size that this node knows of.
 func (r *replica) getKnownSize() ct.TreeSize {
 	state, _ := r.getState()
-	size := max(state.checkpointSize, state.sealedSize, r.writeSet.LatestCheckpoint(r.log.Name).Size)
-	for _, watermark := range r.getWatermarks() {
-		size = max(size, watermark)
-	}
-	return size
+	return r.computeKnownSize(&state, new(r.getWatermarks()))
+}
+
+func (r *replica) computeKnownSize(state *replicaState, watermarks *keystore.Watermarks) ct.TreeSize {
+	return max(state.checkpointSize, state.sealedSize, r.writeSet.LatestCheckpoint(r.log.Name).Size, slices.Max(watermarks[:]))
 }
 
 // listCurrent returns the assigned partitions that have caught up with the log.
 func (r *replica) listCurrent() keystore.PartitionSet {
 	state, _ := r.getState()
+	return r.computeCurrent(&state, new(r.getWatermarks()))
+}
+
+func (r *replica) computeCurrent(state *replicaState, watermarks *keystore.Watermarks) keystore.PartitionSet {
 	if !state.hasCheckpoint {
 		return 0
 	}
-	return state.assigned & state.listTrusted(state.checkpointSize) & r.getWatermarks().AtLeast(max(state.checkpointSize, subtractMaxLag(r.getKnownSize())))
+	minWatermark := max(state.checkpointSize, r.logState.computeMinWatermark(r.computeKnownSize(state, watermarks)))
+	return state.assigned & state.listTrusted(state.checkpointSize) & watermarks.AtLeast(minWatermark)
 }
-
-func subtractMaxLag(size ct.TreeSize) ct.TreeSize { return size - min(size, maxLag) }
 
 // storeLookup is a method of keystore.Store.
 type storeLookup func(*keystore.Store, []ct.DedupKey) ([]keystore.Match, keystore.Watermarks, error)
@@ -152,7 +153,7 @@ func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result 
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
 		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: descriptors.WaitingFS{FS: vfs.Default},
-		FileCache: r.index.fileCache, MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers,
+		FileCache: r.index.fileCache, MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers, FlushInterval: flushInterval,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()

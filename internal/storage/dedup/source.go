@@ -2,8 +2,6 @@ package dedup
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +13,8 @@ import (
 )
 
 const (
-	// A node sends the lookups of all shards to a peer in at most one write per lookupFlushInterval.
-	lookupFlushInterval = 2 * time.Millisecond
+	// linkCallTimeout outlasts the lookup, so that only a long silence closes the link.
+	linkCallTimeout = 10 * time.Second
 	// demotionDuration is how long a slow, failed, stale or wrong replica is asked last.
 	demotionDuration = 2 * time.Second
 	checkTimeout     = 10 * time.Second
@@ -77,26 +75,17 @@ func (s *source) getHedgeDelay() time.Duration {
 	return remoteHedgeDelay
 }
 
-func (s *source) lookup(ctx context.Context, keys []ct.DedupKey) (answer, error) {
-	if s.local != nil {
-		return s.local.lookup(keys, (*keystore.Store).Lookup)
-	}
-	request := &deduppb.LookupRequest{LogId: s.logID[:], Keys: make([]byte, 0, len(keys)*keyLength)}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, key[:]...)
-	}
-	response := &deduppb.LookupResponse{}
-	if err := s.pool.Link(s.name, lookupLink).Invoke(ctx, request, response, lookupFlushInterval); err != nil {
-		return answer{}, err
-	}
-	result := answer{
-		matches: make([]keystore.Match, len(keys)), watermarks: parseWatermarks(response.GetWatermarks()),
-		knownSize: ct.TreeSize(response.GetKnownSize()), formerHolders: response.GetFormerHolders(),
-	}
-	if length, err := binary.Decode(response.GetMatches(), binary.BigEndian, result.matches); err != nil || length != len(response.GetMatches()) {
-		return answer{}, fmt.Errorf("response has %d bytes of matches for %d keys", len(response.GetMatches()), len(keys))
-	}
-	return result, nil
+// queueLookup adds a call to the link that it returns. callback runs once, on the link's goroutine.
+func (s *source) queueLookup(keys []ct.DedupKey, callback func(answer, error)) *peer.Link {
+	link, keyCount := s.pool.Link(s.name, lookupLink), len(keys)
+	link.Queue(encodeLookup(s.logID, keys), linkCallTimeout, func(encoded []byte, err error) {
+		if err != nil {
+			callback(answer{}, err)
+		} else {
+			callback(parseAnswer(encoded, keyCount))
+		}
+	})
+	return link
 }
 
 // ReportStaleMiss reports that the sequencer refused the watermark of miss. The

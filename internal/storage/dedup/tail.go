@@ -15,13 +15,13 @@ import (
 
 const (
 	// A read from the write set costs more than a thousand keys, so a replica that has
-	// caught up reads about preferredTailKeys at a time, which is far below maxLag.
+	// caught up reads about preferredTailKeys at a time, which is far below minLagLimit.
 	preferredTailKeys = 1024
-	minTailInterval   = 20 * time.Millisecond
+	minTailInterval   = 40 * time.Millisecond
 	maxTailInterval   = 2 * time.Second
 	// After lookups of lookupsPerTailRead keys, a replica reads before its interval ends, so that
 	// it follows a sudden rise in load. That holds if it gets at least 1% of the lookups.
-	lookupsPerTailRead = maxLag / 128
+	lookupsPerTailRead = minLagLimit / 128
 	// absentShardInterval is the polling period of a shard that is not created, imported or looked up.
 	absentShardInterval = 5 * time.Second
 	maxTailKeys         = 16384
@@ -43,7 +43,7 @@ func (r *replica) followLog(ctx context.Context, store *keystore.Store) {
 					delay, maxDelay = 2*delay+retryInterval, absentShardInterval
 				}
 			}
-			delay = min(delay+2*minTailInterval, maxDelay)
+			delay = min(delay+minTailInterval, maxDelay)
 			continue
 		}
 		var err error
@@ -97,6 +97,7 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 			return err
 		}
 	}
+	r.index.recordAppendedKeys(len(entries) * partitions.Len() / keystore.PartitionCount)
 	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
 	*lastReadTime = time.Now()
 	if len(entries) < maxTailKeys {

@@ -56,29 +56,33 @@ func chooseTimestampEncoding(records []ct.KeyRecord) timestampEncoding {
 	return timestampEncoding{base: lowest, width: (bits.Len64(uint64(highest-lowest)) + 7) / 8}
 }
 
-// sortPositions returns the positions of a segment's records in order of key and
-// position. Keys are uniform, so a counting sort by two bytes leaves about one record
-// in each bucket (journal/command-timing.md).
-func sortPositions(records []ct.KeyRecord) []uint16 {
-	offsets := make([]uint32, 1<<16)
-	for i := range records {
-		offsets[binary.BigEndian.Uint16(records[i].Key[:])]++
+// SortPositions returns the positions of count keys in order of key and position. After their first sharedBits,
+// keys are uniform, so a counting sort leaves about one key in each bucket (journal/command-timing.md).
+func SortPositions(count, sharedBits int, getKey func(position int) *ct.DedupKey) []uint32 {
+	bucketBits := bits.Len(uint(count / 2))
+	findBucket := func(position int) uint64 {
+		return binary.BigEndian.Uint64(getKey(position)[:]) << sharedBits >> (64 - bucketBits)
+	}
+	offsets := make([]uint32, 1<<bucketBits)
+	for position := range count {
+		offsets[findBucket(position)]++
 	}
 	var total, start uint32
-	for prefix, count := range offsets {
-		offsets[prefix], total = total, total+count
+	for bucket, keyCount := range offsets {
+		offsets[bucket], total = total, total+keyCount
 	}
-	positions := make([]uint16, len(records))
-	for position := range records {
-		offset := &offsets[binary.BigEndian.Uint16(records[position].Key[:])]
-		positions[*offset] = uint16(position)
+	positions := make([]uint32, count)
+	for position := range count {
+		offset := &offsets[findBucket(position)]
+		positions[*offset] = uint32(position)
 		*offset++
+	}
+	compare := func(a, b uint32) int {
+		return cmp.Or(bytes.Compare(getKey(int(a))[:], getKey(int(b))[:]), cmp.Compare(a, b))
 	}
 	for _, end := range offsets {
 		if end-start > 1 {
-			slices.SortFunc(positions[start:end], func(a, b uint16) int {
-				return cmp.Or(bytes.Compare(records[a].Key[:], records[b].Key[:]), cmp.Compare(a, b))
-			})
+			slices.SortFunc(positions[start:end], compare)
 		}
 		start = end
 	}
@@ -89,13 +93,13 @@ func sortPositions(records []ct.KeyRecord) []uint16 {
 func encodeKeyBlocks(records []ct.KeyRecord, timestamps timestampEncoding) [][]byte {
 	blocks, recordSize := make([][]byte, keyBlockCount), timestampOffset+timestamps.width
 	content := make([]byte, 0, len(records)*recordSize)
-	for _, position := range sortPositions(records) {
+	for _, position := range SortPositions(len(records), 0, func(position int) *ct.DedupKey { return &records[position].Key }) {
 		record := &records[position]
 		var delta [8]byte
 		binary.BigEndian.PutUint64(delta[:], uint64(record.Timestamp-timestamps.base))
 		blockStart := len(content) - len(blocks[record.Key[0]])
 		content = append(content, record.Key[1:]...)
-		content = binary.BigEndian.AppendUint16(content, position)
+		content = binary.BigEndian.AppendUint16(content, uint16(position))
 		content = append(content, delta[8-timestamps.width:]...)
 		blocks[record.Key[0]] = slices.Clip(content[blockStart:])
 	}

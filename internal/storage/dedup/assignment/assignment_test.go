@@ -92,6 +92,29 @@ func BenchmarkCompute(b *testing.B) {
 	}
 }
 
+func TestRouteHasFewNodesAndPrefersTheClient(t *testing.T) {
+	for nodeCount, maxRemoteCount := range map[int]int{3: 0, 5: 2, 20: 7} {
+		nodes := makeNodes(nodeCount)
+		for i := range nodes {
+			nodes[i].Zone = ""
+		}
+		shard := Compute(sha256.Sum256(nil), nodes, 3)
+		for _, client := range nodes {
+			remote := map[topology.NodeName]bool{}
+			for partition, name := range ComputeRoute(shard, client, ComputeCover([]*Shard{shard}, client, nil)) {
+				targets := topology.ListNames(shard[partition].Targets)
+				if !slices.Contains(targets, name) || slices.Contains(targets, client.Name) && name != client.Name {
+					t.Fatalf("node %s asks node %s for partition %d with targets %v", client.Name, name, partition, targets)
+				}
+				remote[name] = true
+			}
+			if delete(remote, client.Name); len(remote) > maxRemoteCount {
+				t.Errorf("node %s of %d asks %v, expected at most %d nodes", client.Name, nodeCount, remote, maxRemoteCount)
+			}
+		}
+	}
+}
+
 func TestCoverIsSmallAndSurvivesAFailure(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		nodes, seed := makeNodes(rapid.IntRange(30, 100).Draw(t, "nodeCount")), rapid.Byte().Draw(t, "seed")

@@ -1,7 +1,10 @@
 package assignment
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
@@ -26,15 +29,41 @@ func ComputeCover(shards []*Shard, client topology.Node, previous Cover) Cover {
 		}
 	}
 	if len(cover) <= keystore.PartitionCount {
-		return cover // A small cluster spreads its lookups over all nodes.
+		return cover // A node of a small cluster can afford a connection to each other one.
 	}
 	clear(cover)
-	for len(uncovered) > 0 {
-		next := findMostFrequent(uncovered)
-		cover[next] = true
-		uncovered = slices.DeleteFunc(uncovered, func(names []topology.NodeName) bool { return slices.Contains(names, next) })
+	for _, name := range selectGreedily(uncovered) {
+		cover[name] = true
 	}
 	return cover
+}
+
+// ComputeRoute returns the node that client asks first for each partition, or "" if it has no
+// target. It greedily selects few nodes of cover, since each costs a lookup two messages.
+func ComputeRoute(shard *Shard, client topology.Node, cover Cover) (route [keystore.PartitionCount]topology.NodeName) {
+	// Clients break ties differently.
+	hashPair := func(name topology.NodeName) uint64 { return xxhash.Sum64String(string(client.Name + "/" + name)) }
+	var preferred [keystore.PartitionCount][]topology.NodeName
+	for partition, replicas := range shard {
+		preferred[partition] = listPreferredTargets(replicas.Targets, client, cover)
+		slices.SortFunc(preferred[partition], func(a, b topology.NodeName) int { return cmp.Compare(hashPair(a), hashPair(b)) })
+	}
+	selected := selectGreedily(slices.Clone(preferred[:]))
+	for partition, names := range preferred {
+		if i := slices.IndexFunc(selected, func(name topology.NodeName) bool { return slices.Contains(names, name) }); i >= 0 {
+			route[partition] = selected[i]
+		}
+	}
+	return route
+}
+
+// selectGreedily returns few names that include one of each list that is not empty. It overwrites uncovered.
+func selectGreedily(uncovered [][]topology.NodeName) (selected []topology.NodeName) {
+	for next := findMostFrequent(uncovered); next != ""; next = findMostFrequent(uncovered) {
+		selected = append(selected, next)
+		uncovered = slices.DeleteFunc(uncovered, func(names []topology.NodeName) bool { return slices.Contains(names, next) })
+	}
+	return selected
 }
 
 // listPreferredTargets applies each preference in turn, unless no target satisfies it.

@@ -23,7 +23,7 @@ import (
 // appendRun writes log[start:end] to a run of each partition, and finishes the merges that follow.
 func appendRun(t *testing.T, store *Store, partitions PartitionSet, log []ct.KeyRecord, start, end int) {
 	t.Helper()
-	require.NoError(t, errors.Join(store.Append(partitions, ct.LeafIndex(start), log[start:end]), store.flushMemtables(t.Context(), 1), store.mergeRuns(t.Context())))
+	require.NoError(t, errors.Join(store.Append(partitions, ct.LeafIndex(start), log[start:end]), store.flushMemtables(t.Context(), 1), store.mergeRuns(t.Context(), smallTier)))
 	require.NoError(t, store.Drop(0)) // This waits until a background merge has deleted its inputs.
 }
 

@@ -2,15 +2,17 @@ package keystore
 
 import (
 	"hash/maphash"
+	"sort"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
-	// chainCount is the mean number of records in a memtable that is due for a flush.
-	chainCount = flushEntries / PartitionCount
-	// memtableCapacity adds the records that arrive during the flush.
-	memtableCapacity = chainCount + chainCount/8
+	// minChainCount is the mean number of records in a memtable that spans flushEntries.
+	minChainCount = flushEntries / PartitionCount
+	// A memtable's capacity exceeds its chain count by 1/slackDivisor, for the records that arrive during its flush.
+	slackDivisor = 8
 )
 
 var chainSeed = maphash.MakeSeed()
@@ -20,23 +22,36 @@ var chainSeed = maphash.MakeSeed()
 type memtable struct {
 	// records is in index order. Its elements never change.
 	records []record
-	// heads has the newest record of each chain, and links the next older one of each
-	// record. Both hold an index in records plus 1, or 0 at the end of the chain.
-	heads *[chainCount]int32
-	links []int32
+	// heads has the newest record of each chain, and links the next older one of each record. Both hold
+	// an index in records plus 1, or 0 at the end of the chain. The length of heads is a power of two.
+	heads, links []int32
+}
+
+// newMemtable returns a memtable of records, with room for expectedCount or about as many.
+func newMemtable(records []record, expectedCount int) memtable {
+	chainCount := minChainCount
+	for chainCount+chainCount/slackDivisor < max(expectedCount, len(records)) {
+		chainCount *= 2
+	}
+	capacity := chainCount + chainCount/slackDivisor
+	m := memtable{records: make([]record, 0, capacity), heads: make([]int32, chainCount), links: make([]int32, 0, capacity)}
+	for i := range records {
+		m.addRecord(&records[i])
+	}
+	return m
 }
 
 func (m *memtable) getHead(key *ct.DedupKey) *int32 {
-	return &m.heads[maphash.Bytes(chainSeed, key[:])%chainCount]
+	return &m.heads[maphash.Bytes(chainSeed, key[:])&uint64(len(m.heads)-1)]
 }
 
-func (m *memtable) addRecord(r record) {
-	if m.heads == nil {
-		// With its full capacity from the first record, a shard's memory does not depend on its traffic.
-		*m = memtable{records: make([]record, 0, memtableCapacity), heads: new([chainCount]int32), links: make([]int32, 0, memtableCapacity)}
+func (m *memtable) addRecord(r *record) {
+	if len(m.records) == cap(m.records) {
+		*m = newMemtable(m.records, len(m.records)+1)
 	}
 	head := m.getHead(r.getKey())
-	m.records, m.links = append(m.records, r), append(m.links, *head)
+	m.records = append(m.records, *r)
+	m.links = append(m.links, *head)
 	*head = int32(len(m.records))
 }
 
@@ -53,13 +68,22 @@ func (m *memtable) findKey(key *ct.DedupKey) (match Match) {
 	return match
 }
 
-// removeRecords removes the entries below size.
+// removeRecords removes the entries below size. A memtable that then has records expects as many as it had.
 func (m *memtable) removeRecords(size ct.TreeSize) {
-	previous := m.records
-	*m = memtable{}
-	for i := range previous {
-		if ct.TreeSize(previous[i].getIndex()) >= size {
-			m.addRecord(previous[i])
+	first := sort.Search(len(m.records), func(i int) bool { return ct.TreeSize(m.records[i].getIndex()) >= size })
+	if first == len(m.records) {
+		*m = memtable{}
+	} else {
+		*m = newMemtable(m.records[first:], first)
+	}
+}
+
+// visitSorted passes the records to visit in ascending order.
+func (m *memtable) visitSorted(visit func(*record) error) error {
+	for _, position := range segment.SortPositions(len(m.records), partitionBits, func(position int) *ct.DedupKey { return m.records[position].getKey() }) {
+		if err := visit(&m.records[position]); err != nil {
+			return err
 		}
 	}
+	return nil
 }

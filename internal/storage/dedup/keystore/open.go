@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -37,6 +38,8 @@ type Options struct {
 	FS        vfs.FS
 	// FileCache must be nil unless FS is vfs.Default. Without it, LookupCached reads no file.
 	FileCache *FileCache
+	// FlushInterval is the least time between the flushes of memtables that are not large.
+	FlushInterval time.Duration
 	// MergeLimiter, if not nil, limits the bytes per second that merges write.
 	MergeLimiter *rate.Limiter
 	// Readers, if not nil, limits the concurrent reads of Lookup, which fails instead of waiting.
@@ -45,15 +48,18 @@ type Options struct {
 
 // Open opens or creates a store. A permanent error wraps ErrCorrupt or ErrDisk.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, flushRequests: make(chan struct{}, 1), mergeRequests: make(chan struct{}, 1)}
+	s := &Store{options: options, flushRequests: make(chan struct{}, 1), urgentFlushRequests: make(chan struct{}, 1)}
+	for tier := range tierCount {
+		s.mergeRequests[tier] = make(chan struct{}, 1)
+	}
 	s.health, s.setFault = context.WithCancelCause(context.Background())
 	if err := s.reportFault(s.loadRuns()); err != nil {
 		return nil, cmp.Or(s.Close(), err)
 	}
-	s.workers.Go(func() {
-		s.serveRequests(s.flushRequests, func() error { return s.flushMemtables(s.health, flushEntries) })
-	})
-	s.workers.Go(func() { s.serveRequests(s.mergeRequests, func() error { return s.mergeRuns(s.health) }) })
+	s.workers.Go(func() { s.serveRequests(s.flushRequests, s.flushAndPause) })
+	for tier := range tierCount {
+		s.workers.Go(func() { s.serveRequests(s.mergeRequests[tier], func() error { return s.mergeRuns(s.health, tier) }) })
+	}
 	return s, nil
 }
 
@@ -105,13 +111,6 @@ func (s *Store) serveRequests(requests <-chan struct{}, work func() error) {
 		case <-requests:
 			_ = s.reportFault(work()) // Health reports the error.
 		}
-	}
-}
-
-func sendRequest(requests chan<- struct{}) {
-	select {
-	case requests <- struct{}{}:
-	default:
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"syscall"
@@ -133,14 +134,15 @@ func (r *run) readBucket(index int64, buffer *bucket, read readFunc) (*bucket, e
 	return buffer, nil
 }
 
-func (r *run) findKey(key *ct.DedupKey, buffer *bucket, read readFunc) (Match, error) {
+func (r *run) findKey(key *ct.DedupKey, buffers *searchBuffers, read readFunc) (Match, error) {
 	index := r.findBucket(key)
-	b, err := r.readBucket(index, buffer, read)
+	b, err := r.readBucket(index, &buffers.bucket, read)
 	if err != nil || !b.mayContain(key) {
 		return Match{}, err
 	}
 	offset, length := b.getExtent()
-	records := make([]byte, length)
+	buffers.records = slices.Grow(buffers.records[:0], length)
+	records := buffers.records[:length]
 	if err := read(r, records, offset); err != nil {
 		return Match{}, err
 	}

@@ -47,9 +47,10 @@ type Store struct {
 	// flushMutex keeps a memtable from being written twice. It is taken before nameMutex.
 	flushMutex sync.Mutex
 
-	temporaryFileCount           atomic.Uint64
-	flushRequests, mergeRequests chan struct{}
-	workers                      sync.WaitGroup
+	temporaryFileCount                 atomic.Uint64
+	flushRequests, urgentFlushRequests chan struct{}
+	mergeRequests                      [tierCount]chan struct{}
+	workers                            sync.WaitGroup
 }
 
 // partitionState's runs and memtable.records may be read after the mutex is released: their elements never change.
@@ -121,46 +122,54 @@ func (s *Store) findKeys(keys []ct.DedupKey, readerCount int, read readFunc) ([]
 }
 
 func (s *Store) searchSnapshot(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
-	matches, runs := make([]Match, len(keys)), make([][]*run, len(keys))
+	var runs partitionRuns
+	matches := make([]Match, len(keys))
 	s.mutex.RLock()
 	watermarks := s.watermarks
-	for i, key := range keys {
-		state := &s.partitions[PartitionOf(key)]
-		matches[i], runs[i] = state.memtable.findKey(&keys[i]), state.runs
+	for i := range keys {
+		partition := PartitionOf(keys[i])
+		state := &s.partitions[partition]
+		matches[i], runs[partition] = state.memtable.findKey(&keys[i]), state.runs
 	}
 	s.mutex.RUnlock()
 
 	if readerCount == 1 {
-		return matches, watermarks, searchRuns(runs, keys, matches, read)
+		return matches, watermarks, runs.search(keys, matches, read)
 	}
+	return matches, watermarks, runs.searchConcurrently(keys, matches, read, readerCount)
+}
+
+type partitionRuns [PartitionCount][]*run
+
+func (p partitionRuns) searchConcurrently(keys []ct.DedupKey, matches []Match, read readFunc, readerCount int) error {
 	var group errgroup.Group
 	for reader := range readerCount {
 		start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
-		group.Go(func() error { return searchRuns(runs[start:end], keys[start:end], matches[start:end], read) })
+		group.Go(func() error { return p.search(keys[start:end], matches[start:end], read) })
 	}
-	return matches, watermarks, group.Wait()
+	return group.Wait()
 }
 
-// searchRuns sets matches[i] from the oldest of runs[i] that has keys[i].
-func searchRuns(runs [][]*run, keys []ct.DedupKey, matches []Match, read readFunc) error {
-	var buffer bucket
+// searchBuffers hold one bucket and its records.
+type searchBuffers struct {
+	bucket  bucket
+	records []byte
+}
+
+var searchBufferPool = sync.Pool{New: func() any { return new(searchBuffers) }}
+
+// search sets matches[i] from the oldest run that has keys[i].
+func (p *partitionRuns) search(keys []ct.DedupKey, matches []Match, read readFunc) error {
+	buffers := searchBufferPool.Get().(*searchBuffers)
+	defer searchBufferPool.Put(buffers)
 	for i := range keys {
-		for _, r := range runs[i] {
-			if match, err := r.findKey(&keys[i], &buffer, read); err != nil {
+		for _, r := range p[PartitionOf(keys[i])] {
+			if match, err := r.findKey(&keys[i], buffers, read); err != nil {
 				return err
 			} else if match.Found {
 				matches[i] = match
 				break
 			}
-		}
-	}
-	return nil
-}
-
-func visitRecords(records []record, visit func(*record) error) error {
-	for i := range records {
-		if err := visit(&records[i]); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +26,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/pebblefs"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func makeEntry(index int) ct.KeyRecord {
@@ -47,7 +49,9 @@ func waitUntilMerged(store *Store) {
 		store.mutex.RLock()
 		unflushed := store.listUnflushed(flushEntries)
 		store.mutex.RUnlock()
-		if _, found := store.findSmallestMerge(); !found && unflushed == 0 {
+		_, hasSmallMerge := store.findSmallestMerge(smallTier)
+		_, hasLargeMerge := store.findSmallestMerge(largeTier)
+		if !hasSmallMerge && !hasLargeMerge && unflushed == 0 {
 			return
 		}
 	}
@@ -304,6 +308,58 @@ func TestMergesKeepOriginalsAndBoundTheRunCount(t *testing.T) {
 		t.Errorf("watermark is %d, expected %d", actual, len(log))
 	}
 	require.NoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
+}
+
+func TestLargeMemtableIsFlushedBeforeTheInterval(t *testing.T) {
+	store, err := Open(Options{Directory: "store", FS: pebblefs.Adapt(vfs.NewMem()), FlushInterval: time.Hour})
+	require.NoError(t, err)
+	// Partition 0 has a sixteenth of the entries, some of them twice.
+	log := slices.Repeat([]ct.KeyRecord{{Key: ct.DedupKey{0xff}}}, flushEntries+urgentFlushEntries)
+	for i := 0; i < len(log); i += PartitionCount {
+		log[i] = makeEntry(i % (len(log) - 1024))
+		log[i].Key[0] >>= partitionBits
+	}
+	require.NoError(t, store.Append(1, 0, log[:flushEntries]))
+	waitUntilMerged(store)
+	require.NoError(t, store.Append(1, flushEntries, log[flushEntries:len(log)-1]))
+	require.NoError(t, checkInvariant(t, store, log))
+	snapshot, _, _ := store.takeSnapshot(0)
+	require.EqualValues(t, flushEntries, snapshot.getFlushedSize())
+	require.NoError(t, store.Append(1, ct.LeafIndex(len(log)-1), log[len(log)-1:]))
+	waitUntilMerged(store)
+	require.NoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
+}
+
+func TestSmallRunsAreMergedDuringALargeMerge(t *testing.T) {
+	isLargeMergeStalled, release := make(chan struct{}), make(chan struct{})
+	var isArmed atomic.Bool
+	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, runID{end: minLargeRunEntries}.String()) && isArmed.Swap(false) {
+			close(isLargeMergeStalled)
+			<-release
+		}
+		return nil
+	}))
+	store := openStore(t, filesystem, "store")
+	ingestEmptyRun := func(entryCount ct.TreeSize) {
+		start := store.Watermarks()[0]
+		require.NoError(t, store.Ingest(t.Context(), 0, start, start+entryCount, produceChunks(nil, 0, 0, 0)))
+	}
+	countRuns := func() int {
+		snapshot, _, _ := store.takeSnapshot(0)
+		return len(snapshot.runs)
+	}
+	ingestEmptyRun(minLargeRunEntries)
+	isArmed.Store(true)
+	ingestEmptyRun(minLargeRunEntries)
+	<-isLargeMergeStalled
+	ingestEmptyRun(1000)
+	ingestEmptyRun(1000)
+	testutil.WaitUntil(t, time.Minute, "the two small runs are merged", func() bool { return countRuns() == 3 })
+	close(release)
+	waitUntilMerged(store)
+	require.Equal(t, 2, countRuns())
+	require.NoError(t, store.Close())
 }
 
 func TestLargeRunIsReadFromItsFile(t *testing.T) {

@@ -1,23 +1,25 @@
 package keystore
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
-	// A memtable is flushed once it spans flushEntries entries of the log. At
-	// maxUnflushedEntries, Append waits for the disk.
+	// A memtable is flushed once it spans flushEntries entries of the log, and Options.FlushInterval has
+	// passed or it spans urgentFlushEntries. At maxUnflushedEntries, which take 100 MB, Append waits for the disk.
 	flushEntries        = ct.SegmentSize
-	maxUnflushedEntries = 4 * flushEntries
+	urgentFlushEntries  = 8 * flushEntries
+	maxUnflushedEntries = 4 * urgentFlushEntries
 )
 
 // Append indexes the consecutive published entries from start in those of
@@ -29,18 +31,37 @@ func (s *Store) Append(partitions PartitionSet, start ct.LeafIndex, entries []ct
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	partitions &= s.watermarks.AtLeast(ct.TreeSize(start))
-	for i, entry := range entries {
+	for i := range entries {
+		entry := &entries[i]
 		partition, index := PartitionOf(entry.Key), start+ct.LeafIndex(i)
 		if partitions.Contains(partition) && ct.TreeSize(index) >= s.watermarks[partition] {
-			s.partitions[partition].memtable.addRecord(encodeRecord(&segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp}))
+			encoded := encodeRecord(&segment.IndexedKey{Key: entry.Key, Index: index, Timestamp: entry.Timestamp})
+			s.partitions[partition].memtable.addRecord(&encoded)
 		}
 	}
 	for partition := range partitions.All() {
 		s.watermarks[partition] = max(s.watermarks[partition], ct.TreeSize(start)+ct.TreeSize(len(entries)))
 	}
 	if s.listUnflushed(flushEntries) != 0 {
-		sendRequest(s.flushRequests)
+		wait.Signal(s.flushRequests)
 	}
+	if s.listUnflushed(urgentFlushEntries) != 0 {
+		wait.Signal(s.urgentFlushRequests)
+	}
+	return nil
+}
+
+// flushAndPause keeps the rate of flushes, and so of fsyncs and merges, independent of the log's.
+func (s *Store) flushAndPause() error {
+	startedAt := time.Now()
+	select {
+	case <-s.urgentFlushRequests:
+	default:
+	}
+	if err := s.flushMemtables(s.health, flushEntries); err != nil {
+		return err
+	}
+	wait.SleepOrWake(s.health, s.options.FlushInterval-time.Since(startedAt), s.urgentFlushRequests)
 	return nil
 }
 
@@ -75,9 +96,7 @@ func (s *Store) flushMemtable(ctx context.Context, partition Partition, entryCou
 	if err != nil || id.countEntries() < entryCount {
 		return err
 	}
-	sorted := slices.Clone(snapshot.memtable.records)
-	slices.SortFunc(sorted, func(a, b record) int { return bytes.Compare(a[:], b[:]) })
-	return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitRecords(sorted, add) })
+	return s.createRun(ctx, id, snapshot.dropCount, nil, snapshot.memtable.visitSorted)
 }
 
 // Ingest raises the watermark of partition from start to end. produceChunks must
@@ -159,7 +178,9 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	state.runs = slices.Concat(state.runs[:first], []*run{installed}, state.runs[last:])
 	s.watermarks[id.partition] = max(s.watermarks[id.partition], id.end)
 	s.mutex.Unlock()
-	sendRequest(s.mergeRequests)
+	for _, requests := range s.mergeRequests {
+		wait.Signal(requests)
+	}
 	if len(replaced) == 0 {
 		return true, nil
 	}
