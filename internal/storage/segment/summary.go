@@ -14,19 +14,23 @@ type summary struct {
 	records     []ct.KeyRecord
 	// leafHashes are those of the current data tile.
 	leafHashes []ct.Hash
+	leafBuffer [ct.TileWidth]ct.Leaf
+	keyBuffer  [ct.TileWidth]ct.DedupKey
 }
 
 func newSummary(id ID) *summary {
-	return &summary{id: id, records: make([]ct.KeyRecord, 0, ct.SegmentSize)}
+	return &summary{id: id, records: make([]ct.KeyRecord, 0, ct.SegmentSize), leafHashes: make([]ct.Hash, 0, ct.TileWidth)}
 }
 
 // addEntries takes the next entries of the current data tile, which it does not retain.
 func (s *summary) addEntries(content []byte) error {
+	leaves := s.leafBuffer[:0]
+	defer clear(s.leafBuffer[:])
 	for len(content) > 0 {
-		if s.isTileFull() {
+		if len(s.leafHashes)+len(leaves) == ct.TileWidth {
 			return s.id.newCorruptionError("data tile %d has %d trailing bytes", len(s.tileRoots), len(content))
 		}
-		index := s.id.Index.Start() + ct.LeafIndex(len(s.records))
+		index := s.id.Index.Start() + ct.LeafIndex(len(s.records)+len(leaves))
 		leaf, rest, err := ct.CutLeaf(content)
 		if err != nil {
 			return s.id.newCorruptionError("entry %d: %v", index, err)
@@ -34,8 +38,13 @@ func (s *summary) addEntries(content []byte) error {
 		if leaf.Index() != index {
 			return s.id.newCorruptionError("entry %d has leaf_index %d", index, leaf.Index())
 		}
-		s.leafHashes, content = append(s.leafHashes, leaf.Hash()), rest
-		s.records = append(s.records, ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()})
+		leaves, content = append(leaves, leaf), rest
+	}
+	start := len(s.leafHashes)
+	s.leafHashes = s.leafHashes[:start+len(leaves)]
+	ct.HashLeaves(leaves, s.leafHashes[start:], s.keyBuffer[:len(leaves)])
+	for i, leaf := range leaves {
+		s.records = append(s.records, ct.KeyRecord{Key: s.keyBuffer[i], Timestamp: leaf.Timestamp()})
 	}
 	return nil
 }
