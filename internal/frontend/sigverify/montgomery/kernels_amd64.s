@@ -279,73 +279,71 @@ TEXT ·subtractP256IFMA(SB), NOSPLIT, $0-32
 // func loadP256IFMA(z *uint64, words *uint64, offsets *[8]uint32)
 // Requires: AVX, AVX512F
 TEXT ·loadP256IFMA(SB), NOSPLIT, $0-24
-	MOVQ         words+8(FP), AX
-	MOVQ         offsets+16(FP), CX
-	MOVL         $0x0000000f, DX
-	KMOVW        DX, K1
-	MOVL         (CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z0
-	MOVL         4(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z1
-	MOVL         8(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z2
-	MOVL         12(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z3
-	MOVL         16(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z4
-	MOVL         20(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z5
-	MOVL         24(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z6
-	MOVL         28(CX), CX
-	VMOVDQU64.Z  (AX)(CX*8), K1, Z7
-	VPUNPCKLQDQ  Z1, Z0, Z8
-	VPUNPCKHQDQ  Z1, Z0, Z0
-	VPUNPCKLQDQ  Z3, Z2, Z1
-	VPUNPCKHQDQ  Z3, Z2, Z2
-	VPUNPCKLQDQ  Z5, Z4, Z3
-	VPUNPCKHQDQ  Z5, Z4, Z4
-	VPUNPCKLQDQ  Z7, Z6, Z5
-	VPUNPCKHQDQ  Z7, Z6, Z6
-	VSHUFI64X2   $0x88, Z1, Z8, Z7
-	VSHUFI64X2   $0xdd, Z1, Z8, Z1
-	VSHUFI64X2   $0x88, Z5, Z3, Z8
-	VSHUFI64X2   $0xdd, Z5, Z3, Z3
-	VSHUFI64X2   $0x88, Z2, Z0, Z5
-	VSHUFI64X2   $0xdd, Z2, Z0, Z0
-	VSHUFI64X2   $0x88, Z6, Z4, Z2
-	VSHUFI64X2   $0xdd, Z6, Z4, Z4
-	VSHUFI64X2   $0x88, Z8, Z7, Z6
-	VSHUFI64X2   $0xdd, Z8, Z7, Z7
-	VSHUFI64X2   $0x88, Z2, Z5, Z7
-	VSHUFI64X2   $0xdd, Z2, Z5, Z2
-	VSHUFI64X2   $0x88, Z3, Z1, Z2
-	VSHUFI64X2   $0xdd, Z3, Z1, Z1
-	VSHUFI64X2   $0x88, Z4, Z0, Z1
-	VSHUFI64X2   $0xdd, Z4, Z0, Z0
-	VPSRLQ       $0x00, Z6, Z0
-	VPSRLQ       $0x34, Z6, Z3
-	VPSLLQ       $0x0c, Z7, Z4
-	VPORQ        Z4, Z3, Z3
-	VPSRLQ       $0x28, Z7, Z4
-	VPSLLQ       $0x18, Z2, Z5
-	VPORQ        Z5, Z4, Z4
-	VPSRLQ       $0x1c, Z2, Z2
-	VPSLLQ       $0x24, Z1, Z5
-	VPORQ        Z5, Z2, Z2
-	VPSRLQ       $0x10, Z1, Z1
-	VPBROADCASTQ limbMaskP256IFMA<>+0(SB), Z5
-	MOVQ         z+0(FP), AX
-	VPANDQ       Z5, Z0, Z0
-	VMOVDQU64    Z0, (AX)
-	VPANDQ       Z5, Z3, Z3
-	VMOVDQU64    Z3, 64(AX)
-	VPANDQ       Z5, Z4, Z4
-	VMOVDQU64    Z4, 128(AX)
-	VPANDQ       Z5, Z2, Z2
-	VMOVDQU64    Z2, 192(AX)
-	VPANDQ       Z5, Z1, Z1
-	VMOVDQU64    Z1, 256(AX)
+	MOVQ            words+8(FP), AX
+	MOVQ            offsets+16(FP), CX
+	MOVL            (CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z0
+	MOVL            4(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z1
+	MOVL            8(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z2
+	MOVL            12(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z3
+	MOVL            16(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z4
+	MOVL            20(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z5
+	MOVL            24(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z6
+	MOVL            28(CX), CX
+	VBROADCASTI64X4 (AX)(CX*8), Z7
+	VPUNPCKLQDQ     Z1, Z0, Z8
+	VPUNPCKHQDQ     Z1, Z0, Z0
+	VPUNPCKLQDQ     Z3, Z2, Z1
+	VPUNPCKHQDQ     Z3, Z2, Z2
+	VPUNPCKLQDQ     Z5, Z4, Z3
+	VPUNPCKHQDQ     Z5, Z4, Z4
+	VPUNPCKLQDQ     Z7, Z6, Z5
+	VPUNPCKHQDQ     Z7, Z6, Z6
+	VSHUFI64X2      $0x88, Z1, Z8, Z7
+	VSHUFI64X2      $0xdd, Z1, Z8, Z1
+	VSHUFI64X2      $0x88, Z5, Z3, Z8
+	VSHUFI64X2      $0xdd, Z5, Z3, Z3
+	VSHUFI64X2      $0x88, Z2, Z0, Z5
+	VSHUFI64X2      $0xdd, Z2, Z0, Z0
+	VSHUFI64X2      $0x88, Z6, Z4, Z2
+	VSHUFI64X2      $0xdd, Z6, Z4, Z4
+	VSHUFI64X2      $0x88, Z8, Z7, Z6
+	VSHUFI64X2      $0xdd, Z8, Z7, Z7
+	VSHUFI64X2      $0x88, Z2, Z5, Z7
+	VSHUFI64X2      $0xdd, Z2, Z5, Z2
+	VSHUFI64X2      $0x88, Z3, Z1, Z2
+	VSHUFI64X2      $0xdd, Z3, Z1, Z1
+	VSHUFI64X2      $0x88, Z4, Z0, Z1
+	VSHUFI64X2      $0xdd, Z4, Z0, Z0
+	VPSRLQ          $0x00, Z6, Z0
+	VPSRLQ          $0x34, Z6, Z3
+	VPSLLQ          $0x0c, Z7, Z4
+	VPORQ           Z4, Z3, Z3
+	VPSRLQ          $0x28, Z7, Z4
+	VPSLLQ          $0x18, Z2, Z5
+	VPORQ           Z5, Z4, Z4
+	VPSRLQ          $0x1c, Z2, Z2
+	VPSLLQ          $0x24, Z1, Z5
+	VPORQ           Z5, Z2, Z2
+	VPSRLQ          $0x10, Z1, Z1
+	VPBROADCASTQ    limbMaskP256IFMA<>+0(SB), Z5
+	MOVQ            z+0(FP), AX
+	VPANDQ          Z5, Z0, Z0
+	VMOVDQU64       Z0, (AX)
+	VPANDQ          Z5, Z3, Z3
+	VMOVDQU64       Z3, 64(AX)
+	VPANDQ          Z5, Z4, Z4
+	VMOVDQU64       Z4, 128(AX)
+	VPANDQ          Z5, Z2, Z2
+	VMOVDQU64       Z2, 192(AX)
+	VPANDQ          Z5, Z1, Z1
+	VMOVDQU64       Z1, 256(AX)
 	VZEROUPPER
 	RET
 
@@ -1382,88 +1380,94 @@ TEXT ·subtractP384IFMA(SB), NOSPLIT, $0-32
 	RET
 
 // func loadP384IFMA(z *uint64, words *uint64, offsets *[8]uint32)
-// Requires: AVX, AVX512F
+// Requires: AVX, AVX512DQ, AVX512F
 TEXT ·loadP384IFMA(SB), NOSPLIT, $0-24
-	MOVQ         words+8(FP), AX
-	MOVQ         offsets+16(FP), CX
-	MOVL         $0x0000003f, DX
-	KMOVW        DX, K1
-	MOVL         (CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z0
-	MOVL         4(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z1
-	MOVL         8(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z2
-	MOVL         12(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z3
-	MOVL         16(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z4
-	MOVL         20(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z5
-	MOVL         24(CX), DX
-	VMOVDQU64.Z  (AX)(DX*8), K1, Z6
-	MOVL         28(CX), CX
-	VMOVDQU64.Z  (AX)(CX*8), K1, Z7
-	VPUNPCKLQDQ  Z1, Z0, Z8
-	VPUNPCKHQDQ  Z1, Z0, Z0
-	VPUNPCKLQDQ  Z3, Z2, Z1
-	VPUNPCKHQDQ  Z3, Z2, Z2
-	VPUNPCKLQDQ  Z5, Z4, Z3
-	VPUNPCKHQDQ  Z5, Z4, Z4
-	VPUNPCKLQDQ  Z7, Z6, Z5
-	VPUNPCKHQDQ  Z7, Z6, Z6
-	VSHUFI64X2   $0x88, Z1, Z8, Z7
-	VSHUFI64X2   $0xdd, Z1, Z8, Z1
-	VSHUFI64X2   $0x88, Z5, Z3, Z8
-	VSHUFI64X2   $0xdd, Z5, Z3, Z3
-	VSHUFI64X2   $0x88, Z2, Z0, Z5
-	VSHUFI64X2   $0xdd, Z2, Z0, Z0
-	VSHUFI64X2   $0x88, Z6, Z4, Z2
-	VSHUFI64X2   $0xdd, Z6, Z4, Z4
-	VSHUFI64X2   $0x88, Z8, Z7, Z6
-	VSHUFI64X2   $0xdd, Z8, Z7, Z7
-	VSHUFI64X2   $0x88, Z2, Z5, Z8
-	VSHUFI64X2   $0xdd, Z2, Z5, Z2
-	VSHUFI64X2   $0x88, Z3, Z1, Z5
-	VSHUFI64X2   $0xdd, Z3, Z1, Z1
-	VSHUFI64X2   $0x88, Z4, Z0, Z1
-	VSHUFI64X2   $0xdd, Z4, Z0, Z0
-	VPSRLQ       $0x00, Z6, Z0
-	VPSRLQ       $0x34, Z6, Z3
-	VPSLLQ       $0x0c, Z8, Z4
-	VPORQ        Z4, Z3, Z3
-	VPSRLQ       $0x28, Z8, Z4
-	VPSLLQ       $0x18, Z5, Z6
-	VPORQ        Z6, Z4, Z4
-	VPSRLQ       $0x1c, Z5, Z5
-	VPSLLQ       $0x24, Z1, Z6
-	VPORQ        Z6, Z5, Z5
-	VPSRLQ       $0x10, Z1, Z1
-	VPSLLQ       $0x30, Z7, Z6
-	VPORQ        Z6, Z1, Z1
-	VPSRLQ       $0x04, Z7, Z6
-	VPSRLQ       $0x38, Z7, Z7
-	VPSLLQ       $0x08, Z2, Z8
-	VPORQ        Z8, Z7, Z7
-	VPSRLQ       $0x2c, Z2, Z2
-	VPBROADCASTQ limbMaskP384IFMA<>+0(SB), Z8
-	MOVQ         z+0(FP), AX
-	VPANDQ       Z8, Z0, Z0
-	VMOVDQU64    Z0, (AX)
-	VPANDQ       Z8, Z3, Z3
-	VMOVDQU64    Z3, 64(AX)
-	VPANDQ       Z8, Z4, Z4
-	VMOVDQU64    Z4, 128(AX)
-	VPANDQ       Z8, Z5, Z5
-	VMOVDQU64    Z5, 192(AX)
-	VPANDQ       Z8, Z1, Z1
-	VMOVDQU64    Z1, 256(AX)
-	VPANDQ       Z8, Z6, Z6
-	VMOVDQU64    Z6, 320(AX)
-	VPANDQ       Z8, Z7, Z7
-	VMOVDQU64    Z7, 384(AX)
-	VPANDQ       Z8, Z2, Z2
-	VMOVDQU64    Z2, 448(AX)
+	MOVQ            words+8(FP), AX
+	MOVQ            offsets+16(FP), CX
+	MOVL            (CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z0
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z0, Z0
+	MOVL            4(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z1
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z1, Z1
+	MOVL            8(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z2
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z2, Z2
+	MOVL            12(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z3
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z3, Z3
+	MOVL            16(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z4
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z4, Z4
+	MOVL            20(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z5
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z5, Z5
+	MOVL            24(CX), DX
+	VBROADCASTI64X4 (AX)(DX*8), Z6
+	VINSERTI64X2    $0x02, 32(AX)(DX*8), Z6, Z6
+	MOVL            28(CX), CX
+	VBROADCASTI64X4 (AX)(CX*8), Z7
+	VINSERTI64X2    $0x02, 32(AX)(CX*8), Z7, Z7
+	VPUNPCKLQDQ     Z1, Z0, Z8
+	VPUNPCKHQDQ     Z1, Z0, Z0
+	VPUNPCKLQDQ     Z3, Z2, Z1
+	VPUNPCKHQDQ     Z3, Z2, Z2
+	VPUNPCKLQDQ     Z5, Z4, Z3
+	VPUNPCKHQDQ     Z5, Z4, Z4
+	VPUNPCKLQDQ     Z7, Z6, Z5
+	VPUNPCKHQDQ     Z7, Z6, Z6
+	VSHUFI64X2      $0x88, Z1, Z8, Z7
+	VSHUFI64X2      $0xdd, Z1, Z8, Z1
+	VSHUFI64X2      $0x88, Z5, Z3, Z8
+	VSHUFI64X2      $0xdd, Z5, Z3, Z3
+	VSHUFI64X2      $0x88, Z2, Z0, Z5
+	VSHUFI64X2      $0xdd, Z2, Z0, Z0
+	VSHUFI64X2      $0x88, Z6, Z4, Z2
+	VSHUFI64X2      $0xdd, Z6, Z4, Z4
+	VSHUFI64X2      $0x88, Z8, Z7, Z6
+	VSHUFI64X2      $0xdd, Z8, Z7, Z7
+	VSHUFI64X2      $0x88, Z2, Z5, Z8
+	VSHUFI64X2      $0xdd, Z2, Z5, Z2
+	VSHUFI64X2      $0x88, Z3, Z1, Z5
+	VSHUFI64X2      $0xdd, Z3, Z1, Z1
+	VSHUFI64X2      $0x88, Z4, Z0, Z1
+	VSHUFI64X2      $0xdd, Z4, Z0, Z0
+	VPSRLQ          $0x00, Z6, Z0
+	VPSRLQ          $0x34, Z6, Z3
+	VPSLLQ          $0x0c, Z8, Z4
+	VPORQ           Z4, Z3, Z3
+	VPSRLQ          $0x28, Z8, Z4
+	VPSLLQ          $0x18, Z5, Z6
+	VPORQ           Z6, Z4, Z4
+	VPSRLQ          $0x1c, Z5, Z5
+	VPSLLQ          $0x24, Z1, Z6
+	VPORQ           Z6, Z5, Z5
+	VPSRLQ          $0x10, Z1, Z1
+	VPSLLQ          $0x30, Z7, Z6
+	VPORQ           Z6, Z1, Z1
+	VPSRLQ          $0x04, Z7, Z6
+	VPSRLQ          $0x38, Z7, Z7
+	VPSLLQ          $0x08, Z2, Z8
+	VPORQ           Z8, Z7, Z7
+	VPSRLQ          $0x2c, Z2, Z2
+	VPBROADCASTQ    limbMaskP384IFMA<>+0(SB), Z8
+	MOVQ            z+0(FP), AX
+	VPANDQ          Z8, Z0, Z0
+	VMOVDQU64       Z0, (AX)
+	VPANDQ          Z8, Z3, Z3
+	VMOVDQU64       Z3, 64(AX)
+	VPANDQ          Z8, Z4, Z4
+	VMOVDQU64       Z4, 128(AX)
+	VPANDQ          Z8, Z5, Z5
+	VMOVDQU64       Z5, 192(AX)
+	VPANDQ          Z8, Z1, Z1
+	VMOVDQU64       Z1, 256(AX)
+	VPANDQ          Z8, Z6, Z6
+	VMOVDQU64       Z6, 320(AX)
+	VPANDQ          Z8, Z7, Z7
+	VMOVDQU64       Z7, 384(AX)
+	VPANDQ          Z8, Z2, Z2
+	VMOVDQU64       Z2, 448(AX)
 	VZEROUPPER
 	RET
 

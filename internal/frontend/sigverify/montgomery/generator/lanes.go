@@ -162,13 +162,17 @@ func (f *laneField) emitAddition(name string, combine, correct func(...Op)) {
 func (f *laneField) emitLoad() {
 	beginFunction("load"+f.suffix, "func(z, words *uint64, offsets *[8]uint32)")
 	wordCount := f.prime.BitLen() / 64
-	source, offsets, isInElement := loadPointer("words"), loadPointer("offsets"), loadOpmask(1<<wordCount-1)
+	source, offsets := loadPointer("words"), loadPointer("offsets")
 	elements := make([]VecVirtual, laneCount)
 	for lane := range elements {
 		offset := GP64()
 		MOVL(offsets.Offset(4*lane), offset.As32())
 		elements[lane] = ZMM()
-		VMOVDQU64_Z(source.Idx(offset, 8), isInElement, elements[lane])
+		// One masked load of 64 bytes would also wait for the cache line after the element.
+		VBROADCASTI64X4(source.Idx(offset, 8), elements[lane])
+		for word := 4; word < wordCount; word += 2 {
+			VINSERTI64X2(U8(word/2), source.Idx(offset, 8).Offset(8*word), elements[lane], elements[lane])
+		}
 	}
 	words, limbs := transposeVectors(elements), make([]VecVirtual, f.limbCount)
 	for index := range limbs {
