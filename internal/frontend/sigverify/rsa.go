@@ -44,7 +44,10 @@ func NewRSAKey(key *rsa.PublicKey) (*RSAKey, error) {
 	if key.N.Sign() <= 0 || key.N.BitLen() < minRSABits || key.N.Bit(0) == 0 || key.E < 3 || key.E%2 == 0 || key.E > math.MaxInt32 {
 		return nil, errors.New("invalid RSA key, expected an odd modulus of at least 1024 bits and an odd exponent from 3 to 2^31-1")
 	}
-	prepared := &RSAKey{PublicKey: key, longModulus: montgomery.NewLongModulus(key.N)}
+	prepared := &RSAKey{PublicKey: key}
+	if backends := montgomery.ListBackends(); len(backends) > 0 && key.Size() <= montgomery.MaxLongBytes {
+		prepared.longModulus = montgomery.NewLongModulus(backends[0], key.N)
+	}
 	if key.N.BitLen() <= bigmodBits {
 		var err error
 		if prepared.modulus, err = bigmod.NewModulus(key.N.Bytes()); err != nil {

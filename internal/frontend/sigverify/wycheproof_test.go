@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"testing"
 
@@ -95,10 +94,16 @@ func TestWycheproofRSA(t *testing.T) {
 		for _, hashBits := range []int{256, 384, 512} {
 			cases := readWycheproofCases(t, fmt.Sprintf("rsa_signature_%d_sha%d", bitCount, hashBits))
 			requireWycheproofResults(t, cases)
-			hasFastPath := slices.Contains(montgomery.ListBackends(), montgomery.IFMA) && bitCount <= 8*montgomery.MaxLongBytes
-			for _, test := range cases {
-				if key := test.Check.RSAKey; hasFastPath && test.Result == "valid" {
-					require.True(t, key.proveSignature(test.Check.Signature, key.recoverMessage(test.Check.Signature)), test.Name)
+			for _, backend := range montgomery.ListBackends() {
+				for _, test := range cases {
+					key := *test.Check.RSAKey
+					require.Equal(t, bitCount <= 8*montgomery.MaxLongBytes, key.longModulus != nil)
+					if key.longModulus == nil || len(test.Check.Signature) != key.Size() {
+						continue
+					}
+					key.longModulus = montgomery.NewLongModulus(backend, key.N)
+					message := key.appendEncodedMessage(nil, digestInfoPrefixes[test.Check.Hash], test.Check.Digest)
+					require.Equal(t, test.Result == "valid", key.proveSignature(test.Check.Signature, message), "%s: %s", backend, test.Name)
 				}
 			}
 		}

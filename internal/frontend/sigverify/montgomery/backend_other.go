@@ -14,4 +14,5 @@ var (
 	deinterleaveIFMA                                              func(even, odd, x, y *uint64, limbCount int)
 	multiplyP256OrderADX, multiplyP384OrderADX                    func(z, x, y *uint64, count int)
 	multiply40LimbsIFMA, multiply60LimbsIFMA, multiply80LimbsIFMA func(z, x, y, modulus *uint64, negatedInverse uint64)
+	multiply32WordsADX, multiply48WordsADX, multiply64WordsADX    func(z, x, y, modulus *uint64, negatedInverse uint64)
 )

@@ -69,3 +69,12 @@ func multiply60LimbsIFMA(z *uint64, x *uint64, y *uint64, modulus *uint64, negat
 
 //go:noescape
 func multiply80LimbsIFMA(z *uint64, x *uint64, y *uint64, modulus *uint64, negatedInverse uint64)
+
+//go:noescape
+func multiply32WordsADX(z *uint64, x *uint64, y *uint64, modulus *uint64, negatedInverse uint64)
+
+//go:noescape
+func multiply48WordsADX(z *uint64, x *uint64, y *uint64, modulus *uint64, negatedInverse uint64)
+
+//go:noescape
+func multiply64WordsADX(z *uint64, x *uint64, y *uint64, modulus *uint64, negatedInverse uint64)

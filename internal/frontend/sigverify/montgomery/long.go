@@ -2,9 +2,9 @@ package montgomery
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/big"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -13,63 +13,69 @@ const (
 	maxLimbCount = 80
 )
 
-// longInteger has limbs of limbBits bits. The kernels read one more limb than they use, which stays zero.
+// longInteger has limbs of 52 bits for IFMA, and of 64 for ADX. The IFMA kernels read one more limb than they use, which stays zero.
 type longInteger [maxLimbCount + LaneCount]uint64
 
-// LongModulus is an RSA modulus N for the IFMA backend, which spreads the limbs of one value over the lanes.
+// LongModulus is an RSA modulus N. IFMA spreads the limbs of one value over the lanes.
 type LongModulus struct {
-	// R is 2^(limbBits×limbCount), and above 4N, so products of values below 2N stay below 2N.
 	value, rSquared *longInteger
-	limbCount       int
-	negatedInverse  uint64
+	// R is 2^(limbBits×limbCount). With IFMA it is above 4N, so products of values below 2N stay
+	// below 2N. With ADX, values are below N.
+	limbBits, limbCount int
+	negatedInverse      uint64
 }
 
-// NewLongModulus takes an odd modulus. It returns nil without IFMA, or if modulus is longer than MaxLongBytes.
-func NewLongModulus(modulus *big.Int) *LongModulus {
-	if !slices.Contains(ListBackends(), IFMA) || modulus.BitLen() > 8*MaxLongBytes {
-		return nil
+// NewLongModulus takes one of ListBackends, and an odd modulus of at most MaxLongBytes.
+func NewLongModulus(backend Backend, modulus *big.Int) *LongModulus {
+	m := &LongModulus{value: new(longInteger), rSquared: new(longInteger), limbBits: 64}
+	// The kernels have 2, 3 or 4 times stepLimbCount limbs.
+	radixBits, stepLimbCount := modulus.BitLen(), 16
+	if backend == IFMA {
+		m.limbBits, radixBits, stepLimbCount = limbBits, modulus.BitLen()+2, 20
 	}
-	m := &LongModulus{value: new(longInteger), rSquared: new(longInteger), limbCount: 40}
-	for m.limbCount*limbBits < modulus.BitLen()+2 {
-		m.limbCount += 20
-	}
-	m.value.setBytes(modulus.Bytes())
-	m.rSquared.setBytes(computePowerOfTwo(2*limbBits*m.limbCount, modulus).Bytes())
+	m.limbCount = stepLimbCount * max(2, (radixBits-1)/(stepLimbCount*m.limbBits)+1)
+	m.parseInteger(m.value, modulus.Bytes())
+	m.parseInteger(m.rSquared, computePowerOfTwo(2*m.limbBits*m.limbCount, modulus).Bytes())
 	m.negatedInverse = -invertWord(m.value[0])
 	return m
 }
 
-// setBytes takes at most MaxLongBytes big-endian bytes. z must be zero.
-func (z *longInteger) setBytes(encoded []byte) {
-	// Two limbs take 13 bytes, and are read with two overlapping loads.
-	const pairBytes = 2 * limbBits / 8
-	var padded [maxLimbCount/2*pairBytes + 1]byte
+// parseInteger takes at most MaxLongBytes big-endian bytes. z must be zero.
+func (m *LongModulus) parseInteger(z *longInteger, encoded []byte) {
+	var padded [MaxLongBytes + 8]byte
 	copy(padded[len(padded)-len(encoded):], encoded)
-	for pair := 0; pair*pairBytes < len(encoded); pair++ {
-		window := padded[len(padded)-pair*pairBytes-14:][:14]
-		z[2*pair] = binary.BigEndian.Uint64(window[6:]) % (1 << limbBits)
-		z[2*pair+1] = binary.BigEndian.Uint64(window) >> 4 % (1 << limbBits)
+	// A limb of 52 bits starts at bit 0 or 4 of a byte, so 8 bytes contain it.
+	for index, bit := 0, 0; bit < 8*len(encoded); index, bit = index+1, bit+m.limbBits {
+		z[index] = binary.BigEndian.Uint64(padded[MaxLongBytes-bit/8:]) >> (bit % 8) & (1<<m.limbBits - 1)
 	}
 }
 
-// multiply sets z to a value below 2N that is congruent to xy/R.
+// multiply sets z to a value that is congruent to xy/R. Calls through a function value would move the operands to the heap.
 func (m *LongModulus) multiply(z, x, y *longInteger) {
 	switch m.limbCount {
 	case 40:
 		multiply40LimbsIFMA(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
 	case 60:
 		multiply60LimbsIFMA(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
-	default:
+	case 80:
 		multiply80LimbsIFMA(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
+	case 32:
+		multiply32WordsADX(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
+	case 48:
+		multiply48WordsADX(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
+	case 64:
+		multiply64WordsADX(&z[0], &x[0], &y[0], &m.value[0], m.negatedInverse)
+	default:
+		panic(fmt.Sprintf("no kernel for %d limbs", m.limbCount))
 	}
 }
 
-// ProvePower returns true only if base < N and base^exponent is congruent to expected modulo N. It may
-// miss the congruence if expected is above N or below 2N²/R. The exponent is odd and at least 3, and base and expected
-// are big-endian and not longer than MaxLongBytes.
+// ProvePower returns true only if base < N and base^exponent is congruent to expected modulo N. It may miss
+// the congruence if expected is not below N or, with IFMA, below 2N²/R. The exponent is odd and at least 3, and base
+// and expected are big-endian and not longer than MaxLongBytes.
 func (m *LongModulus) ProvePower(base []byte, exponent uint, expected []byte) bool {
 	var plain, encoded, power, expectedPower longInteger
-	plain.setBytes(base)
+	m.parseInteger(&plain, base)
 	if !plain.isLess(m.value) {
 		return false
 	}
@@ -84,7 +90,7 @@ func (m *LongModulus) ProvePower(base []byte, exponent uint, expected []byte) bo
 	m.multiply(&power, &power, &power)
 	// A factor without R also removes R from the result.
 	m.multiply(&power, &power, &plain)
-	expectedPower.setBytes(expected)
+	m.parseInteger(&expectedPower, expected)
 	return power == expectedPower
 }
 

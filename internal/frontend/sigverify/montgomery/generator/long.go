@@ -8,14 +8,14 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-// emitLongMultiply emits one Montgomery multiplication whose limbs are spread over the lanes.
+// emitLongLimbMultiply emits one Montgomery multiplication whose limbs are spread over the lanes.
 // It reads y[limbCount], which must be zero. A lane accumulates at most 4 × limbCount terms below 2^52.
 //
 // Each iteration adds x × y[i] + modulus × factor to sum, and shifts sum down by one limb. The next factor
 // depends on the lowest limb, so that limb is also tracked in every lane of a separate register,
 // which keeps the shifts off the critical path. Only that register receives the carries.
-func emitLongMultiply(limbCount int) {
-	beginFunction(fmt.Sprintf("multiply%dLimbsIFMA", limbCount), "func(z, x, y, modulus *uint64, negatedInverse uint64)")
+func emitLongLimbMultiply(limbCount int) {
+	beginFunction(fmt.Sprintf("multiply%dLimbsIFMA", limbCount), longSignature)
 	vectorCount := (limbCount + laneCount - 1) / laneCount
 	xAddress, y, modulus := loadPointer("x"), loadPointer("y"), loadPointer("modulus")
 	inverse := broadcastWord(Load(Param("negatedInverse"), GP64()))
@@ -89,4 +89,61 @@ func normalizeLongSum(sum []VecVirtual, mask, zero VecVirtual) {
 	VPCMPGTQ(mask, union, hasCarry)
 	KORTESTW(hasCarry, hasCarry)
 	JNZ(LabelRef("normalize"))
+}
+
+// emitLongWordMultiply emits one Montgomery multiplication in 64-bit words. Operands and result are below the modulus.
+func emitLongWordMultiply(wordCount int) {
+	beginFunction(fmt.Sprintf("multiply%dWordsADX", wordCount), longSignature)
+	// The sum is the words at sum, then top and overflow. The word before sum receives the zero that the shift drops.
+	sum := AllocLocal(8 * (wordCount + 1)).Offset(8)
+	x, y, modulus := loadPointer("x"), loadPointer("y"), loadPointer("modulus")
+	inverse, remainingCount, top, zero := Load(Param("negatedInverse"), GP64()), GP64(), newZeroWord(), newZeroWord()
+	for index := range wordCount {
+		MOVQ(zero, sum.Offset(8*index))
+	}
+	MOVQ(U32(wordCount), remainingCount)
+
+	Label("loop")
+	overflow := newZeroWord()
+	// addProduct writes the low words of sum + RDX × factor to output.
+	addProduct := func(factor, output Mem) {
+		carry := newZeroWord() // Clears both carry flags.
+		for index := range wordCount {
+			low, high := GP64(), GP64()
+			MULXQ(factor.Offset(8*index), low, high)
+			ADCXQ(carry, low)
+			ADOXQ(sum.Offset(8*index), low)
+			MOVQ(low, output.Offset(8*index))
+			carry = high
+		}
+		ADCXQ(zero, carry)
+		ADOXQ(carry, top)
+		ADOXQ(zero, overflow)
+	}
+	MOVQ(y, RDX)
+	addProduct(x, sum)
+	MOVQ(sum, RDX)
+	IMULQ(inverse, RDX)
+	addProduct(modulus, sum.Offset(-8))
+	MOVQ(top, sum.Offset(8*(wordCount-1)))
+	MOVQ(overflow, top)
+	ADDQ(U8(8), y.Base)
+	DECQ(remainingCount)
+	JNZ(LabelRef("loop"))
+
+	z, word, subtract := loadPointer("z"), GP64(), SUBQ
+	for index := range wordCount {
+		MOVQ(sum.Offset(8*index), word)
+		subtract(modulus.Offset(8*index), word)
+		MOVQ(word, z.Offset(8*index))
+		subtract = SBBQ
+	}
+	SBBQ(zero, top)
+	JCC(LabelRef("done"))
+	for index := range wordCount {
+		MOVQ(sum.Offset(8*index), word)
+		MOVQ(word, z.Offset(8*index))
+	}
+	Label("done")
+	RET()
 }

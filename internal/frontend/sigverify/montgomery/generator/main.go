@@ -21,6 +21,7 @@ const (
 	limbMask = 1<<limbBits - 1
 
 	operationSignature = "func(z, x, y *uint64, count int)"
+	longSignature      = "func(z, x, y, modulus *uint64, negatedInverse uint64)"
 )
 
 func main() {
@@ -39,7 +40,10 @@ func main() {
 	emitDeinterleave()
 	emitPrefetch()
 	for _, limbCount := range []int{40, 60, 80} {
-		emitLongMultiply(limbCount)
+		emitLongLimbMultiply(limbCount)
+	}
+	for _, wordCount := range []int{32, 48, 64} {
+		emitLongWordMultiply(wordCount)
 	}
 	Generate()
 }
