@@ -62,7 +62,7 @@ func newBatchCurve(curve elliptic.Curve) batchCurve {
 	})}
 }
 
-// Verifier keeps tables for P-256 and P-384 keys, in at most 180 MiB, so a process should
+// Verifier keeps tables for P-256 and P-384 keys, in at most 170 MiB, so a process should
 // have only one. The zero value is ready for concurrent use.
 type Verifier struct {
 	provers [len(batchCurves)]struct {

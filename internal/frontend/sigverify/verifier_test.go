@@ -3,6 +3,7 @@ package sigverify
 import (
 	"crypto/elliptic"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -50,4 +51,23 @@ func TestValidSignaturesDoNotReachTheCompleteVerifier(t *testing.T) {
 	verifier.VerifyBatch(checks)
 	require.False(t, slices.ContainsFunc(checks, func(check Check) bool { return !check.IsValid }))
 	require.Zero(t, verifier.complete.verificationCount)
+}
+
+func TestValidSignaturesDoNotAllocate(t *testing.T) {
+	if len(montgomery.ListBackends()) == 0 || isRaceDetectorEnabled() {
+		t.Skip("needs a backend, and a sync.Pool that keeps its values")
+	}
+	checks := slices.Concat(
+		signChecks(newECDSAGenerator(elliptic.P256()), 1, 10), signChecks(newECDSAGenerator(elliptic.P384()), 1, 10), signChecks(newRSAGenerator(2048), 1, 10))
+	var verifier Verifier
+	// The first run builds the tables, and is not counted.
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		verifier.VerifyBatch(checks)
+		verifier.VerifyECDSA(checks[0].ECDSAKey, checks[0].Digest, checks[0].Signature)
+	}))
+}
+
+func isRaceDetectorEnabled() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

@@ -148,6 +148,9 @@ func TestOnlyTheInvalidClaimOfABatchIsUnproven(t *testing.T) {
 
 // A run of ones that ends at each bit reaches the extreme digits of every window.
 func TestEdgeScalarsAreProven(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector, and not concurrent")
+	}
 	forEachCurve(t, func(t *testing.T, c testCurve, random *rand.Rand) {
 		secret := c.drawScalar(random)
 		publicKey := c.derivePublicKey(secret)
@@ -205,6 +208,9 @@ func (c testCurve) listAdditions(keyTable *table, u, v *big.Int) (additions [][2
 // A signer can choose its key so that the operands of any addition that involves G are equal or opposite.
 // Equal operands make every coordinate zero, which would match any r.
 func TestExceptionalAdditionsAreNeverProven(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector, and not concurrent")
+	}
 	forEachCurve(t, func(t *testing.T, c testCurve, random *rand.Rand) {
 		neighbor, u, v := c.drawValidClaim(random, c.drawScalar(random)), c.drawScalar(random), c.drawScalar(random)
 		for _, shape := range c.listKeyShapes() {

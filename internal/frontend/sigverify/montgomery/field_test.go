@@ -15,33 +15,50 @@ var testCurves = []elliptic.Curve{elliptic.P256(), elliptic.P384()}
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 
+// scaleIterationCount shortens the runs under the race detector, which cannot see into assembly.
+func scaleIterationCount(count int) int {
+	if testing.Short() {
+		return count / 10
+	}
+	return count
+}
+
 // drawInteger returns a value below limit. Most have limbs of only zeros or only ones, or are
-// near a multiple of limit/2, because uniform values never reach long carries or the range's ends.
+// near 0, limit/2 or limit, because uniform values never reach long carries or the range's ends.
 func drawInteger(random *rand.Rand, limit *big.Int) *big.Int {
-	value, width := new(big.Int), []uint{32, limbBits, stepCount, 64}[random.IntN(4)]
-	isUniform := random.IntN(4) == 0
-	for range random.IntN(2)*random.IntN(limit.BitLen()/int(width)) + 1 {
-		value.Lsh(value, width).Add(value, big.NewInt(random.Int64N(3)))
+	value, width := new(big.Int), []uint{32, limbBits, stepCount, 64, 64}[random.IntN(5)]
+	limbCount, isUniform := (limit.BitLen()-1)/int(width)+1, random.IntN(8) == 0
+	if random.IntN(3) == 0 {
+		limbCount = random.IntN(limbCount)
 	}
-	if random.IntN(4) != 0 {
-		for range limit.BitLen()/int(width) + 1 {
-			limb := []uint64{0, 1, 1<<64 - 1, 1<<64 - 2, 1 << (width - 1), random.Uint64()}[random.IntN(6)]
-			if isUniform {
-				limb = random.Uint64()
-			}
-			value.Lsh(value, width).Or(value, new(big.Int).SetUint64(limb&(1<<width-1)))
+	limb := uint64(0)
+	for range limbCount {
+		switch {
+		case isUniform:
+			limb = random.Uint64()
+		case random.IntN(3) != 0:
+			limb = []uint64{0, 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 2, 1 << (width - 1), random.Uint64()}[random.IntN(7)]
 		}
-		value.And(value, new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), uint(limit.BitLen())), big.NewInt(1)))
+		value.Lsh(value, width).Or(value, new(big.Int).SetUint64(limb&(1<<width-1)))
 	}
+	value.Mod(value, new(big.Int).Lsh(big.NewInt(1), uint(limit.BitLen())))
 	switch half := new(big.Int).Rsh(limit, 1); random.IntN(8) {
-	case 0:
-		value.Neg(value)
-	case 1:
+	case 0, 1, 2:
+		value.Not(value)
+	case 3:
 		value.Add(half, value)
-	case 2:
+	case 4:
 		value.Sub(half, value)
 	}
 	return value.Mod(value, limit)
+}
+
+// drawCofactor returns a y for which xy/r mod modulus is a value of drawInteger, or 0 if x has no inverse.
+func drawCofactor(random *rand.Rand, x, r, modulus *big.Int) *big.Int {
+	y := new(big.Int)
+	y.ModInverse(x, modulus)
+	y.Mul(y, drawInteger(random, modulus)).Mul(y, r)
+	return y.Mod(y, modulus)
 }
 
 func joinLimbs(limbs []uint64, width uint) *big.Int {
@@ -72,9 +89,13 @@ func forEachField[T interface{ Run(string, func(T)) bool }](t T, run func(T, tes
 }
 
 func (f testField) drawVector(random *rand.Rand) *Vector {
+	return f.newVector(func(int) *big.Int { return drawInteger(random, f.limit) })
+}
+
+func (f testField) newVector(getValue func(lane int) *big.Int) *Vector {
 	vector := new(Vector)
 	for lane := range LaneCount {
-		value := drawInteger(random, f.limit)
+		value := getValue(lane)
 		for index := range 8 {
 			if f.backend == IFMA {
 				vector[index][lane] = new(big.Int).Rsh(value, uint(index*limbBits)).Uint64() % (1 << limbBits)
@@ -107,7 +128,8 @@ func (f testField) readLane(t *testing.T, vector *Vector, lane int) *big.Int {
 func TestFieldArithmeticAgreesWithBigIntegers(t *testing.T) {
 	forEachField(t, func(t *testing.T, f testField) {
 		random := newRandom()
-		rInverse := new(big.Int).ModInverse(f.readLane(t, f.One, 0), f.prime)
+		r := f.readLane(t, f.One, 0)
+		rInverse := new(big.Int).ModInverse(r, f.prime)
 		operations := []struct {
 			name      string
 			compute   func(z, x, y *Vector)
@@ -117,10 +139,13 @@ func TestFieldArithmeticAgreesWithBigIntegers(t *testing.T) {
 			{"Subtract", f.Subtract, (*big.Int).Sub},
 			{"Multiply", f.Multiply, func(z, x, y *big.Int) *big.Int { return z.Mul(z.Mul(x, y), rInverse) }},
 		}
-		for iteration := range 2000 {
+		for iteration := range scaleIterationCount(4000) {
 			x, y := f.drawVector(random), f.drawVector(random)
-			if iteration%8 == 0 {
+			switch iteration % 8 {
+			case 0:
 				y = x
+			case 1, 2:
+				y = f.newVector(func(lane int) *big.Int { return drawCofactor(random, f.readLane(t, x, lane), r, f.prime) })
 			}
 			for _, operation := range operations {
 				z, first, second := new(Vector), *x, *y

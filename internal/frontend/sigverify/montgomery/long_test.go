@@ -27,7 +27,7 @@ func drawLongModulus(random *rand.Rand, bitCount int) *big.Int {
 func TestLongMultiplyAgreesWithBigIntegers(t *testing.T) {
 	forEachLongSize(t, func(t *testing.T, backend Backend, bitCount int) {
 		random := newRandom()
-		for range 500 {
+		for range scaleIterationCount(500) {
 			n := drawLongModulus(random, bitCount)
 			modulus, limit := NewLongModulus(backend, n), n
 			if backend == IFMA {

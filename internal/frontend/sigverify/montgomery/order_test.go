@@ -13,12 +13,32 @@ func requireBackend(t testing.TB) {
 	}
 }
 
-func TestOrderArithmeticAgreesWithBigIntegers(t *testing.T) {
+func TestOrderMultiplyAgreesWithBigIntegers(t *testing.T) {
 	requireBackend(t)
 	for _, curve := range testCurves {
 		random, order, n := newRandom(), NewOrder(curve), curve.Params().N
 		r := new(big.Int).Lsh(big.NewInt(1), uint(n.BitLen()))
-		for iteration := range 5000 {
+		rInverse := new(big.Int).ModInverse(r, n)
+		for iteration := range scaleIterationCount(50000) {
+			x, y := drawInteger(random, r), drawInteger(random, n)
+			if iteration%4 == 0 {
+				y = drawCofactor(random, x, r, n)
+			}
+			var product Element
+			order.Multiply(&product, new(NewElement(x)), new(NewElement(y)))
+			if expected := new(big.Int).Mul(x, y); product != NewElement(expected.Mod(expected.Mul(expected, rInverse), n)) {
+				t.Fatalf("Multiply(%x, %x) is %x, expected %x", x, y, product, expected)
+			}
+		}
+	}
+}
+
+func TestOrderInversesAgreeWithBigIntegers(t *testing.T) {
+	requireBackend(t)
+	for _, curve := range testCurves {
+		random, order, n := newRandom(), NewOrder(curve), curve.Params().N
+		r := new(big.Int).Lsh(big.NewInt(1), uint(n.BitLen()))
+		for iteration := range scaleIterationCount(5000) {
 			var divisors []*big.Int
 			var values []Element
 			for len(values) <= iteration%3*(iteration%5) {
