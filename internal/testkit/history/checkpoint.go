@@ -3,6 +3,7 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 
 	ct "github.com/google/certificate-transparency-go"
@@ -34,14 +35,21 @@ func (extractor signatureExtractor) Verify(_, signature []byte) bool {
 
 // parseSignature requires strict DER of an ECDSA signature, because ct.SignatureVerifier ignores trailing bytes.
 func parseSignature(encoded []byte, signature *ct.DigitallySigned) bool {
-	rest, err := cttls.Unmarshal(encoded, signature)
-	return err == nil && len(rest) == 0 && (signature.Algorithm.Signature != cttls.ECDSA || isIntegerPair(signature.Signature))
+	input := cryptobyte.String(encoded)
+	var hash, algorithm uint8
+	if !input.ReadUint8(&hash) || !input.ReadUint8(&algorithm) || !input.ReadUint16LengthPrefixed((*cryptobyte.String)(&signature.Signature)) || !input.Empty() {
+		return false
+	}
+	signature.Algorithm = cttls.SignatureAndHashAlgorithm{Hash: cttls.HashAlgorithm(hash), Signature: cttls.SignatureAlgorithm(algorithm)}
+	_, _, isPair := parseIntegerPair(signature.Signature)
+	return signature.Algorithm.Signature != cttls.ECDSA || isPair
 }
 
-func isIntegerPair(der cryptobyte.String) bool {
+func parseIntegerPair(der cryptobyte.String) (r, s *big.Int, isParsed bool) {
 	var pair cryptobyte.String
-	var r, s []byte
-	return der.ReadASN1(&pair, asn1.SEQUENCE) && der.Empty() && pair.ReadASN1Integer(&r) && pair.ReadASN1Integer(&s) && pair.Empty()
+	r, s = new(big.Int), new(big.Int)
+	return r, s, der.ReadASN1(&pair, asn1.SEQUENCE) && der.Empty() && pair.ReadASN1Integer(r) && pair.ReadASN1Integer(s) && pair.Empty() &&
+		r.Sign() >= 0 && s.Sign() >= 0
 }
 
 // parseCheckpoint converts a checkpoint to a tree head whose signature is not yet verified.

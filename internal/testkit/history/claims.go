@@ -40,18 +40,22 @@ func (checker *treeChecker) addViolation(rule Rule, from source, format string, 
 		time.UnixMicro(from.UnixMicro).UTC().Format(timeLayout), fmt.Sprintf(format, arguments...))
 }
 
-// addClaim queues a claim, unless an identical one was queued recently.
+// addRepeatableClaim is addClaim, unless it has queued an identical claim recently.
+func (checker *treeChecker) addRepeatableClaim(c claim) error {
+	identity := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %d %x %x %x %x", c.Kind, c.Size, c.Tile.L,
+		c.Receipt.Timestamp, c.Content, c.ChainDigest, c.Receipt.Extensions, c.Receipt.Signature))
+	if queued, _ := checker.recentClaims.ContainsOrAdd(identity, struct{}{}); queued && c.Size <= checker.size {
+		return nil
+	}
+	return checker.addClaim(c)
+}
+
+// addClaim queues a claim. It is safe for concurrent use.
 func (checker *treeChecker) addClaim(c claim) error {
 	if c.Size > checker.size {
 		checker.addViolation(beyondTreeRules[c.Kind], c.Source, "response requires size %d, but the final tree has size %d", c.Size, checker.size)
 		return nil
 	}
-	identity := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %d %x %x %x %x", c.Kind, c.Size, c.Tile.L,
-		c.Receipt.Timestamp, c.Content, c.ChainDigest, c.Receipt.Extensions, c.Receipt.Signature))
-	if queued, _ := checker.recentClaims.ContainsOrAdd(identity, struct{}{}); queued {
-		return nil
-	}
-	checker.firstTile = min(checker.firstTile, getTileIndex(c.Size))
 	return checker.claims.addItem(getTileIndex(c.Size)/tilesPerPartition, c)
 }
 
@@ -62,7 +66,7 @@ func (checker *treeChecker) addCheckpoint(checkpoint []byte, from source) (*ct.S
 		checker.addViolation(RuleCheckpointFormat, from, "%v", err)
 		return nil, nil
 	}
-	return head, checker.addClaim(claim{Source: from, Kind: KindCheckpoint, Size: int64(head.TreeSize), Content: checkpoint})
+	return head, checker.addRepeatableClaim(claim{Source: from, Kind: KindCheckpoint, Size: int64(head.TreeSize), Content: checkpoint})
 }
 
 // getTileIndex returns the index of the last data tile of a tree, or 0 if it is empty.
@@ -77,6 +81,8 @@ type finalTile struct {
 	hashes []byte
 	// signatures holds the first receipt signature seen for each entry.
 	signatures [TileWidth][]byte
+	// merkleLeaf is a reused buffer.
+	merkleLeaf []byte
 }
 
 func (tile *finalTile) checkClaim(c *claim) {
@@ -95,7 +101,7 @@ func (tile *finalTile) checkClaim(c *claim) {
 func (tile *finalTile) checkReceipt(c *claim) {
 	index := c.Size - 1
 	entry := &tile.entries[index%TileWidth]
-	if key := Digest(entry.signed); !bytes.Equal(key, c.Content) || entry.timestamp != c.Receipt.Timestamp ||
+	if key := entry.key[:]; !bytes.Equal(key, c.Content) || entry.timestamp != c.Receipt.Timestamp ||
 		!bytes.Equal(entry.extensions, c.Receipt.Extensions) {
 		tile.addViolation(RuleReceiptInTree, c.Source, "receipt for index %d has key %x and timestamp %d, but the entry has %x and %d",
 			index, c.Content, c.Receipt.Timestamp, key, entry.timestamp)
@@ -113,8 +119,9 @@ func (tile *finalTile) checkReceipt(c *claim) {
 		tile.addViolation(RuleIdenticalReceipt, c.Source, "two receipts for index %d have different signatures", index)
 	}
 	var signature ct.DigitallySigned
-	if !parseSignature(c.Receipt.Signature, &signature) ||
-		tile.verifier.VerifySignature(entry.encodeMerkleLeaf(), cttls.DigitallySigned(signature)) != nil {
+	tile.merkleLeaf = entry.appendMerkleLeaf(tile.merkleLeaf[:0])
+	if !parseSignature(c.Receipt.Signature, &signature) || !tile.fixedKey.acceptsSignature(tile.merkleLeaf, &signature) &&
+		tile.verifier.VerifySignature(tile.merkleLeaf, cttls.DigitallySigned(signature)) != nil {
 		tile.addViolation(RuleReceiptSignature, c.Source, "receipt for index %d has an invalid signature", index)
 	}
 }

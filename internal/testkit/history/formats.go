@@ -94,17 +94,19 @@ func Digest(content []byte) []byte {
 // tileEntry is a parsed TileLeaf. Its slices alias the tile.
 type tileEntry struct {
 	timestamp uint64
-	// timestamped is the TimestampedEntry; signed and unsigned are the inputs of DigestEntry's digests.
-	timestamped, signed, unsigned []byte
-	extensions, fingerprints      cryptobyte.String
+	// timestamped is the TimestampedEntry; unsigned is the input of DigestEntry's chainDigest.
+	timestamped, unsigned    []byte
+	extensions, fingerprints cryptobyte.String
+	// key is as DigestEntry's.
+	key [sha256.Size]byte
 	// endOffset is the length of the partial tile that ends with this entry.
 	endOffset int
 }
 
-// encodeMerkleLeaf returns the MerkleTreeLeaf, which is also the SCT's signature
+// appendMerkleLeaf appends the MerkleTreeLeaf, which is also the SCT's signature
 // input: both prefix the TimestampedEntry with two zero bytes.
-func (entry *tileEntry) encodeMerkleLeaf() []byte {
-	return append([]byte{0, 0}, entry.timestamped...)
+func (entry *tileEntry) appendMerkleLeaf(output []byte) []byte {
+	return append(append(output, 0, 0), entry.timestamped...)
 }
 
 func parseDataTile(data []byte, width int) ([]tileEntry, error) {
@@ -127,7 +129,7 @@ func parseDataTile(data []byte, width int) ([]tileEntry, error) {
 		}
 		entry.endOffset = getOffset()
 		entry.timestamped = data[start:timestampedEnd]
-		entry.signed = data[start+8 : signedEnd]
+		entry.key = sha256.Sum256(data[start+8 : signedEnd])
 		entry.unsigned = data[timestampedEnd:entry.endOffset]
 	}
 	if !input.Empty() {

@@ -32,8 +32,8 @@ func TestFrozenShardMustAnswerLoggedCertificate(t *testing.T) {
 		require.NoError(t, s.scanEvent(&Event{
 			Kind: KindSubmission, Last: true, Class: test.class, Key: Digest([]byte(test.certificate)), Status: http.StatusForbidden, Detail: "shard_frozen: read-only",
 		}))
-		require.NoError(t, tree.checkEntry(t.Context(), 0, &tileEntry{signed: []byte(logged), extensions: []byte{0, 0, 5, 0, 0, 0, 0, 0}}))
-		require.NoError(t, tree.checkUniqueKeys())
+		require.NoError(t, tree.checkEntry(t.Context(), 0, &tileEntry{key: [32]byte(Digest([]byte(logged))), extensions: []byte{0, 0, 5, 0, 0, 0, 0, 0}}))
+		require.NoError(t, tree.checkUniqueKeys(t.Context()))
 		require.Equal(t, test.isViolation, result.Violations[RuleFreeze] != nil, name)
 	}
 }

@@ -25,7 +25,7 @@ func TestRealDataTileMatchesHashTile(t *testing.T) {
 	}
 	for i, entry := range entries {
 		index, _ := parseLeafIndex(entry.extensions)
-		if index != int64(TileWidth+i) || tlog.RecordHash(entry.encodeMerkleLeaf()) != tlog.Hash(hashes[i*tlog.HashSize:]) {
+		if index != int64(TileWidth+i) || tlog.RecordHash(entry.appendMerkleLeaf(nil)) != tlog.Hash(hashes[i*tlog.HashSize:]) {
 			t.Fatalf("entry %d has index %d or the wrong hash", TileWidth+i, index)
 		}
 	}

@@ -62,7 +62,7 @@ type Result struct {
 	LongestWriteGap         Gap                 `json:"longest_write_gap"`
 	Violations              map[Rule]*Violation `json:"violations"`
 
-	mutex sync.Mutex // guards Violations while Verify runs
+	mutex sync.Mutex // guards the other fields while records are scanned, and Violations while Verify runs
 }
 
 func (result *Result) addViolation(rule Rule, format string, arguments ...any) {
@@ -75,6 +75,22 @@ func (result *Result) addViolation(rule Rule, format string, arguments ...any) {
 	}
 	if violation.Count++; violation.Count <= maxExamplesPerRule {
 		violation.Examples = append(violation.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// addRecordCounts adds what the scanners of one record have counted.
+func (result *Result) addRecordCounts(record *Result) {
+	result.mutex.Lock()
+	defer result.mutex.Unlock()
+	result.Unanswered += record.Unanswered
+	result.Receipts += record.Receipts
+	result.DuplicateReceipts += record.DuplicateReceipts
+	result.Refusals += record.Refusals
+	result.Checkpoints += record.Checkpoints
+	result.TileReads += record.TileReads
+	result.CheckpointsAfterReceipt += record.CheckpointsAfterReceipt
+	if record.LongestWriteGap.Seconds > result.LongestWriteGap.Seconds {
+		result.LongestWriteGap = record.LongestWriteGap
 	}
 }
 

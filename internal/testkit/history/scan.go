@@ -51,7 +51,8 @@ func (maximum *runningMaximum) getValueBefore(at time.Duration) int64 {
 // scanner checks one log's events in one record: statuses and real-time order.
 // It passes whatever must be compared with the final tree to the treeChecker.
 type scanner struct {
-	tree           *treeChecker
+	tree *treeChecker
+	// result receives the counts of this record. Violations go to the tree's.
 	result         *Result
 	endpoints      []Endpoint
 	start          time.Time
@@ -137,10 +138,11 @@ func (s *scanner) scanSubmission(event *Event, from source) error {
 	}
 	s.checkTimestamp("receipt", receipt.Timestamp, from)
 	s.receiptSize.addValue(event.End, index+1)
-	return s.tree.addClaim(claim{
-		Source: from, Kind: KindSubmission, Size: index + 1,
-		Content: event.Key, ChainDigest: event.ChainDigest, Receipt: *receipt,
-	})
+	claimed := claim{Source: from, Kind: KindSubmission, Size: index + 1, Content: event.Key, ChainDigest: event.ChainDigest, Receipt: *receipt}
+	if event.Class == ClassDuplicate {
+		return s.tree.addRepeatableClaim(claimed)
+	}
+	return s.tree.addClaim(claimed)
 }
 
 func (s *scanner) scanCheckpoint(event *Event, from source) error {
@@ -181,7 +183,7 @@ func (s *scanner) scanTile(event *Event, from source) error {
 		return nil
 	}
 	s.result.TileReads++
-	return s.tree.addClaim(claim{Source: from, Kind: KindTile, Size: size, Tile: tile, Content: event.Content})
+	return s.tree.addRepeatableClaim(claim{Source: from, Kind: KindTile, Size: size, Tile: tile, Content: event.Content})
 }
 
 func (s *scanner) checkTimestamp(subject string, timestamp uint64, from source) {
@@ -203,7 +205,7 @@ func (s *scanner) checkGaps(limit time.Duration) {
 			s.result.LongestWriteGap = gap
 		}
 		if limit > 0 && gap.Seconds > limit.Seconds() {
-			s.result.addViolation(RuleWriteGap, "%s: no new receipt for %.3f s from %s, limit %s",
+			s.tree.result.addViolation(RuleWriteGap, "%s: no new receipt for %.3f s from %s, limit %s",
 				gap.Log, gap.Seconds, gap.Start.UTC().Format(timeLayout), limit)
 		}
 	})

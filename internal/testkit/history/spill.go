@@ -3,7 +3,9 @@ package history
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 
 	"navarretrust.example/tilelog/internal/testkit/history/stream"
@@ -11,8 +13,8 @@ import (
 
 var spillFormat = stream.Format{Name: "spill", Version: 1}
 
-// spill partitions items into temporary files, so that only one partition at a
-// time has to fit in memory.
+// spill partitions items into temporary files, so that only a few partitions at a
+// time have to fit in memory. It is safe for concurrent use, except for close.
 type spill[Item any] struct {
 	pathPrefix string
 	mutex      sync.Mutex
@@ -27,27 +29,43 @@ func (s *spill[Item]) getPath(partition int64) string {
 	return fmt.Sprintf("%s-%d", s.pathPrefix, partition)
 }
 
-// addItem is safe for concurrent use with itself.
 func (s *spill[Item]) addItem(partition int64, item Item) error {
+	writer, err := s.openWriter(partition)
+	if err != nil {
+		return err
+	}
+	return writer.Write(item)
+}
+
+func (s *spill[Item]) openWriter(partition int64) (*stream.Writer[Item], error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writers[partition] == nil {
 		writer, err := stream.Create[Item](s.getPath(partition), spillFormat, partition)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		s.writers[partition] = writer
 	}
-	return s.writers[partition].Write(item)
+	return s.writers[partition], nil
+}
+
+// getFirstPartition requires that a partition has items.
+func (s *spill[Item]) getFirstPartition() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Min(slices.Collect(maps.Keys(s.writers)))
 }
 
 // drainPartition visits a partition's items and deletes it.
 func (s *spill[Item]) drainPartition(partition int64, visit func(*Item)) error {
+	s.mutex.Lock()
 	writer := s.writers[partition]
+	delete(s.writers, partition)
+	s.mutex.Unlock()
 	if writer == nil {
 		return nil
 	}
-	delete(s.writers, partition)
 	if err := writer.Close(); err != nil {
 		return err
 	}

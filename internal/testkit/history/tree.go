@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/x509"
@@ -21,12 +22,16 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/base/parallel"
 )
 
 const (
 	tilesPerPartition = 128
 	keysPerPartition  = 1 << 19
 	recentClaimCount  = 1 << 16
+	// concurrentPartitions bounds the memory: a partition takes up to about 50 MB.
+	concurrentPartitions = 3
 )
 
 // treeChecker downloads one log's final tree, checks it against itself and its
@@ -35,14 +40,14 @@ type treeChecker struct {
 	log      Log
 	logID    []byte
 	verifier *ct.SignatureVerifier
+	// fixedKey, if set, accepts most valid receipts faster than verifier.
+	fixedKey *fixedKey
 	fetcher  *fetcher
 	result   *Result
 
 	// size and timestamp come from the final checkpoint.
 	size      int64
 	timestamp uint64
-	// firstTile is the index of the first data tile to download. No claim concerns an earlier one.
-	firstTile int64
 	// upperLevels[L] holds all hashes of tile level L >= 1: one byte per 8 entries.
 	upperLevels [maxLevel + 1][]byte
 
@@ -110,21 +115,27 @@ func (checker *treeChecker) fetchFinalCheckpoint(ctx context.Context) error {
 	return err
 }
 
-func (checker *treeChecker) checkTree(ctx context.Context) error {
+func (checker *treeChecker) checkTree(ctx context.Context, skipsEarlierEntries bool) error {
 	// Levels are checked from the top, so each full tile is compared with a loaded parent.
 	for level := maxLevel; level >= 1; level-- {
 		if err := checker.loadUpperLevel(ctx, level); err != nil {
 			return err
 		}
 	}
-	if err := checker.checkDataTiles(ctx); err != nil {
+	firstPartition := 0
+	if skipsEarlierEntries {
+		firstPartition = int(checker.claims.getFirstPartition()) // The final checkpoint is a claim.
+	}
+	checker.fixedKey = newFixedKey(checker.verifier.PubKey)
+	err := checker.checkDataTiles(ctx, firstPartition)
+	if checker.fixedKey = nil; err != nil {
 		return err
 	}
-	checker.result.Entries += checker.size - checker.firstTile*TileWidth
+	checker.result.Entries += checker.size - int64(firstPartition)*tilesPerPartition*TileWidth
 	for range checker.issuers.Range {
 		checker.result.Issuers++
 	}
-	return checker.checkUniqueKeys()
+	return checker.checkUniqueKeys(ctx)
 }
 
 func newWorkerGroup(ctx context.Context) (*errgroup.Group, context.Context) {
@@ -191,31 +202,35 @@ func ignoreNotFound(err error) error {
 	return err
 }
 
-func (checker *treeChecker) checkDataTiles(parent context.Context) error {
-	group, ctx := newWorkerGroup(parent)
-	claims := make(map[int64][]*claim)
-	for index := checker.firstTile; index <= getTileIndex(checker.size) && ctx.Err() == nil; index++ {
-		if index%tilesPerPartition == 0 || index == checker.firstTile {
-			clear(claims)
-			err := checker.claims.drainPartition(index/tilesPerPartition, func(c *claim) {
-				claims[getTileIndex(c.Size)] = append(claims[getTileIndex(c.Size)], c)
-			})
-			if err != nil {
-				return errors.Join(err, group.Wait())
+// checkDataTiles reads the claims of some partitions while it checks the tiles of others.
+func (checker *treeChecker) checkDataTiles(parent context.Context, firstPartition int) error {
+	tileWorkers, ctx := newWorkerGroup(parent)
+	lastTile := getTileIndex(checker.size)
+	err := parallel.VisitRange(ctx, concurrentPartitions, firstPartition, int(lastTile/tilesPerPartition)+1, func(_ context.Context, number int) error {
+		partition := int64(number)
+		var claims [tilesPerPartition][]*claim
+		err := checker.claims.drainPartition(partition, func(c *claim) {
+			offset := getTileIndex(c.Size) % tilesPerPartition
+			claims[offset] = append(claims[offset], c)
+		})
+		for offset, tileClaims := range claims {
+			if index := partition*tilesPerPartition + int64(offset); index <= lastTile && err == nil && ctx.Err() == nil {
+				tileWorkers.Go(func() error { return checker.checkDataTile(ctx, index, tileClaims) })
 			}
 		}
-		tileClaims := claims[index]
-		group.Go(func() error {
-			tile, err := checker.loadDataTile(ctx, index)
-			if tile != nil {
-				for _, c := range tileClaims {
-					tile.checkClaim(c)
-				}
-			}
-			return err
-		})
+		return err
+	})
+	return cmp.Or(tileWorkers.Wait(), err, parent.Err())
+}
+
+func (checker *treeChecker) checkDataTile(ctx context.Context, index int64, claims []*claim) error {
+	tile, err := checker.loadDataTile(ctx, index)
+	if tile != nil {
+		for _, c := range claims {
+			tile.checkClaim(c)
+		}
 	}
-	return errors.Join(group.Wait(), parent.Err())
+	return err
 }
 
 // loadDataTile downloads and checks one data tile. It returns nil without an
@@ -236,7 +251,8 @@ func (checker *treeChecker) loadDataTile(ctx context.Context, index int64) (*fin
 		return nil, nil
 	}
 	for i := range tile.entries {
-		hash := tlog.RecordHash(tile.entries[i].encodeMerkleLeaf())
+		tile.merkleLeaf = tile.entries[i].appendMerkleLeaf(tile.merkleLeaf[:0])
+		hash := tlog.RecordHash(tile.merkleLeaf)
 		tile.hashes = append(tile.hashes, hash[:]...)
 		if err := checker.checkEntry(ctx, index*TileWidth+int64(i), &tile.entries[i]); err != nil {
 			return nil, err
@@ -269,7 +285,7 @@ func (checker *treeChecker) checkEntry(ctx context.Context, index int64, entry *
 			checker.result.addViolation(RuleIssuer, "%s: issuer/%x has SHA-256 %x", name, fingerprint, Digest(issuer))
 		}
 	}
-	key := Digest(entry.signed)
+	key := entry.key[:]
 	return checker.keys.addItem(checker.getKeyPartition(key), indexedKey{key, index})
 }
 
@@ -279,28 +295,28 @@ func (checker *treeChecker) getKeyPartition(key []byte) int64 {
 
 func (checker *treeChecker) countKeyPartitions() int64 { return checker.size/keysPerPartition + 1 }
 
-// checkUniqueKeys also requires that the tree has none of frozenKeys.
-func (checker *treeChecker) checkUniqueKeys() error {
+func (checker *treeChecker) checkUniqueKeys(ctx context.Context) error {
+	return parallel.VisitRange(ctx, concurrentPartitions, 0, int(checker.countKeyPartitions()), func(_ context.Context, partition int) error {
+		return checker.checkKeyPartition(int64(partition))
+	})
+}
+
+// checkKeyPartition also requires that the tree has none of frozenKeys.
+func (checker *treeChecker) checkKeyPartition(partition int64) error {
 	indexes := make(map[[sha256.Size]byte]int64)
-	for partition := range checker.countKeyPartitions() {
-		clear(indexes)
-		err := checker.keys.drainPartition(partition, func(item *indexedKey) {
-			key := [sha256.Size]byte(item.Key)
-			if other, found := indexes[key]; found {
-				checker.result.addViolation(RuleUniqueKey, "%s: entries %d and %d have the same key %x", checker.log.Name, other, item.Index, key)
-			}
-			indexes[key] = item.Index
-		})
-		if err == nil {
-			err = checker.frozenKeys.drainPartition(partition, func(item *refusedKey) {
-				if index, isLogged := indexes[[sha256.Size]byte(item.Key)]; isLogged {
-					checker.addViolation(RuleFreeze, item.Source, "the submission of entry %d has status 403 shard_frozen, expected its receipt", index)
-				}
-			})
+	err := checker.keys.drainPartition(partition, func(item *indexedKey) {
+		key := [sha256.Size]byte(item.Key)
+		if other, found := indexes[key]; found {
+			checker.result.addViolation(RuleUniqueKey, "%s: entries %d and %d have the same key %x", checker.log.Name, other, item.Index, key)
 		}
-		if err != nil {
-			return err
-		}
+		indexes[key] = item.Index
+	})
+	if err != nil {
+		return err
 	}
-	return nil
+	return checker.frozenKeys.drainPartition(partition, func(item *refusedKey) {
+		if index, isLogged := indexes[[sha256.Size]byte(item.Key)]; isLogged {
+			checker.addViolation(RuleFreeze, item.Source, "the submission of entry %d has status 403 shard_frozen, expected its receipt", index)
+		}
+	})
 }

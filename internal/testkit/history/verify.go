@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"runtime"
@@ -39,8 +38,8 @@ type VerifyOptions struct {
 	ClockTolerance time.Duration
 	// TLS configures https endpoints; nil uses the system's roots.
 	TLS *tls.Config
-	// SkipsEarlierEntries omits the download of the data tiles before the first that any response concerns.
-	// RuleUniqueKey then ignores their entries.
+	// SkipsEarlierEntries omits the download of the data tiles before the first that any response concerns,
+	// rounded down to a multiple of 128. RuleUniqueKey then ignores their entries.
 	SkipsEarlierEntries bool
 	// TemporaryDirectory needs room for about the size of the records. Empty means the system's.
 	TemporaryDirectory string
@@ -95,17 +94,33 @@ func (v *verification) checkRecords(ctx context.Context) error {
 		defer reader.Close()
 		records[i].path, records[i].reader = path, reader
 	}
-	// The events before a truncation are still evidence, so they are checked.
-	var incomplete error
-	for _, record := range records {
-		if err := v.scanRecord(ctx, record); errors.Is(err, stream.ErrTruncated) {
-			incomplete = errors.Join(incomplete, err)
-		} else if err != nil {
-			return err
+	for i := range records {
+		for _, log := range records[i].header.Logs {
+			tree, err := v.openTree(ctx, log)
+			if err != nil {
+				return fmt.Errorf("log %s: %w", log.Name, err)
+			}
+			records[i].trees = append(records[i].trees, tree)
 		}
 	}
+	truncations := make([]error, len(records))
+	group, scanContext := newWorkerGroup(ctx)
+	for i, record := range records {
+		group.Go(func() error {
+			err := v.scanRecord(scanContext, record)
+			// The events before a truncation are still evidence, so they are checked.
+			if errors.Is(err, stream.ErrTruncated) {
+				truncations[i], err = err, nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	incomplete := errors.Join(truncations...)
 	for _, tree := range v.trees {
-		if err := tree.checkTree(ctx); err != nil {
+		if err := tree.checkTree(ctx, v.options.SkipsEarlierEntries); err != nil {
 			return fmt.Errorf("log %s: %w", tree.log.Name, err)
 		}
 	}
@@ -119,18 +134,18 @@ type openedRecord struct {
 	path   string
 	header Header
 	reader *stream.Reader[Event]
+	// trees is parallel to header.Logs.
+	trees []*treeChecker
 }
 
 func (v *verification) scanRecord(ctx context.Context, record openedRecord) error {
 	header := record.header
 	scanners := make([]*scanner, len(header.Logs))
+	counts := new(Result)
+	defer v.result.addRecordCounts(counts)
 	for i, log := range header.Logs {
-		tree, err := v.openTree(ctx, log)
-		if err != nil {
-			return fmt.Errorf("log %s: %w", log.Name, err)
-		}
 		scanners[i] = &scanner{
-			tree: tree, result: v.result, endpoints: log.Endpoints, start: header.Start,
+			tree: record.trees[i], result: counts, endpoints: log.Endpoints, start: header.Start,
 			clockTolerance: cmp.Or(v.options.ClockTolerance, DefaultClockTolerance),
 		}
 	}
@@ -168,9 +183,6 @@ func (v *verification) openTree(ctx context.Context, log Log) (*treeChecker, err
 	tree, err := newTreeChecker(log, v.client, v.directory, v.result)
 	if err != nil {
 		return nil, err
-	}
-	if v.options.SkipsEarlierEntries {
-		tree.firstTile = math.MaxInt64
 	}
 	v.trees = append(v.trees, tree)
 	return tree, tree.fetchFinalCheckpoint(ctx)
