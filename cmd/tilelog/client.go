@@ -21,7 +21,7 @@ import (
 
 func addCatalogFlags(command *cobra.Command) *client.CatalogSource {
 	source := new(client.CatalogSource)
-	command.Flags().StringVar(&source.Location, "logs", "", "URL or `file` of an operator list or a log.v3.json, whose keys are trusted (default the list at --url)")
+	command.Flags().StringVar(&source.Location, "logs", "", "URL or `file` of an operator list, a browser's log list or a log.v3.json, whose keys are trusted (default the list at --url)")
 	command.Flags().StringArrayVar(&source.NodeURLs, "url", nil, "`URL` of a tilelog node or load balancer, without a shard name; replaces the addresses in --logs")
 	command.MarkFlagsOneRequired("logs", "url")
 	return source
@@ -48,7 +48,7 @@ func newSubmitCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	logs := addCatalogFlags(command)
-	shard := command.Flags().String("shard", "", "shard `name` (default the first that accepts the certificate's NotAfter)")
+	shard := command.Flags().String("shard", "", "shard `name` or origin (default the first that accepts the certificate's NotAfter)")
 	timeout := command.Flags().Duration("timeout", 70*time.Second, "time limit for the SCT and its inclusion")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)

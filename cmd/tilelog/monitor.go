@@ -43,6 +43,7 @@ func newMonitorCommand() *cobra.Command {
 	flags.DurationVar(&options.MaxAge, "max-age", time.Minute, "age above which a checkpoint is stale")
 	flags.StringVar(&options.StateDirectory, "state-directory", getDefaultStateDirectory(),
 		"`directory` that keeps verified checkpoints and conflicts across runs; \"\" keeps none")
+	flags.BoolVar(&options.SkipsExternalPrefix, "only-urls", false, "with --url: do not also check a shard's separate monitoring prefix, such as a CDN")
 	interval := flags.Duration("interval", 10*time.Second, "time between rounds")
 	address := flags.String("listen", "127.0.0.1:8399", "`host:port` that serves /metrics")
 	runsOnce := flags.Bool("once", false, "run one round; the exit status is 1 if a check fails")

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/metadata"
@@ -31,10 +32,12 @@ type Log struct {
 	// Interval is zero for a log that accepts any NotAfter.
 	Interval metadata.Interval
 	Status   metadata.Status
-	// isStatusAssumed means that the metadata has no status, as for a shard that is not created.
-	isStatusAssumed bool
+	// isStatusAssumed means that the metadata has no status, or says isNotCreated.
+	isStatusAssumed, isNotCreated bool
 	// SubmissionURL and MonitoringURL end in a slash.
 	SubmissionURL, MonitoringURL string
+	// externalMonitoringURL is the monitoring prefix in the metadata, unless that is the submission prefix. ViaNode keeps it.
+	externalMonitoringURL string
 	// nodeURLs are the tilelog nodes to which requests fail over.
 	nodeURLs []string
 }
@@ -68,7 +71,7 @@ type Catalog struct {
 	transientError error
 }
 
-// ReadCatalog reads an operator list or one log's metadata from location, a URL or a
+// ReadCatalog reads an operator list, a browser's log list or one log's metadata from location, a URL or a
 // file. If nodeURL is set, that tilelog node receives all further requests, and location
 // defaults to its operator list.
 func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog, err error) {
@@ -87,15 +90,20 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	if err != nil {
 		return catalog, err
 	}
-	var list metadata.OperatorList
+	var list struct {
+		metadata.OperatorList
+		browserList
+	}
 	if err := json.Unmarshal(content, &list); err != nil {
-		return catalog, fmt.Errorf("%s is neither an operator list nor a log's metadata: %w", location, err)
+		return catalog, fmt.Errorf("%s is not an operator list, a browser's log list or a log's metadata: %w", location, err)
 	}
 	if len(list.Logs) > maxListedLogs {
 		return catalog, fmt.Errorf("%s lists %d logs, expected at most %d", location, len(list.Logs), maxListedLogs)
 	}
 	var errs []error
-	if list.Logs == nil {
+	if list.Operators != nil {
+		errs = catalog.addBrowserLogs(ctx, list.browserList, nodeURL)
+	} else if list.Logs == nil {
 		errs = append(errs, catalog.addLog(content, nodeURL))
 	}
 	for i, logURL := range list.Logs {
@@ -124,7 +132,7 @@ func (c *Catalog) fetchDocument(ctx context.Context, documentURL string) ([]byte
 		return nil, err
 	}
 	content, err := sendRequest(ctx, http.MethodGet, documentURL, nil)
-	if err != nil && !isPermanentFailure(err) {
+	if err != nil && !httpclient.IsPermanent(err) {
 		c.transientError = err
 	}
 	return content, err
@@ -169,7 +177,7 @@ func (s CatalogSource) ReadCatalog(ctx context.Context) (catalog Catalog, err er
 // it reads the catalog again, until ctx ends.
 func (s CatalogSource) FindLog(ctx context.Context, selectLog func(Catalog) (Log, error)) (log Log, _ error) {
 	var lastError error
-	_ = retryUntilDone(ctx, func() (bool, error) { // lastError includes its result.
+	_ = httpclient.Retry(ctx, func() (bool, error) { // lastError includes its result.
 		catalog, err := s.ReadCatalog(ctx)
 		if err == nil {
 			log, err = selectLog(catalog)
@@ -189,11 +197,18 @@ func (s CatalogSource) FindLog(ctx context.Context, selectLog func(Catalog) (Log
 	return log, lastError
 }
 
-// addLog skips a log that has another API.
 func (c *Catalog) addLog(content []byte, nodeURL string) error {
 	var file metadata.Log
 	if err := json.Unmarshal(content, &file); err != nil {
 		return err
+	}
+	return c.addFile(file, nodeURL)
+}
+
+// addFile skips a log that has another API.
+func (c *Catalog) addFile(file metadata.Log, nodeURL string) error {
+	if file.IsNotCreated {
+		file.Status = "" // A shard that has lost its data must still be checked.
 	}
 	if cmp.Or(file.Specification, metadata.StaticAPI) != metadata.StaticAPI {
 		return nil
@@ -208,7 +223,10 @@ func (c *Catalog) addLog(content []byte, nodeURL string) error {
 		return fmt.Errorf("submission or monitoring URL: %w", err)
 	}
 	log := Log{Interval: file.Interval, Status: cmp.Or(file.Status, metadata.Active), SubmissionURL: joinURL(submissionURL, ""), MonitoringURL: joinURL(monitoringURL, "")}
-	log.isStatusAssumed = file.Status == ""
+	log.isStatusAssumed, log.isNotCreated = file.Status == "", file.IsNotCreated
+	if log.MonitoringURL != log.SubmissionURL {
+		log.externalMonitoringURL = log.MonitoringURL
+	}
 	parsed, err := x509.ParsePKIXPublicKey(file.Key)
 	key, isECDSA := parsed.(*ecdsa.PublicKey)
 	if err != nil || !isECDSA {
@@ -231,9 +249,18 @@ func (c *Catalog) addLog(content []byte, nodeURL string) error {
 	return nil
 }
 
-// FindByName returns the first log with the given name or origin.
+// FindByName returns the log with the given origin, or the only one with that name.
 func (c Catalog) FindByName(name string) (Log, error) {
-	return c.findLog(fmt.Sprintf("is named %q", name), func(log Log) bool { return string(log.Name) == name || log.Origin == name })
+	if index := slices.IndexFunc(c.Logs, func(log Log) bool { return log.Origin == name }); index >= 0 {
+		return c.Logs[index], nil
+	}
+	first, err := c.findLog(fmt.Sprintf("is named %q", name), func(log Log) bool { return string(log.Name) == name })
+	for _, other := range c.Logs {
+		if err == nil && other.Name == first.Name && other.Origin != first.Origin {
+			return Log{}, fmt.Errorf("%q is the name of both %s and %s; give the origin instead", name, first.Origin, other.Origin)
+		}
+	}
+	return first, err
 }
 
 // FindByNotAfter returns the first active log that accepts notAfter. Logs without a status come last.

@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/metadata"
@@ -30,8 +32,10 @@ type MonitorOptions struct {
 	MaxAge time.Duration
 	// StateDirectory, if set, keeps the latest checkpoint and any conflict across runs.
 	StateDirectory string
-	Registerer     prometheus.Registerer
-	Logger         *slog.Logger
+	// SkipsExternalPrefix limits a set with node URLs to those.
+	SkipsExternalPrefix bool
+	Registerer          prometheus.Registerer
+	Logger              *slog.Logger
 }
 
 // Monitor verifies that all addresses of one log show the same append-only tree.
@@ -73,8 +77,11 @@ type Endpoint struct {
 	monitor *Monitor
 	log     Log
 	source  staticlog.Source
-	// statusMutex guards log.Status, which follows the latest metadata.
+	// statusMutex guards log.Status and log.isNotCreated, which follow the latest metadata.
 	statusMutex sync.Mutex
+
+	// isExternal means a monitoring prefix beside the nodes' URLs, such as a CDN. It has no submission API.
+	isExternal bool
 
 	isFailing     map[string]bool
 	nextRootsTime time.Time
@@ -89,7 +96,7 @@ func (m *Monitor) AddEndpoint(log Log) (*Endpoint, error) {
 func (e *Endpoint) setStatus(status metadata.Status) {
 	e.statusMutex.Lock()
 	defer e.statusMutex.Unlock()
-	e.log.Status = status
+	e.log.Status, e.log.isNotCreated = status, false
 }
 
 func (e *Endpoint) isActive() bool {
@@ -101,10 +108,11 @@ func (e *Endpoint) isActive() bool {
 // URL returns the monitoring prefix.
 func (e *Endpoint) URL() string { return e.log.MonitoringURL }
 
-// Run starts a round every interval until ctx ends, and then withdraws the endpoint's gauges.
+// Run starts a round every interval, or after a longer Retry-After, until ctx ends, and then withdraws the endpoint's gauges.
 func (e *Endpoint) Run(ctx context.Context, interval time.Duration) {
 	for limiter := rate.NewLimiter(rate.Every(interval), 1); limiter.Wait(ctx) == nil; {
-		_, _ = e.RunChecks(ctx) // Each failure is counted and logged.
+		_, err := e.RunChecks(ctx) // Each failure is counted and logged.
+		wait.Sleep(ctx, min(httpclient.GetRetryAfter(err), httpclient.MaxRetryAfter))
 	}
 	e.monitor.up.DeletePartialMatch(prometheus.Labels{"url": e.URL()})
 	e.monitor.checkpointAge.DeleteLabelValues(e.URL())
@@ -125,7 +133,7 @@ func (e *Endpoint) RunChecks(ctx context.Context) (checkpoint ct.Checkpoint, _ e
 			e.checkConsistency(ctx, checkpoint),
 			e.runCheck(ctx, "tiles", func(ctx context.Context) error { return e.checkNewestTiles(ctx, checkpoint) }))
 	}
-	if !e.isActive() {
+	if !e.isActive() || e.isExternal {
 		e.monitor.up.DeleteLabelValues(e.URL(), "get-roots")
 	} else if e.isFailing["get-roots"] || time.Now().After(e.nextRootsTime) {
 		e.nextRootsTime = time.Now().Add(rootsInterval)
@@ -165,8 +173,7 @@ func (e *Endpoint) runCheck(ctx context.Context, name string, check func(context
 		return nil
 	}
 	m.checks.WithLabelValues(url, name, "failure").Inc()
-	// A shard that has served a checkpoint and is no longer created has lost its data.
-	if isNotCreated(err) && !m.history.hasCheckpoint() {
+	if e.awaitsCreation(err) {
 		m.up.DeleteLabelValues(url, name)
 	} else {
 		m.up.WithLabelValues(url, name).Set(0)
@@ -175,6 +182,14 @@ func (e *Endpoint) runCheck(ctx context.Context, name string, check func(context
 		m.options.Logger.Warn("check fails", "url", url, "check", name, "error", err)
 	}
 	return fmt.Errorf("%s: %s: %w", url, name, err)
+}
+
+// awaitsCreation reports whether err is expected before the shard's creation, of which an external prefix does not know.
+// A shard that has served a checkpoint and is no longer created has lost its data.
+func (e *Endpoint) awaitsCreation(err error) bool {
+	e.statusMutex.Lock()
+	defer e.statusMutex.Unlock()
+	return (isNotCreated(err) || e.log.isNotCreated && e.log.MonitoringURL == e.log.externalMonitoringURL) && !e.monitor.history.hasCheckpoint()
 }
 
 // checkFreshness lets a read-only log stop signing.

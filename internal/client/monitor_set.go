@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -32,31 +34,55 @@ func NewMonitorSet(source CatalogSource, options MonitorOptions) *MonitorSet {
 	return &MonitorSet{source: source, options: options, origins: map[string][]*Endpoint{}, catalogInterval: defaultCatalogInterval}
 }
 
-// addLogs returns the endpoints of the new origins. A known origin keeps its first key, and follows the status declared with that key.
-func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, _ error) {
+// addLogs returns the new endpoints. A known origin keeps its first key, and follows the status and the external prefix declared with that key.
+func (s *MonitorSet) addLogs(catalog Catalog) (endpoints []*Endpoint, err error) {
 	for _, log := range catalog.Logs {
-		if known := s.origins[log.Origin]; known != nil {
-			for _, endpoint := range known {
-				if endpoint.log.ID == log.ID && !log.isStatusAssumed {
-					endpoint.setStatus(log.Status)
-				}
+		known := s.origins[log.Origin]
+		if known == nil {
+			if known, err = s.createEndpoints(log); err != nil {
+				return nil, err
 			}
+			endpoints = append(endpoints, known...)
+		} else if known[0].log.ID != log.ID {
 			continue
 		}
-		monitor, err := NewMonitor(log.Log, s.options)
+		if len(s.source.NodeURLs) > 0 && !s.options.SkipsExternalPrefix {
+			known = slices.DeleteFunc(slices.Clone(known), func(e *Endpoint) bool { return e.isExternal && e.URL() != log.externalMonitoringURL })
+			if log.externalMonitoringURL != "" && !slices.ContainsFunc(known, func(e *Endpoint) bool { return e.URL() == log.externalMonitoringURL }) {
+				log.MonitoringURL = log.externalMonitoringURL
+				external, err := known[0].monitor.AddEndpoint(log)
+				if err != nil {
+					return nil, err
+				}
+				external.isExternal = true
+				endpoints, known = append(endpoints, external), append(known, external)
+			}
+		}
+		for _, endpoint := range known {
+			if !log.isStatusAssumed {
+				endpoint.setStatus(log.Status)
+			}
+		}
+		s.origins[log.Origin] = known
+	}
+	return endpoints, nil
+}
+
+// createEndpoints returns one endpoint for each node URL, or else the log's own, of a new monitor.
+func (s *MonitorSet) createEndpoints(log Log) (endpoints []*Endpoint, _ error) {
+	monitor, err := NewMonitor(log.Log, s.options)
+	if err != nil {
+		return nil, err
+	}
+	for i := range max(1, len(s.source.NodeURLs)) {
+		if len(s.source.NodeURLs) > 0 {
+			log = log.ViaNode(s.source.NodeURLs[i])
+		}
+		endpoint, err := monitor.AddEndpoint(log)
 		if err != nil {
 			return nil, err
 		}
-		for i := range max(1, len(s.source.NodeURLs)) {
-			if len(s.source.NodeURLs) > 0 {
-				log = log.ViaNode(s.source.NodeURLs[i])
-			}
-			endpoint, err := monitor.AddEndpoint(log)
-			if err != nil {
-				return nil, err
-			}
-			endpoints, s.origins[log.Origin] = append(endpoints, endpoint), append(s.origins[log.Origin], endpoint)
-		}
+		endpoints = append(endpoints, endpoint)
 	}
 	return endpoints, nil
 }
@@ -80,7 +106,7 @@ func (s *MonitorSet) RunOnce(ctx context.Context, output io.Writer) error {
 			checkpoints[i], errs[i] = checkpoint, err
 			if err == nil {
 				lines[i] = formatSuccess(endpoint, checkpoint)
-			} else if isNotCreated(err) && !endpoint.monitor.history.hasCheckpoint() {
+			} else if endpoint.awaitsCreation(err) {
 				lines[i], errs[i] = fmt.Sprintf("not created %s\n", endpoint.URL()), nil
 			}
 		})
@@ -110,14 +136,14 @@ func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 	isComplete := promauto.With(s.options.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "tilelog_monitor_metadata_up", Help: "1 if the metadata of every listed log was readable at the latest attempt.",
 	})
-	stopsByOrigin := map[string]func(){}
+	runsByOrigin := map[string]*endpointRun{}
 	for ctx.Err() == nil {
 		catalog, err := s.source.readMergedCatalog(ctx)
 		delay := s.catalogInterval
 		if err := errors.Join(err, catalog.Unreadable); err != nil {
 			s.options.Logger.Warn("metadata is unreadable", "error", err)
 			isComplete.Set(0)
-			delay = min(delay, interval)
+			delay = max(min(delay, interval), min(httpclient.GetRetryAfter(err), httpclient.MaxRetryAfter))
 		} else {
 			isComplete.Set(1)
 		}
@@ -125,30 +151,40 @@ func (s *MonitorSet) Run(ctx context.Context, interval time.Duration) error {
 			return err
 		}
 		for _, log := range catalog.Logs {
-			if stopsByOrigin[log.Origin] == nil {
-				stopsByOrigin[log.Origin] = startEndpoints(ctx, s.origins[log.Origin], interval)
+			if run := runsByOrigin[log.Origin]; run == nil || !slices.Equal(run.endpoints, s.origins[log.Origin]) {
+				run.stop()
+				runsByOrigin[log.Origin] = startEndpoints(ctx, s.origins[log.Origin], interval)
 			}
 		}
 		for _, origin := range catalog.InactiveOrigins {
-			if stop := stopsByOrigin[origin]; stop != nil {
-				stop()
-				delete(stopsByOrigin, origin)
-			}
+			runsByOrigin[origin].stop()
+			delete(runsByOrigin, origin)
 		}
 		wait.Sleep(ctx, delay)
 	}
 	return nil
 }
 
-// startEndpoints returns a function that stops the endpoints and waits for them.
-func startEndpoints(ctx context.Context, endpoints []*Endpoint, interval time.Duration) (stop func()) {
+// endpointRun is the running endpoints of one origin.
+type endpointRun struct {
+	endpoints []*Endpoint
+	cancel    context.CancelFunc
+	group     sync.WaitGroup
+}
+
+func startEndpoints(ctx context.Context, endpoints []*Endpoint, interval time.Duration) *endpointRun {
 	ctx, cancel := context.WithCancel(ctx)
-	var runs sync.WaitGroup
+	run := &endpointRun{endpoints: endpoints, cancel: cancel}
 	for _, endpoint := range endpoints {
-		runs.Go(func() { endpoint.Run(ctx, interval) })
+		run.group.Go(func() { endpoint.Run(ctx, interval) })
 	}
-	return func() {
-		cancel()
-		runs.Wait()
+	return run
+}
+
+// stop waits for the endpoints. It accepts nil.
+func (r *endpointRun) stop() {
+	if r != nil {
+		r.cancel()
+		r.group.Wait()
 	}
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -11,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
@@ -80,10 +80,10 @@ func (l Log) Submit(ctx context.Context, submission *Submission) (Receipt, ct.Le
 
 // isFinalSubmissionError reports whether err is the log's rejection or invalid SCT, as opposed to the failure of one address.
 func isFinalSubmissionError(err error) bool {
-	if refused, isRefused := errors.AsType[*statusError](err); isRefused {
-		return refused.code == http.StatusBadRequest || refused.code == http.StatusForbidden
+	if refused, isRefused := errors.AsType[*httpclient.StatusError](err); isRefused {
+		return refused.Code == http.StatusBadRequest || refused.Code == http.StatusForbidden
 	}
-	return !isPermanentFailure(err)
+	return !httpclient.IsPermanent(err)
 }
 
 func (l Log) submitToOneAddress(ctx context.Context, submission *Submission) (receipt Receipt, leaf ct.Leaf, err error) {
@@ -104,10 +104,10 @@ func (l Log) submitToOneAddress(ctx context.Context, submission *Submission) (re
 	if submission.entry.IsPrecertificate {
 		url = l.SubmissionURL + "ct/v1/add-pre-chain"
 	}
-	err = retryUntilDone(ctx, func() (bool, error) {
+	err = httpclient.Retry(ctx, func() (bool, error) {
 		content, err := sendRequest(ctx, http.MethodPost, url, body)
 		if err != nil {
-			return isPermanentFailure(err), err
+			return httpclient.IsPermanent(err), err
 		}
 		if err := json.Unmarshal(content, &receipt); err != nil {
 			return true, fmt.Errorf("the response of %s is no SCT: %w", url, err)
@@ -120,13 +120,6 @@ func (l Log) submitToOneAddress(ctx context.Context, submission *Submission) (re
 		return true, err
 	})
 	return receipt, leaf, err
-}
-
-func isPermanentFailure(err error) bool {
-	if refused, isRefused := errors.AsType[*statusError](err); isRefused {
-		return refused.code < http.StatusInternalServerError && refused.code != http.StatusTooManyRequests && refused.code != http.StatusRequestTimeout
-	}
-	return errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(*http.MaxBytesError)) || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // verifyReceipt assigns the receipt's index and timestamp to leaf.
@@ -157,7 +150,7 @@ func (l Log) waitForInclusionAtOneAddress(ctx context.Context, leaf ct.Leaf) (ch
 	if err != nil {
 		return checkpoint, err
 	}
-	err = retryUntilDone(ctx, func() (_ bool, err error) {
+	err = httpclient.Retry(ctx, func() (_ bool, err error) {
 		var tree *staticlog.Tree
 		if checkpoint, tree, err = l.openTree(ctx, source, leaf.Index()); err != nil {
 			return false, err

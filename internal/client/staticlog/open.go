@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
-
 	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -48,9 +46,13 @@ func Open(location string) (Source, error) {
 	transport := httpclient.NewTransport()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	client := &http.Client{Transport: transport, Timeout: requestTimeout}
-	return func(ctx context.Context, path string) ([]byte, error) {
-		fetch := func() ([]byte, error) { return fetchObject(ctx, client, prefix, path) }
-		return backoff.Retry(ctx, fetch, backoff.WithMaxElapsedTime(retryTimeout))
+	return func(ctx context.Context, path string) (content []byte, _ error) {
+		startTime := time.Now()
+		err := httpclient.Retry(ctx, func() (_ bool, err error) {
+			content, err = fetchObject(ctx, client, prefix, path)
+			return httpclient.IsPermanent(err) || errors.Is(err, ErrNotFound) || errors.As(err, new(*ObjectError)) || time.Since(startTime) > retryTimeout, err
+		})
+		return content, err
 	}, nil
 }
 
@@ -68,7 +70,7 @@ func readFile(directory, path string) ([]byte, error) {
 func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, prefix.JoinPath(path).String(), nil)
 	if err != nil {
-		return nil, backoff.Permanent(err)
+		return nil, err
 	}
 	request.Header.Set("User-Agent", UserAgent)
 	request.Header.Set("Accept-Encoding", "gzip")
@@ -85,9 +87,9 @@ func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path
 		}
 		return content, err
 	case http.StatusNotFound, http.StatusForbidden: // S3 answers 403 unless the caller may list the bucket.
-		return nil, backoff.Permanent(fmt.Errorf("GET %s: %w (status %d)", request.URL.Redacted(), ErrNotFound, response.StatusCode))
+		return nil, fmt.Errorf("GET %s: %w (status %d)", request.URL.Redacted(), ErrNotFound, response.StatusCode)
 	default:
-		return nil, fmt.Errorf("GET %s: status %d", request.URL.Redacted(), response.StatusCode)
+		return nil, fmt.Errorf("GET %s: %w", request.URL.Redacted(), httpclient.NewStatusError(response))
 	}
 }
 
@@ -98,7 +100,7 @@ func readLimited(input io.ReadCloser, path string) ([]byte, error) {
 	}
 	content, err := io.ReadAll(io.LimitReader(input, limit+1))
 	if int64(len(content)) > limit {
-		return nil, backoff.Permanent(&ObjectError{path, fmt.Errorf("exceeds %d bytes", limit)})
+		return nil, &ObjectError{path, fmt.Errorf("exceeds %d bytes", limit)}
 	}
 	return content, err
 }

@@ -54,6 +54,8 @@ type Log struct {
 	Software             Software        `json:"log_software"`
 	// ShardName is an extension. Every node serves the shard at /ShardName/, whatever its origin.
 	ShardName string `json:"tilelog_shard_name,omitempty"`
+	// IsNotCreated is an extension. It distinguishes an Inactive shard that awaits its creation from a retired one.
+	IsNotCreated bool `json:"tilelog_not_created,omitempty"`
 
 	// These repeat fields under their names in browsers' version 3 log lists, which monitors read.
 	Description   string `json:"description"`
