@@ -31,6 +31,8 @@ type origin struct{ scheme, host string }
 type call struct {
 	prefix, path string
 	timeout      time.Duration
+	// instance selects the idle connections.
+	instance int
 	// completeRequest, if set, adds to a GET request without a body.
 	completeRequest func(*fasthttp.Request)
 }
@@ -43,13 +45,20 @@ var (
 	writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 )
 
-// newClient returns a client whose connections close when ctx ends.
-func (r *run) newClient(ctx context.Context) *client {
-	connectionLimit := computeConnectionLimit(len(r.logs[0].Endpoints))
+// newClient returns a client whose connections close when ctx ends. instanceCount is as Options.Instances.
+func (r *run) newClient(ctx context.Context, instanceCount int) *client {
+	endpointCount := len(r.logs[0].Endpoints)
+	slotCount := computeConnectionLimit(endpointCount)
+	idleLimit := slotCount
+	if instanceCount > 0 {
+		// Other instances' idle connections occupy ports too. They get at most half.
+		idleLimit = min((idleConnectionsPerInstance+endpointCount-1)/endpointCount, slotCount/2/instanceCount)
+		slotCount -= (instanceCount - 1) * idleLimit
+	}
 	return &client{start: r.start, newPool: func(target *url.URL) *pool {
 		return &pool{
-			slots: make(chan struct{}, connectionLimit),
-			dial:  func(deadline time.Time) (*connection, error) { return r.dialConnection(ctx, target, deadline) },
+			slots: make(chan struct{}, slotCount), idle: make([][]*connection, max(instanceCount, 1)), idleLimit: idleLimit,
+			dial: func(deadline time.Time) (*connection, error) { return r.dialConnection(ctx, target, deadline) },
 		}
 	}}
 }
@@ -86,7 +95,7 @@ func (c *client) roundTrip(event *history.Event, request call, response *fasthtt
 
 func sendRequest(connections *pool, request call, response *fasthttp.Response) error {
 	deadline := time.Now().Add(request.timeout)
-	acquired, err := connections.acquireConnection(deadline)
+	acquired, err := connections.acquireConnection(request.instance, deadline)
 	if err != nil {
 		return err
 	}
@@ -99,7 +108,7 @@ func sendRequest(connections *pool, request call, response *fasthttp.Response) e
 	if err != nil || response.ConnectionClose() {
 		acquired.abort()
 	} else {
-		connections.releaseConnection(acquired)
+		connections.releaseConnection(request.instance, acquired)
 	}
 	return err
 }

@@ -34,15 +34,16 @@ type run struct {
 	// readWeights is nil unless the run follows weights.
 	submitWeights, readWeights weights
 
-	workload     *workload
-	statistics   *statistics
-	events       chan *history.Event // nil without a record
-	submitClient *client
-	readClient   *client
-	digests      *digestCache
-	probeLimiter *rate.Limiter
-	probeCount   atomic.Int64
-	stalledCount atomic.Int64
+	workload        *workload
+	statistics      *statistics
+	events          chan *history.Event // nil without a record
+	submitClient    *client
+	readClient      *client
+	digests         *digestCache
+	probeLimiter    *rate.Limiter
+	probeCount      atomic.Int64
+	stalledCount    atomic.Int64
+	connectionCount atomic.Int64
 	// background counts readers, probes, stalled connections and the progress display.
 	background sync.WaitGroup
 }
@@ -126,7 +127,7 @@ func (r *run) sendTraffic(ctx context.Context) *Report {
 	defer stopSchedule()
 	drainContext, stopDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDrain()
-	r.submitClient, r.readClient = r.newClient(drainContext), r.newClient(drainContext)
+	r.submitClient, r.readClient = r.newClient(drainContext, r.options.Instances), r.newClient(drainContext, 0)
 
 	r.startReaders(scheduleContext)
 	for i := range r.options.StalledConnections {

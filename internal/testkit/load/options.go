@@ -71,6 +71,11 @@ type Options struct {
 	RetryTimeout time.Duration
 	// DrainTimeout is how long after the end of the run submissions may be retried.
 	DrainTimeout time.Duration
+	// Instances, if positive, spreads the submissions over this many CA instances. Each keeps only
+	// idleConnectionsPerInstance, and opens another connection when none of its own is idle.
+	Instances int
+	// AbandonAfter, if positive, is when a submission ends without a receipt, and closes its connection.
+	AbandonAfter time.Duration
 	// FollowWeights splits the traffic by the weights that the endpoints' health checks announce, instead of equally.
 	FollowWeights bool
 	// TLS configures https endpoints; nil uses the system's roots.
@@ -156,6 +161,8 @@ func (options *Options) checkRanges() error {
 		{"probe rate", options.ProbeRate, 0, 1e5},
 		{"poll interval in seconds", options.PollInterval.Seconds(), 0.001, 3600},
 		{"attempt timeout in seconds", options.AttemptTimeout.Seconds(), 0.001, 3600},
+		{"instances", float64(options.Instances), 0, 1e4},
+		{"seconds until a submission is abandoned", options.AbandonAfter.Seconds(), 0, week},
 		{"retry timeout in seconds", options.RetryTimeout.Seconds(), 0, week},
 		{"drain timeout in seconds", options.DrainTimeout.Seconds(), 0, 3600},
 	} {

@@ -16,6 +16,8 @@ import (
 
 const (
 	idleTimeout = 10 * time.Second
+	// idleConnectionsPerInstance is Boulder's limit. It is divided among the endpoints, which a CA sees as one address.
+	idleConnectionsPerInstance = 100
 	// portPercent stays below half of the ephemeral ports. Linux tries every even
 	// port before an odd one, so each further connect(2) would scan them all.
 	portPercent = 45
@@ -51,14 +53,15 @@ type pool struct {
 	slots chan struct{}
 
 	mutex sync.Mutex
-	// idle is in the order of release.
-	idle []*connection
+	// idle holds up to idleLimit connections for each instance, in the order of release.
+	idle      [][]*connection
+	idleLimit int
 }
 
 // acquireConnection skips the connections that the server has closed, as net/http does. The caller holds a slot.
-func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
+func (p *pool) acquireConnection(instance int, deadline time.Time) (*connection, error) {
 	for {
-		newest := p.takeNewest()
+		newest := p.takeNewest(instance)
 		if newest == nil {
 			return p.dial(deadline)
 		}
@@ -69,23 +72,23 @@ func (p *pool) acquireConnection(deadline time.Time) (*connection, error) {
 	}
 }
 
-func (p *pool) takeNewest() (newest *connection) {
+func (p *pool) takeNewest(instance int) (newest *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		newest, p.idle = p.idle[last], p.idle[:last]
+	if idle := p.idle[instance]; len(idle) > 0 {
+		newest, p.idle[instance] = idle[len(idle)-1], idle[:len(idle)-1]
 	}
 	return newest
 }
 
-// releaseConnection also closes the oldest idle connection if it has expired.
-func (p *pool) releaseConnection(released *connection) {
+// releaseConnection also closes the instance's oldest idle connection if that has expired or exceeds the limit.
+func (p *pool) releaseConnection(instance int, released *connection) {
 	released.releaseTime = time.Now()
 	p.mutex.Lock()
-	p.idle = append(p.idle, released)
-	if oldest := p.idle[0]; released.releaseTime.Sub(oldest.releaseTime) > idleTimeout {
-		p.idle = p.idle[1:]
-		defer oldest.abort()
+	p.idle[instance] = append(p.idle[instance], released)
+	if idle := p.idle[instance]; len(idle) > p.idleLimit || released.releaseTime.Sub(idle[0].releaseTime) > idleTimeout {
+		p.idle[instance] = idle[1:]
+		defer idle[0].abort()
 	}
 	p.mutex.Unlock()
 }
@@ -105,6 +108,7 @@ func (r *run) dialConnection(ctx context.Context, target *url.URL, deadline time
 	if err != nil {
 		return nil, err
 	}
+	r.connectionCount.Add(1)
 	result := &connection{Conn: socket, socket: socket.(*net.TCPConn), detach: context.AfterFunc(ctx, func() { _ = socket.Close() })}
 	// An orderly close would occupy the local port for another minute. If this fails, so does the first write.
 	_ = result.socket.SetLinger(0)

@@ -105,6 +105,8 @@ type GeneratorSummary struct {
 	StarvedSeconds float64 `json:"starved_seconds"`
 	// CPUSeconds is the CPU time of the whole process since Report.Start.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// ConnectionsOpened includes those of readers.
+	ConnectionsOpened int64 `json:"connections_opened"`
 	// CorpusExhausted means that the end of the corpus ended the run.
 	CorpusExhausted bool `json:"corpus_exhausted"`
 }

@@ -199,7 +199,7 @@ func (r *run) buildReport(length, cpu time.Duration) *Report {
 		StalledConnectionsOpened: r.stalledCount.Load(),
 		Generator: GeneratorSummary{
 			SendLag: s.sendLag.getLatency(), StarvedSeconds: r.workload.starved.Seconds(),
-			CPUSeconds: cpu.Seconds(), CorpusExhausted: r.workload.exhausted,
+			CPUSeconds: cpu.Seconds(), ConnectionsOpened: r.connectionCount.Load(), CorpusExhausted: r.workload.exhausted,
 		},
 	}
 	report.Generator.FellBehind = report.Generator.StarvedSeconds > maxStarvedShare*report.Seconds ||

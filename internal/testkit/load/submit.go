@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -22,11 +23,16 @@ const (
 )
 
 // submit sends one submission until it has a receipt or a final error, or until
-// RetryTimeout or ctx ends.
+// RetryTimeout, AbandonAfter or ctx ends.
 func (r *run) submit(ctx context.Context, s *submission) {
 	policy := retryPolicy{endpoint: s.firstEndpoint, endpointCount: len(r.logs[0].Endpoints)}
 	var firstStart time.Duration
 	deadline := time.Since(r.start) + r.options.RetryTimeout
+	abandonment := time.Duration(math.MaxInt64)
+	if r.options.AbandonAfter > 0 {
+		abandonment = time.Since(r.start) + r.options.AbandonAfter
+		deadline = min(deadline, abandonment)
+	}
 	retries := r.options.Retries
 	if retries != nil {
 		defer retries.removeSubmission(s)
@@ -36,7 +42,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		if policy.endpointCount == 1 {
 			timeout = max(timeout, deadline-time.Since(r.start))
 		}
-		event := r.sendAttempt(s, policy.endpoint, timeout)
+		event := r.sendAttempt(s, policy.endpoint, min(timeout, abandonment-time.Since(r.start)))
 		firstStart = cmp.Or(firstStart, event.Start)
 		r.statistics.addAttempt(s, event)
 		if event.Receipt == nil && !event.IsFinalError() {
@@ -62,7 +68,7 @@ func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *h
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
 	request := call{
-		prefix: r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path: "ct/v1/add-chain", timeout: timeout,
+		prefix: r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path: "ct/v1/add-chain", timeout: timeout, instance: s.instance,
 		completeRequest: func(request *fasthttp.Request) { r.encodeSubmission(request, s.leaf) },
 	}
 	if s.leaf.Precertificate {

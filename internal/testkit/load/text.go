@@ -43,10 +43,10 @@ func (report *Report) String() string {
 		fmt.Fprintf(&text, "Stalled connections opened: %d\n", report.StalledConnectionsOpened)
 	}
 	generator := report.Generator
-	fmt.Fprintf(&text, "Generator: %.1f CPU seconds, send lag p99 %.1f ms, %.2f s waiting for leaves\n",
-		generator.CPUSeconds, generator.SendLag.P99, generator.StarvedSeconds)
+	fmt.Fprintf(&text, "Generator: %.1f CPU seconds, send lag p99 %.1f ms, %.2f s waiting for leaves, %d connections opened\n",
+		generator.CPUSeconds, generator.SendLag.P99, generator.StarvedSeconds, generator.ConnectionsOpened)
 	if generator.FellBehind {
-		text.WriteString("WARNING: the generator fell behind, so these figures understate the log. Use a corpus or give the client more cores.\n")
+		text.WriteString("WARNING: the generator fell behind, so these figures understate the log. Give the client more cores or file descriptors.\n")
 	}
 	if generator.CorpusExhausted {
 		text.WriteString("WARNING: the run ended early because the corpus was exhausted.\n")

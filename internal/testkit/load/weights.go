@@ -58,7 +58,7 @@ func (r *run) startWeightPolls(ctx context.Context) {
 		return
 	}
 	r.submitWeights, r.readWeights = newWeights(len(endpoints), maxWeight), newWeights(len(endpoints), maxWeight)
-	healthClient := r.newClient(ctx)
+	healthClient := r.newClient(ctx, 0)
 	var firstPolls sync.WaitGroup
 	startPolls := func(prefix, path string, weight *atomic.Int32) {
 		address, _ := url.Parse(prefix) // checkEndpoints has parsed it.

@@ -47,6 +47,7 @@ type submission struct {
 	leaf          *leaf
 	class         history.Class
 	firstEndpoint int
+	instance      int
 	scheduled     time.Duration
 }
 
@@ -118,6 +119,9 @@ func (w *workload) drawSubmission(ctx context.Context) *submission {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	result := &submission{firstEndpoint: w.weights.drawEndpoint(w.random.IntN)}
+	if w.options.Instances > 0 {
+		result.instance = w.random.IntN(w.options.Instances)
+	}
 	switch choice := w.random.Float64(); {
 	case w.leafCount > 0 && choice < w.options.DuplicateShare:
 		result.leaf, result.class = w.drawEarlierLeaf(), history.ClassDuplicate

@@ -78,10 +78,12 @@ func RunLocally(ctx context.Context, local LocalOptions, options Options) (*Resu
 	if err := runCommand(ctx, local.Binary, ListCreationArguments(directory, manifest)...); err != nil {
 		return nil, err
 	}
-	if err := pinThisProcess(ctx, cores[serverCoreCount:]); err != nil {
-		return nil, err
+	if local.CoresPerNode > 0 {
+		if err := pinThisProcess(ctx, cores[serverCoreCount:]); err != nil {
+			return nil, err
+		}
+		options.beforeVerification = func() error { return pinThisProcess(ctx, cores) }
 	}
-	options.beforeVerification = func() error { return pinThisProcess(ctx, cores) }
 	return Run(ctx, cluster, options)
 }
 

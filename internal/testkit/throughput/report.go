@@ -107,6 +107,7 @@ func describeClients(clients []StepResult) (_ []row, served float64, _ error) {
 		total.Tailing.EntriesPerSecond += client.Tailing.EntriesPerSecond
 		total.Tailing.Failures += client.Tailing.Failures
 		total.Generator.CPUSeconds += client.Generator.CPUSeconds
+		total.Generator.ConnectionsOpened += client.Generator.ConnectionsOpened
 		total.Generator.SendLag.P99 = max(total.Generator.SendLag.P99, client.Generator.SendLag.P99)
 		if client.Generator.FellBehind {
 			warnings = append(warnings, fmt.Sprintf("%d fell behind", index))
@@ -126,6 +127,7 @@ func describeClients(clients []StepResult) (_ []row, served float64, _ error) {
 		{"Receipt p50, p90, p99; p99 of the worst second, ms", formatNumbers("%.1f", latency.P50, latency.P90, latency.P99) + fmt.Sprintf("; %.0f", slowestP99)},
 		{"Lost issuance seconds", fmt.Sprintf("%.3f", lostSeconds)},
 		{"Unanswered; final errors; transport errors (with the warm-up)", fmt.Sprintf("%d; %d; %d", total.Unanswered, total.FinalErrors, total.TransportErrors)},
+		{"Connections opened (with the warm-up)", fmt.Sprint(total.Generator.ConnectionsOpened)},
 		{"Tailing monitors' entries/s; failed reads (with the warm-up)", fmt.Sprintf("%.0f; %d", total.Tailing.EntriesPerSecond, total.Tailing.Failures)},
 		{"Clients' CPU µs per submission; send lag p99, ms", fmt.Sprintf("%.0f; %.1f", 1e6*total.Generator.CPUSeconds/float64(total.Submissions), total.Generator.SendLag.P99)},
 		{"Clients that distort the figures", cmp.Or(strings.Join(warnings, ", "), "none")},

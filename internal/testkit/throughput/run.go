@@ -111,6 +111,7 @@ func (options *Options) buildWorkload(cluster *Cluster, index int) load.Options 
 	for _, count := range []*int{&workload.Connections, &workload.TailingMonitors, &workload.BulkMonitors, &workload.Pollers, &workload.StalledConnections} {
 		*count = (*count + options.ClientIndex) / options.ClientCount
 	}
+	workload.Instances = (workload.Instances + options.ClientCount - 1) / options.ClientCount
 	if workload.Seed != 0 {
 		workload.Seed += uint64(options.ClientIndex) // Equal seeds would make arrivals simultaneous.
 	}
