@@ -43,72 +43,72 @@ func (b *batch) answerRequests() {
 
 // cutBatch extends the tree by the queued submissions. Nothing ever undoes it:
 // the batch is retried until it commits or the term ends.
-func (t *term) cutBatch() {
-	b := &batch{start: t.head.Size, length: batchOverheadBytes, times: BatchTimes{Dequeued: t.machine.readPreciseClock()}}
+func (c *committer) cutBatch() {
+	b := &batch{start: c.head.Size, length: batchOverheadBytes, times: BatchTimes{Dequeued: c.machine.readPreciseClock()}}
 	// After a failover the first batch is empty, so that the last chunk of a copy can carry its head.
-	if t.window != nil && (t.head.Epoch == t.epoch || t.cause == CauseNewMemberBoot) {
-		t.dequeueRequests(b)
+	if c.window != nil && (c.head.Epoch == c.epoch || c.cause == CauseNewMemberBoot) {
+		c.dequeueRequests(b)
 	}
-	t.refreshSettings()
-	now := t.refreshClock(t.head.Membership.Current)
-	t.freezeIfDue(now)
-	timestamp := max(t.head.Timestamp+1, now)
-	checksum, err := t.sequenceRequests(b, timestamp)
+	c.refreshSettings()
+	now := c.refreshClock(c.head.Membership.Current)
+	c.freezeIfDue(now)
+	timestamp := max(c.head.Timestamp+1, now)
+	checksum, err := c.sequenceRequests(b, timestamp)
 	if err != nil {
 		for _, r := range b.requests {
-			t.refuseRequest(r)
+			c.refuseRequest(r)
 		}
-		t.window = nil
-		t.fail(fmt.Errorf("a batch is corrupt in this node's memory: %w", err))
+		c.window = nil
+		c.fail(fmt.Errorf("a batch is corrupt in this node's memory: %w", err))
 		return
 	}
-	t.advanceHead(timestamp, checksum)
-	b.head, b.times.Sequenced = t.head, t.machine.readPreciseClock()
-	t.batches, t.unpublishedBytes, t.lastBatchTime = append(t.batches, b), t.unpublishedBytes+b.length, t.env.Now()
+	c.advanceHead(timestamp, checksum)
+	b.head, b.times.Sequenced = c.head, c.machine.readPreciseClock()
+	c.batches, c.unpublishedBytes, c.lastBatchTime = append(c.batches, b), c.unpublishedBytes+b.length, c.env.Now()
 }
 
 // dequeueRequests moves as many requests to b as fit in one append to every follower, but at least one.
-func (t *term) dequeueRequests(b *batch) {
+func (c *committer) dequeueRequests(b *batch) {
 	var size entrySize
-	for issuersLength := 0; len(t.queue) > 0; {
-		r := t.queue[0]
+	for issuersLength := 0; len(c.queue) > 0; {
+		r := c.queue[0]
 		issuersLength += r.issuersLength
-		if len(b.requests) > 0 && t.getAppendLength(size.add(r.submissions.size))+issuersLength > t.machine.Limits.BatchBytes {
+		if len(b.requests) > 0 && c.replicator.getAppendLength(size.add(r.submissions.size))+issuersLength > c.machine.Limits.BatchBytes {
 			break
 		}
-		b.requests, size = append(b.requests, t.dequeue()), size.add(r.submissions.size)
-		t.lifecycle = max(t.lifecycle, r.lifecycle)
+		b.requests, size = append(b.requests, c.dequeue()), size.add(r.submissions.size)
+		c.lifecycle = max(c.lifecycle, r.lifecycle)
 	}
 	b.blocks = make([]byte, 0, size.compressed)
 }
 
-// sequenceRequests gives each submission of b a result, and appends the new entries to t.frontier. It returns the log's checksum after them.
-func (t *term) sequenceRequests(b *batch, timestamp ct.Timestamp) (protocol.Checksum, error) {
-	next, refusal := ct.LeafIndex(b.start), t.selectRefusal(timestamp)
+// sequenceRequests gives each submission of b a result, and appends the new entries to c.frontier. It returns the log's checksum after them.
+func (c *committer) sequenceRequests(b *batch, timestamp ct.Timestamp) (protocol.Checksum, error) {
+	next, refusal := ct.LeafIndex(b.start), c.selectRefusal(timestamp)
 	for _, r := range b.requests {
 		r.results = make([]Result, 0, r.submissions.Count())
 		for _, submitted := range r.submissions.blocks {
 			first := next
 			for _, key := range submitted.keys {
-				result := t.sequenceSubmission(key, r.submissions.watermarks[len(r.results)], refusal, Result{Committed, next, timestamp})
+				result := c.sequenceSubmission(key, r.submissions.watermarks[len(r.results)], refusal, Result{Committed, next, timestamp})
 				if r.results = append(r.results, result); result.Outcome == Committed && result.Index == next {
 					next++
 				}
 			}
-			if err := t.addBlock(b, submitted, r, first, next, timestamp); err != nil {
+			if err := c.addBlock(b, submitted, r, first, next, timestamp); err != nil {
 				return 0, err
 			}
 		}
 		r.submissions, r.issuers = Submissions{}, nil
 	}
-	checksum := t.head.Checksum
+	checksum := c.head.Checksum
 	err := block.Scan(b.blocks, block.Hashes, func(content *block.Content) error {
-		t.frontier.Append(0, content.Hashes...)
+		c.frontier.Append(0, content.Hashes...)
 		checksum, b.size.uncompressed = checksum.Extend(content.Entries), b.size.uncompressed+len(content.Entries)
 		return nil
 	})
-	if err == nil && t.frontier.Size() != ct.TreeSize(next) {
-		err = fmt.Errorf("its blocks end at index %d, expected %d", t.frontier.Size(), next)
+	if err == nil && c.frontier.Size() != ct.TreeSize(next) {
+		err = fmt.Errorf("its blocks end at index %d, expected %d", c.frontier.Size(), next)
 	}
 	b.size.compressed = len(b.blocks)
 	b.length += b.size.getCost()
@@ -116,13 +116,13 @@ func (t *term) sequenceRequests(b *batch, timestamp ct.Timestamp) (protocol.Chec
 }
 
 // selectRefusal returns the result of every new entry of a batch, or nil if the batch accepts them.
-func (t *term) selectRefusal(timestamp ct.Timestamp) *Result {
+func (c *committer) selectRefusal(timestamp ct.Timestamp) *Result {
 	switch {
-	case t.lifecycle != protocol.Active:
+	case c.lifecycle != protocol.Active:
 		return &Result{Outcome: Frozen}
-	case t.isPastFreezeTime(timestamp):
+	case c.isPastFreezeTime(timestamp):
 		return &Result{Outcome: Retry} // The freeze awaits clocks that agree.
-	case len(t.head.Membership.Current) < min(2, t.getSettings().WriteSetSize):
+	case len(c.head.Membership.Current) < min(2, c.getSettings().WriteSetSize):
 		return &Result{Outcome: Retry} // An operator's recovery left a single copy.
 	default:
 		return nil
@@ -131,11 +131,11 @@ func (t *term) selectRefusal(timestamp ct.Timestamp) *Result {
 
 // sequenceSubmission returns next, and records it, unless the log already holds key or refuses
 // new entries. The index covers entries below the watermark, and the window the rest.
-func (t *term) sequenceSubmission(key ct.DedupKey, watermark ct.TreeSize, refusal *Result, next Result) Result {
-	if watermark < t.window.start {
+func (c *committer) sequenceSubmission(key ct.DedupKey, watermark ct.TreeSize, refusal *Result, next Result) Result {
+	if watermark < c.window.start {
 		return Result{Outcome: StaleWatermark}
 	}
-	switch result, isDuplicate := t.window.get(key); {
+	switch result, isDuplicate := c.window.get(key); {
 	case isDuplicate:
 		return result
 	case next.Index == ct.MaxTreeSize:
@@ -143,12 +143,12 @@ func (t *term) sequenceSubmission(key ct.DedupKey, watermark ct.TreeSize, refusa
 	case refusal != nil:
 		return *refusal
 	}
-	t.window.add(key, next)
+	c.window.add(key, next)
 	return next
 }
 
 // addBlock adds to b those entries of submitted that have received the indexes [first, end). The last results of r are theirs.
-func (t *term) addBlock(b *batch, submitted submittedBlock, r *request, first, end ct.LeafIndex, timestamp ct.Timestamp) (err error) {
+func (c *committer) addBlock(b *batch, submitted submittedBlock, r *request, first, end ct.LeafIndex, timestamp ct.Timestamp) (err error) {
 	if end == first {
 		return nil
 	}
@@ -169,40 +169,40 @@ func (t *term) addBlock(b *batch, submitted submittedBlock, r *request, first, e
 	b.blocks = append(b.blocks, submitted.Block...)
 	block.Block(b.blocks[start:]).Assign(first, timestamp)
 	for _, fingerprint := range submitted.fingerprints {
-		if issuer := r.issuers[fingerprint]; issuer.sentEpoch != t.epoch {
-			issuer.sentEpoch = t.epoch
+		if issuer := r.issuers[fingerprint]; issuer.sentEpoch != c.epoch {
+			issuer.sentEpoch = c.epoch
 			b.issuers, b.length = append(b.issuers, issuer.der), b.length+len(issuer.der)
 		}
 	}
 	return nil
 }
 
-// advanceHead sets t.head to the head of t.frontier.
-func (t *term) advanceHead(timestamp ct.Timestamp, checksum protocol.Checksum) {
-	membership, committedLifecycle := t.selectMembership(), t.head.CommittedLifecycle
-	if t.record.Head.IsCreated() {
-		committedLifecycle = max(committedLifecycle, t.record.Head.Lifecycle)
+// advanceHead sets c.head to the head of c.frontier.
+func (c *committer) advanceHead(timestamp ct.Timestamp, checksum protocol.Checksum) {
+	membership, committedLifecycle := c.selectMembership(), c.head.CommittedLifecycle
+	if c.record.Head.IsCreated() {
+		committedLifecycle = max(committedLifecycle, c.record.Head.Lifecycle)
 	}
-	t.head = protocol.Head{
-		TreeHead:      ct.TreeHead{Size: t.frontier.Size(), Root: t.frontier.Root(), Timestamp: timestamp},
-		Epoch:         t.epoch,
+	c.head = protocol.Head{
+		TreeHead:      ct.TreeHead{Size: c.frontier.Size(), Root: c.frontier.Root(), Timestamp: timestamp},
+		Epoch:         c.epoch,
 		Checksum:      checksum,
-		CommittedSize: max(t.head.CommittedSize, t.record.Head.Size),
+		CommittedSize: max(c.head.CommittedSize, c.record.Head.Size),
 		Membership:    membership,
-		Lifecycle:     t.lifecycle,
-		Settings:      t.head.Settings,
+		Lifecycle:     c.lifecycle,
+		Settings:      c.head.Settings,
 
-		Generation:         cmp.Or(t.claim.current, t.head.Generation),
+		Generation:         cmp.Or(c.claim.current, c.head.Generation),
 		CommittedLifecycle: committedLifecycle,
-		PinnedCheckpoint:   t.head.PinnedCheckpoint,
-		AcceptedTimestamps: t.listAcceptedTimestamps(membership.Current),
-		JoiningMembers:     t.listJoiningMembers(membership),
+		PinnedCheckpoint:   c.head.PinnedCheckpoint,
+		AcceptedTimestamps: c.listAcceptedTimestamps(membership.Current),
+		JoiningMembers:     c.listJoiningMembers(membership),
 
-		IsGenerationInterrupted: t.claim.current != t.claim.proposed,
-		MirrorRequirement:       t.head.MirrorRequirement.Advance(timestamp, t.record.Head.Timestamp, t.machine.HasMirror),
-	}.Authenticate(t.signer)
+		IsGenerationInterrupted: c.claim.current != c.claim.proposed,
+		MirrorRequirement:       c.head.MirrorRequirement.Advance(timestamp, c.record.Head.Timestamp, c.machine.HasMirror),
+	}.Authenticate(c.signer)
 	if membership.Next != nil {
-		t.lastJointTimestamp = timestamp
+		c.lastJointTimestamp = timestamp
 	}
-	t.latestHead = t.head
+	c.latestHead = c.head
 }

@@ -10,28 +10,62 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/format/tree"
 )
+
+// committer is the part of a term that orders submissions into batches, and commits and publishes those.
+type committer struct {
+	*term
+	// frontier and lifecycle are those of head.
+	frontier  tree.Frontier
+	lifecycle protocol.Lifecycle
+	// window is nil until it is loaded or inherited.
+	window *window
+	// lastJointTimestamp is that of the term's last head that names two write sets, or zero.
+	lastJointTimestamp ct.Timestamp
+
+	// batches are consecutive and end with head. The first publishedCount are
+	// published, and are retained only for lagging followers.
+	batches        []*batch
+	publishedCount int
+	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
+	retainedBytes, unpublishedBytes int
+	lastBatchTime                   time.Time
+	// mayCutBatch is set during a round.
+	mayCutBatch bool
+	// isFlushing prevents further batches before a renewal.
+	isFlushing bool
+
+	// swaps are in the order of their heads.
+	swaps      []*pendingSwap
+	checkpoint ct.Checkpoint
+	claim      generationClaim
+	gap        gapCheck
+	// isCommitWithheld is set during confirmImportedHead, and during a claim that follows the fences.
+	isCommitWithheld bool
+}
 
 // advanceCommits moves every batch as far as it can go. Each batch passes the
 // steps in this order, and the steps of consecutive batches overlap.
-func (t *term) advanceCommits() {
-	t.cutBatchInRound() // 1. Assign indexes and a timestamp.
-	if t.err != nil {
+func (c *committer) advanceCommits() {
+	c.cutBatchInRound() // 1. Assign indexes and a timestamp.
+	if c.err != nil {
 		return
 	}
-	for _, f := range t.followers {
-		t.replicate(f) // 2. Members verify and fsync the entries.
+	for _, f := range c.replicator.followers {
+		c.replicator.replicate(f) // 2. Members verify and fsync the entries.
 	}
-	t.finishDurableBatches()
+	c.finishDurableBatches()
 }
 
-func (t *term) finishDurableBatches() {
-	t.commitDurableBatches() // 3. Compare-and-swap, and only then sign.
-	for _, f := range t.followers {
-		t.publishCheckpoint(f) // 4. Members hold the checkpoint.
+func (c *committer) finishDurableBatches() {
+	c.commitDurableBatches() // 3. Compare-and-swap, and only then sign.
+	for _, f := range c.replicator.followers {
+		c.publishCheckpoint(f) // 4. Members hold the checkpoint.
 	}
-	t.releasePublishedBatches() // 5. Submit nodes may sign receipts.
-	t.delegatePublications()
+	c.releasePublishedBatches() // 5. Submit nodes may sign receipts.
+	c.delegatePublications()
 }
 
 // pendingSwap is a record that the term has sent to the lock, and that is after term.record.
@@ -41,27 +75,27 @@ type pendingSwap struct {
 }
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
-func (t *term) commitDurableBatches() {
-	for _, b := range t.batches[t.publishedCount:] {
-		if b.times.Durable.IsZero() && t.isDurable(b.head) {
-			b.times.Durable = t.env.Now()
+func (c *committer) commitDurableBatches() {
+	for _, b := range c.batches[c.publishedCount:] {
+		if b.times.Durable.IsZero() && c.replicator.isDurable(b.head) {
+			b.times.Durable = c.env.Now()
 		}
 	}
-	if t.isCommitWithheld || len(t.swaps) >= t.machine.getPipelineDepth() || t.predecessor != nil && len(t.predecessor.swaps) > 0 {
+	if c.isCommitWithheld || len(c.swaps) >= c.machine.getPipelineDepth() || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
 		return
 	}
-	last := &t.record
-	if len(t.swaps) > 0 {
-		last = &t.swaps[len(t.swaps)-1].record
+	last := &c.record
+	if len(c.swaps) > 0 {
+		last = &c.swaps[len(c.swaps)-1].record
 	}
-	for _, b := range slices.Backward(t.batches[t.publishedCount:]) {
-		if b.head.IsAfter(last.Head) && t.isDurable(b.head) && t.claimGeneration(b.head.Generation) {
-			if t.wasSuspendedAt(b.head) && !t.advanceGapCheck(t.head) {
+	for _, b := range slices.Backward(c.batches[c.publishedCount:]) {
+		if b.head.IsAfter(last.Head) && c.replicator.isDurable(b.head) && c.claimGeneration(b.head.Generation) {
+			if c.wasSuspendedAt(b.head) && !c.advanceGapCheck(c.head) {
 				return // The batch may have been only in memory, so another history may lack it.
 			}
-			swap := &pendingSwap{record: protocol.NewLockRecord(t.signer, t.getClaimedEpoch(), b.head), startTime: t.env.Now()}
-			t.swaps = append(t.swaps, swap)
-			t.swapRecord(swap)
+			swap := &pendingSwap{record: protocol.NewLockRecord(c.signer, c.getClaimedEpoch(), b.head), startTime: c.env.Now()}
+			c.swaps = append(c.swaps, swap)
+			c.swapRecord(swap)
 			return
 		}
 	}
@@ -70,49 +104,56 @@ func (t *term) commitDurableBatches() {
 // swapRecord is the commit point. It expects the last confirmed record or any that the term has
 // sent since, so it succeeds only if no one else has written, and an earlier swap that arrives
 // after it fails. After an error the swap may still take effect, so the last one is repeated.
-func (t *term) swapRecord(swap *pendingSwap) {
-	if t.err != nil || len(t.swaps) == 0 || swap != t.swaps[len(t.swaps)-1] {
+func (c *committer) swapRecord(swap *pendingSwap) {
+	if c.err != nil || len(c.swaps) == 0 || swap != c.swaps[len(c.swaps)-1] {
 		return
 	}
-	expected := [][]byte{t.record.Encoded}
-	for _, earlier := range t.swaps[:len(t.swaps)-1] {
+	expected := [][]byte{c.record.Encoded}
+	for _, earlier := range c.swaps[:len(c.swaps)-1] {
 		expected = append(expected, earlier.record.Encoded)
 	}
-	t.env.SwapRecord(t.signer.ID, expected, swap.record.Encoded, t.machine.extendTimeout(callTimeout), func(current []byte, err error) {
-		index := slices.IndexFunc(t.swaps, func(sent *pendingSwap) bool { return bytes.Equal(current, sent.record.Encoded) })
+	c.env.SwapRecord(c.signer.ID, expected, swap.record.Encoded, c.machine.extendTimeout(callTimeout), func(current []byte, err error) {
+		index := slices.IndexFunc(c.swaps, func(sent *pendingSwap) bool { return bytes.Equal(current, sent.record.Encoded) })
 		switch {
-		case t.err != nil || !slices.Contains(t.swaps, swap):
+		case c.err != nil || !slices.Contains(c.swaps, swap):
 		case err != nil:
-			t.env.After(retryDelay, func() { t.swapRecord(swap) })
+			c.env.After(retryDelay, func() { c.swapRecord(swap) })
 		case index < 0:
-			t.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
+			c.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
 		default:
-			t.record, t.swaps = t.swaps[index].record, t.swaps[index+1:]
-			t.checkpoint, t.err = t.record.Head.SignCheckpoint(t.signer)
-			t.recordCommitTimes()
+			c.record, c.swaps = c.swaps[index].record, c.swaps[index+1:]
+			c.checkpoint, c.err = c.record.Head.SignCheckpoint(c.signer)
+			c.recordCommitTimes()
 		}
-		t.shard.advance()
+		c.shard.advance()
 	})
 }
 
-// recordCommitTimes marks the batches that t.record covers. One may have become durable only with a later one's write set.
-func (t *term) recordCommitTimes() {
-	for _, b := range t.batches[t.publishedCount:] {
-		if b.times.Committed.IsZero() && !b.head.IsAfter(t.record.Head) {
-			b.times.Durable, b.times.Committed = cmp.Or(b.times.Durable, t.env.Now()), t.env.Now()
+func (c *committer) isLockStalled() bool {
+	if len(c.swaps) == 0 {
+		return c.predecessor != nil && c.predecessor.committer.isLockStalled()
+	}
+	return c.env.Now().Sub(c.swaps[0].startTime) > c.machine.extendTimeout(lockStallTimeout)
+}
+
+// recordCommitTimes marks the batches that c.record covers. One may have become durable only with a later one's write set.
+func (c *committer) recordCommitTimes() {
+	for _, b := range c.batches[c.publishedCount:] {
+		if b.times.Committed.IsZero() && !b.head.IsAfter(c.record.Head) {
+			b.times.Durable, b.times.Committed = cmp.Or(b.times.Durable, c.env.Now()), c.env.Now()
 		}
 	}
 }
 
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
-func (t *term) publishCheckpoint(f *follower) {
-	checkpoint := t.checkpoint
-	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount >= t.machine.getPipelineDepth() {
+func (c *committer) publishCheckpoint(f *follower) {
+	checkpoint := c.checkpoint
+	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount >= c.machine.getPipelineDepth() {
 		return
 	}
 	f.publicationCount, f.sentCheckpointTimestamp = f.publicationCount+1, checkpoint.Timestamp
-	t.callFollower(f, t.newPublication(f), func(_ *protocolpb.Response, err error) {
-		if t.finishCall(&f.publicationCount, err) {
+	c.replicator.callFollower(f, c.newPublication(f), func(_ *protocolpb.Response, err error) {
+		if c.replicator.finishCall(&f.publicationCount, err) {
 			f.checkpointTimestamp = max(f.checkpointTimestamp, checkpoint.Timestamp)
 		} else {
 			f.sentCheckpointTimestamp = 0
@@ -120,28 +161,28 @@ func (t *term) publishCheckpoint(f *follower) {
 	})
 }
 
-func (t *term) newPublication(f *follower) *protocolpb.Request {
+func (c *committer) newPublication(f *follower) *protocolpb.Request {
 	return &protocolpb.Request{
-		Shard: string(t.signer.Name), BootId: uint64(f.bootID),
-		Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(t.checkpoint)},
+		Shard: string(c.signer.Name), BootId: uint64(f.bootID),
+		Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(c.checkpoint)},
 	}
 }
 
 // delegatePublications answers each request whose own member would complete the majority that
 // holds the checkpoint. The caller then publishes there, which saves a round trip.
-func (t *term) delegatePublications() {
-	for _, b := range t.batches[t.publishedCount:] {
-		if b.head.Timestamp > t.checkpoint.Timestamp {
+func (c *committer) delegatePublications() {
+	for _, b := range c.batches[c.publishedCount:] {
+		if b.head.Timestamp > c.checkpoint.Timestamp {
 			return
 		}
-		isHolder := t.holdsCheckpoint(b.head)
+		isHolder := c.replicator.holdsCheckpoint(b.head)
 		b.requests = slices.DeleteFunc(b.requests, func(r *request) bool {
-			f := t.findFollower(r.member)
-			if !t.machine.includesCurrentBoot(t.followers, r.member) || f.acceptedTimestamp == 0 ||
+			f := c.replicator.findFollower(r.member)
+			if !c.machine.includesCurrentBoot(c.replicator.followers, r.member) || f.acceptedTimestamp == 0 ||
 				!b.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) }) {
 				return false
 			}
-			r.done(Answer{Results: r.results, Publication: t.newPublication(f), Times: b.times}, nil)
+			r.done(Answer{Results: r.results, Publication: c.newPublication(f), Times: b.times}, nil)
 			return true
 		})
 	}
@@ -149,34 +190,34 @@ func (t *term) delegatePublications() {
 
 // releasePublishedBatches answers the requests of the batches that every
 // checkpoint read now covers, and frees the batches that are no longer needed.
-func (t *term) releasePublishedBatches() {
+func (c *committer) releasePublishedBatches() {
 	// A published head covers the earlier ones, whose former members may have failed. See selectMembership.
-	end := len(t.batches)
-	for end > t.publishedCount && !t.isPublished(t.batches[end-1].head) {
+	end := len(c.batches)
+	for end > c.publishedCount && !c.isPublished(c.batches[end-1].head) {
 		end--
 	}
-	for _, b := range t.batches[t.publishedCount:end] {
+	for _, b := range c.batches[c.publishedCount:end] {
 		b.answerRequests()
-		t.published = b.head
-		t.machine.recordCommitLatency(t.env.Now().Sub(b.times.Dequeued))
-		t.publishedCount++
-		t.unpublishedBytes, t.retainedBytes = t.unpublishedBytes-b.length, t.retainedBytes+b.length
+		c.published = b.head
+		c.machine.recordCommitLatency(c.env.Now().Sub(b.times.Dequeued))
+		c.publishedCount++
+		c.unpublishedBytes, c.retainedBytes = c.unpublishedBytes-b.length, c.retainedBytes+b.length
 	}
-	for t.publishedCount > 0 && (t.machine.sumRetainedBytes() > t.machine.Limits.RetainedBytes || t.isAcceptedByAll(t.batches[0].head)) {
-		t.retainedBytes -= t.batches[0].length
-		t.batches[0] = nil
-		t.batches, t.publishedCount = t.batches[1:], t.publishedCount-1
+	for c.publishedCount > 0 && (c.machine.sumRetainedBytes() > c.machine.Limits.RetainedBytes || c.replicator.isAcceptedByAll(c.batches[0].head)) {
+		c.retainedBytes -= c.batches[0].length
+		c.batches[0] = nil
+		c.batches, c.publishedCount = c.batches[1:], c.publishedCount-1
 	}
 }
 
-func (t *term) isPublished(head protocol.Head) bool {
-	return head.Membership.HasMajority(t.holdsCheckpoint(head))
+func (c *committer) isPublished(head protocol.Head) bool {
+	return head.Membership.HasMajority(c.replicator.holdsCheckpoint(head))
 }
 
 func (m *Machine) sumRetainedBytes() (total int) {
 	for _, s := range m.shards {
 		if s.term != nil {
-			total += s.term.retainedBytes
+			total += s.term.committer.retainedBytes
 		}
 	}
 	return total

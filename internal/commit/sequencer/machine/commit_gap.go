@@ -19,62 +19,62 @@ type gapCheck struct {
 	fences   *fenceRound
 }
 
-func (t *term) resetCommitGap() {
-	t.gap.clockReading = t.machine.readClocks()
+func (c *committer) resetCommitGap() {
+	c.gap.clockReading = c.machine.readClocks()
 }
 
 // advanceGapCheck reports whether a batch may follow head. A silent or lagging mirror prevents
 // that only after a suspension, because an outage of the mirror must not stop a running cluster.
-func (t *term) advanceGapCheck(head protocol.Head) bool {
-	switch gap := &t.gap; {
-	case !t.machine.HasMirror || head.IsPinned():
+func (c *committer) advanceGapCheck(head protocol.Head) bool {
+	switch gap := &c.gap; {
+	case !c.machine.HasMirror || head.IsPinned():
 		return true
-	case t.claim.proposed != (protocol.Generation{}) && !t.claim.isGranted:
+	case c.claim.proposed != (protocol.Generation{}) && !c.claim.isGranted:
 		return true // Nothing is signed before the claim, which changes the generation that a check would compare.
 	case gap.isPending:
 	case gap.conflict != nil && head.Membership.HasMajority(gap.fences.reports.IsTrusted):
-		t.haltPermanently(fmt.Sprintf("mirror: %v: %v", tree.ErrFork, gap.conflict))
-		t.fail(t.checkForFork())
+		c.haltPermanently(fmt.Sprintf("mirror: %v: %v", tree.ErrFork, gap.conflict))
+		c.fail(c.checkForFork())
 	case gap.conflict != nil:
 		if gap.fences.pendingCount == 0 {
-			t.fail(fmt.Errorf("%w: %w", errSuperseded, gap.conflict))
+			c.fail(fmt.Errorf("%w: %w", errSuperseded, gap.conflict))
 		}
-	case !t.machine.readClocks().HasGapAfter(gap.clockReading):
-		t.resetCommitGap()
+	case !c.machine.readClocks().HasGapAfter(gap.clockReading):
+		c.resetCommitGap()
 		return true
 	default:
-		t.resetCommitGap()
+		c.resetCommitGap()
 		gap.isPending = true
-		t.env.FetchMirrorEvidence(t.signer.Name, callTimeout, func(mirror MirrorEvidence, err error) { t.finishGapCheck(head, mirror, err) })
+		c.env.FetchMirrorEvidence(c.signer.Name, callTimeout, func(mirror MirrorEvidence, err error) { c.finishGapCheck(head, mirror, err) })
 	}
 	return false
 }
 
-func (t *term) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err error) {
-	t.gap.isPending = false
+func (c *committer) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err error) {
+	c.gap.isPending = false
 	evidence := Evidence{Head: mirror.Signed, Mirror: &mirror}
 	switch conflict := cmp.Or(evidence.checkGeneration(head), evidence.checkCoveredBy(head)); {
-	case t.err != nil:
+	case c.err != nil:
 	case conflict != nil && err == nil:
-		t.gap.conflict, t.gap.fences = conflict, t.startFenceRound(t.followers)
-	case !t.wasSuspendedAt(head) || t.isRecoveringByOperator():
+		c.gap.conflict, c.gap.fences = conflict, c.replicator.startFenceRound(c.replicator.followers)
+	case !c.wasSuspendedAt(head) || c.isRecoveringByOperator():
 	case err != nil:
-		t.fail(newUnverifiedHistoryError(fmt.Errorf("node %s or the write set was suspended, and the mirror gives no answer: %w", t.machine.Name, err)))
+		c.fail(newUnverifiedHistoryError(fmt.Errorf("node %s or the write set was suspended, and the mirror gives no answer: %w", c.machine.Name, err)))
 	default:
-		t.fail(mirror.checkCurrent(head))
+		c.fail(mirror.checkCurrent(head))
 	}
-	t.shard.advance()
+	c.shard.advance()
 }
 
 // awaitGapCheck is the check for a takeover from a running majority.
-func (t *term) awaitGapCheck(adopted protocol.Head) error {
+func (t *takeover) awaitGapCheck(adopted protocol.Head) error {
 	if !t.machine.HasMirror {
 		return nil
 	}
 	if now := cmp.Or(t.refreshClock(adopted.Membership.Current), ct.NewTimestamp(t.env.WallClock())); now.Time().Sub(adopted.Timestamp.Time()) <= protocol.MaxCommitGap {
 		return nil
 	}
-	if !t.waitUntil(3*callTimeout, func() bool { return t.advanceGapCheck(adopted) }) {
+	if !t.waitUntil(3*callTimeout, func() bool { return t.committer.advanceGapCheck(adopted) }) {
 		return cmp.Or(t.err, fmt.Errorf("%w: the check of the mirror was delayed", errSuperseded))
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 )
 
 // prepareGenesisRecord sets t.record.Head for a shard that neither the lock nor storage knows.
-func (t *term) prepareGenesisRecord(silent []topology.Node) error {
+func (t *takeover) prepareGenesisRecord(silent []topology.Node) error {
 	if t.latestHead.IsCreated() {
 		return fmt.Errorf("%w in storage but not in the lock; run `tilelog recover`", ErrAlreadyExists)
 	}
@@ -31,14 +31,14 @@ func (t *term) prepareGenesisRecord(silent []topology.Node) error {
 		return fmt.Errorf("a new shard needs a timestamp, but no majority of the clocks of %v is within %v", writeSet, maxClockOffset)
 	}
 	t.record.Head = t.newGenesisHead(writeSet)
-	if t.lifecycle == protocol.Importing {
+	if t.committer.lifecycle == protocol.Importing {
 		return nil
 	}
 	return t.checkCreation(t.record.Head.TreeHead)
 }
 
 // checkOwnWriteSetSize keeps this node's file from choosing a first write set in which it overrides the others.
-func (t *term) checkOwnWriteSetSize() error {
+func (t *takeover) checkOwnWriteSetSize() error {
 	ownSize, fileCount, largerCount := t.getSettings().WriteSetSize, 0, 0
 	for _, node := range t.env.Nodes() {
 		if report, _ := t.getReport(node.Name); report.ProposedSettings.Exists() {
@@ -55,7 +55,7 @@ func (t *term) checkOwnWriteSetSize() error {
 
 // checkCreation makes the checks of a cold start on tree before anything is written, so
 // that a refusal leaves no lock record or promise that could block a later creation.
-func (t *term) checkCreation(tree ct.TreeHead) error {
+func (t *takeover) checkCreation(tree ct.TreeHead) error {
 	head := protocol.Head{TreeHead: tree}
 	var reports protocol.Reports
 	for _, member := range t.record.Head.Membership.Current {

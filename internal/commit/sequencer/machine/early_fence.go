@@ -19,7 +19,7 @@ func (s *shard) isEarlyFenceDue() bool {
 // appends during the claim. Neither needs a claimed epoch, just as after a rollback of the lock.
 // Nothing is appended before the record is checked, or committed before the claim.
 // See journal/distant-failover.md.
-func (t *term) takeOverWithEarlyFence() error {
+func (t *takeover) takeOverWithEarlyFence() error {
 	knownHead, awaitRecord := t.latestHead, startOperation(t, t.readLock)
 	if err := t.learnBootIDs(); err != nil {
 		return err
@@ -50,7 +50,7 @@ func (t *term) takeOverWithEarlyFence() error {
 	if err := t.checkForRollback(reports, adopted); err != nil {
 		return err
 	}
-	t.isCommitWithheld = true
+	t.committer.isCommitWithheld = true
 	t.cutFirstBatch()
 	for t.record.Epoch != t.epoch {
 		if err := t.swapEpoch(t.epoch); err != nil {
@@ -60,13 +60,13 @@ func (t *term) takeOverWithEarlyFence() error {
 			return err
 		}
 	}
-	t.isCommitWithheld = false
+	t.committer.isCommitWithheld = false
 	return t.awaitService()
 }
 
 // checkOrdinaryFailover requires a running majority whose tail extends t.record. Any other case
 // is left to a later takeover, which claims its epoch first.
-func (t *term) checkOrdinaryFailover(reports protocol.Reports, adopted protocol.Head) error {
+func (t *takeover) checkOrdinaryFailover(reports protocol.Reports, adopted protocol.Head) error {
 	committed := t.record.Head
 	isExtended := committed.IsCreated() && !committed.IsAfter(adopted) && adopted.Covers(committed.TreeHead) && adopted.Generation == committed.Generation
 	if isExtended && t.record.Epoch.Admits(t.epoch) && adopted.Covers(t.restriction.RequiredHead) && adopted.Membership.HasMajority(reports.IsTrusted) {

@@ -83,7 +83,7 @@ func (e Evidence) hasRecentSource(adopted ct.TreeHead) bool {
 
 // checkOutsideEvidence refuses a cold start on a tail that a witness or the mirror is ahead
 // of. With a mirror, it proposes the next generation.
-func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.Head) error {
+func (t *takeover) checkOutsideEvidence(reports protocol.Reports, adopted protocol.Head) error {
 	if adopted.IsPinned() {
 		return nil // The shard signs no checkpoint, so it cannot fork.
 	}
@@ -125,7 +125,7 @@ func (t *term) checkOutsideEvidence(reports protocol.Reports, adopted protocol.H
 }
 
 // hasRunningMember reports whether every majority has a member whose memory rules out a rollback.
-func (t *term) hasRunningMember(reports protocol.Reports, adopted protocol.Head) bool {
+func (t *takeover) hasRunningMember(reports protocol.Reports, adopted protocol.Head) bool {
 	return adopted.Membership.IntersectsEveryMajority(reports.IsTrusted) && !t.wasSuspendedAt(adopted)
 }
 
@@ -134,18 +134,18 @@ func (t *term) isRecoveringByOperator() bool {
 }
 
 // proposeGeneration sets t.claim.
-func (t *term) proposeGeneration(mirror MirrorEvidence, adopted protocol.Head) error {
+func (t *takeover) proposeGeneration(mirror MirrorEvidence, adopted protocol.Head) error {
 	// These disks are from an outage of the mirror. If they are a copy, the original
 	// must get the time to update the mirror, which then refuses the claim.
 	if mirror.Signed.Timestamp != 0 && adopted.Timestamp.Time().Sub(mirror.Signed.Timestamp.Time()) > maxContactInterval {
 		t.waitUntil(maxContactInterval, func() bool { return false })
 	}
 	number := max(mirror.Generation.Number, adopted.Generation.Number) + 1
-	t.claim.proposed = protocol.Generation{Number: number, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
-	t.claim.current = t.claim.proposed
+	t.committer.claim.proposed = protocol.Generation{Number: number, Nonce: t.env.Random(), ParentTimestamp: adopted.Timestamp}
+	t.committer.claim.current = t.committer.claim.proposed
 	if adopted.Generation.Number > mirror.Generation.Number && adopted.Generation != t.record.Head.Generation {
 		// An earlier cold start was interrupted. Its claim may still arrive, so it is completed first.
-		t.claim.current = adopted.Generation
+		t.committer.claim.current = adopted.Generation
 	}
 	return t.err
 }
@@ -178,7 +178,7 @@ func (e Evidence) checkDirectories(reports protocol.Reports) error {
 		"if this cluster has never served it, stop node %s, delete the shard's directory under wal/, and start the node", reports[0].Member)
 }
 
-func (t *term) fetchEvidence() (Evidence, error) {
+func (t *takeover) fetchEvidence() (Evidence, error) {
 	return awaitResult(t, func(callback func(Evidence, error)) { t.env.FetchEvidence(t.signer.Name, callTimeout, callback) })
 }
 
@@ -191,34 +191,34 @@ type generationClaim struct {
 
 // claimGeneration reports whether a durable head of generation may be committed, and otherwise
 // starts its claim. An interrupted generation is never committed, because a copy of the cluster may hold it too.
-func (t *term) claimGeneration(generation protocol.Generation) bool {
-	claim := &t.claim
+func (c *committer) claimGeneration(generation protocol.Generation) bool {
+	claim := &c.claim
 	if claim.proposed == (protocol.Generation{}) {
 		return true
 	}
 	if generation == claim.current && !claim.isGranted && !claim.isPending {
 		claim.isPending = true
-		t.env.ClaimGeneration(t.signer.Name, generation, claimTimeout, t.finishClaim)
+		c.env.ClaimGeneration(c.signer.Name, generation, claimTimeout, c.finishClaim)
 	}
 	return generation == claim.proposed && claim.isGranted
 }
 
-func (t *term) finishClaim(err error) {
-	claim := &t.claim
+func (c *committer) finishClaim(err error) {
+	claim := &c.claim
 	switch claim.isPending = false; {
-	case t.err != nil:
+	case c.err != nil:
 	case errors.As(err, new(*protocol.SupersededError)):
-		t.fail(fmt.Errorf("%w: %w", ErrHalted, err))
+		c.fail(fmt.Errorf("%w: %w", ErrHalted, err))
 	case err != nil:
-		t.hasFailedClaim = true
-		t.fail(fmt.Errorf("waiting for the mirror to grant generation %v: %w", claim.current, err))
+		c.hasFailedClaim = true
+		c.fail(fmt.Errorf("waiting for the mirror to grant generation %v: %w", claim.current, err))
 	case claim.current == claim.proposed:
 		claim.isGranted = true
 	default:
 		claim.current = claim.proposed
-		t.cutBatch()
+		c.cutBatch()
 	}
-	t.shard.advance()
+	c.shard.advance()
 }
 
 // Halt ends the shard's signing permanently: on this node at once, and on all others as

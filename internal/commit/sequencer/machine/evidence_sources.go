@@ -62,7 +62,7 @@ func (s sourceSurvey) checkMissingSources() error {
 
 // surveyStandbys waits for every answer, because any standby may have seen a lost commit. Beside a running
 // member, it ends once f+1 nodes have answered and a majority has no further source.
-func (t *term) surveyStandbys(head protocol.Head, hasRunningMember bool) sourceSurvey {
+func (t *takeover) surveyStandbys(head protocol.Head, hasRunningMember bool) sourceSurvey {
 	m := t.machine
 	standbys, _ := policy.ListStandbys(slices.DeleteFunc(slices.Clone(t.env.Nodes()), func(node topology.Node) bool { return node.Draining }))
 	survey := sourceSurvey{
@@ -92,12 +92,12 @@ func (t *term) surveyStandbys(head protocol.Head, hasRunningMember bool) sourceS
 }
 
 // checkOwnEvidenceSources is checkSurveyedSources for a shard that no member has yet.
-func (t *term) checkOwnEvidenceSources(head protocol.Head) error {
+func (t *takeover) checkOwnEvidenceSources(head protocol.Head) error {
 	return t.checkSurveyedSources(t.surveyStandbys(head, false), head, false)
 }
 
 // checkSurveyedSources keeps this node's file from deciding alone which sources a cold start asks.
-func (t *term) checkSurveyedSources(survey sourceSurvey, head protocol.Head, hasRunningMember bool) error {
+func (t *takeover) checkSurveyedSources(survey sourceSurvey, head protocol.Head, hasRunningMember bool) error {
 	m := t.machine
 	if err := survey.checkMissingSources(); err != nil {
 		return fmt.Errorf("node %s cannot start the shard, because its outside_evidence %w; run `tilelog apply`", m.Name, err)

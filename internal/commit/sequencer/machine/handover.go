@@ -11,12 +11,12 @@ import (
 // reviewTerm ends or renews the term according to the polls.
 func (s *shard) reviewTerm() {
 	t := s.term
-	t.isFlushing = false
+	t.committer.isFlushing = false
 	switch {
 	case t.err != nil:
 	case t.epoch.Counter != 0 && s.latestEpoch.Counter > t.epoch.Counter:
 		t.fail(fmt.Errorf("%w: a member has promised epoch %v", errSuperseded, s.latestEpoch))
-	case t.hasLostAdoptedTail():
+	case t.takeover.hasLostAdoptedTail():
 		s.succeedTerm(t, t.cause) // Adopting another tail needs a new epoch.
 	case !s.isServing():
 	case t.renewal != nil:

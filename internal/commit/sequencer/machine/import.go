@@ -81,7 +81,7 @@ func (m *Machine) CheckImport(name ct.ShardName, signedNote []byte, lastEntryTim
 }
 
 // finishDryRun makes those checks of a cutover that follow claimEpoch and need no entries.
-func (t *term) finishDryRun() error {
+func (t *takeover) finishDryRun() error {
 	signed, err := t.signer.VerifyCheckpoint(t.imported.SignedNote)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidImport, err)
@@ -100,7 +100,7 @@ func (t *term) finishDryRun() error {
 
 // checkPinnedTree refuses a source that has fewer entries than the mirror could supply.
 // Evidence without entries does not block it, because the shard will sign no checkpoint.
-func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
+func (t *takeover) checkPinnedTree(signed ct.Checkpoint) error {
 	if err := t.checkOwnEvidenceSources(t.record.Head); err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (t *term) checkPinnedTree(signed ct.Checkpoint) error {
 	return t.err
 }
 
-func (t *term) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
+func (t *takeover) checkSourceClock(timestamp ct.Timestamp, writeSet protocol.WriteSet) error {
 	if lead := timestamp.Time().Sub(t.refreshClock(writeSet).Time()); lead > maxSourceClockLead {
 		return fmt.Errorf("the source's last timestamp is %v ahead of the cluster's clocks", lead)
 	}
@@ -131,13 +131,13 @@ func (m *Machine) Import(name ct.ShardName, imported *ImportedTree, done func(er
 			return ErrAlreadyExists
 		}
 		s.startTerm(CauseCreation, done)
-		s.term.lifecycle, s.term.imported = protocol.Importing, imported
+		s.term.committer.lifecycle, s.term.takeover.imported = protocol.Importing, imported
 		return nil
 	})
 }
 
 // resumeImport continues a creation that found a lock record, if both are imports.
-func (t *term) resumeImport() error {
+func (t *takeover) resumeImport() error {
 	switch {
 	case t.record.Head.IsCreated():
 		return ErrAlreadyExists
@@ -155,7 +155,7 @@ func (t *term) resumeImport() error {
 // It keeps a majority of that set. A first head is committed only after every member has stored it, and a
 // set without a head is fenced on every member, so a takeover of either set finds what the other has
 // committed, despite f rollbacks. A second replacement would not keep that intersection.
-func (t *term) replaceLostMembers() error {
+func (t *takeover) replaceLostMembers() error {
 	members := t.record.Head.Membership.Current
 	isSilent := func(member topology.NodeName) bool {
 		_, isKnown := t.getReport(member)
@@ -182,8 +182,8 @@ func (t *term) replaceLostMembers() error {
 	return nil
 }
 
-func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
-	genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: t.lifecycle}
+func (t *takeover) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
+	genesis := protocol.Head{TreeHead: ct.TreeHead{Root: t.committer.frontier.Root()}, Membership: protocol.Membership{Current: writeSet}, Lifecycle: t.committer.lifecycle}
 	if t.imported != nil {
 		genesis.Timestamp = cutoverTimestamp
 	}
@@ -192,7 +192,7 @@ func (t *term) newGenesisHead(writeSet protocol.WriteSet) protocol.Head {
 
 // adoptImportedTree stages t.imported on every follower, and returns the head
 // that the takeover adopts instead of genesis.
-func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
+func (t *takeover) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 	if t.imported == nil {
 		t.latestHead = genesis // Any later head was lost with a disk before its commit.
 		return genesis, errReserved
@@ -227,7 +227,7 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 			break
 		}
 		err = t.extendFrontier(chunk, func() {
-			containsSigned = containsSigned || t.frontier.Size() == signed.Size && t.frontier.Root() == signed.Root
+			containsSigned = containsSigned || t.committer.frontier.Size() == signed.Size && t.committer.frontier.Root() == signed.Root
 		})
 		if err != nil {
 			return genesis, fmt.Errorf("%w: %w", ErrInvalidImport, err)
@@ -237,11 +237,11 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 			return genesis, err
 		}
 	}
-	if !containsSigned || !adopted.Covers(signed.TreeHead) || t.frontier.Size() != adopted.Size || t.frontier.Root() != adopted.Root {
+	if !containsSigned || !adopted.Covers(signed.TreeHead) || t.committer.frontier.Size() != adopted.Size || t.committer.frontier.Root() != adopted.Root {
 		return genesis, fmt.Errorf("%w: %d entries do not give both the signed root at size %d and the final root at size %d",
-			ErrInvalidImport, t.frontier.Size(), signed.Size, adopted.Size)
+			ErrInvalidImport, t.committer.frontier.Size(), signed.Size, adopted.Size)
 	}
-	for _, f := range t.followers {
+	for _, f := range t.replicator.followers {
 		f.nextSize = adopted.Size
 	}
 	return adopted.Authenticate(t.signer), nil
@@ -249,26 +249,26 @@ func (t *term) adoptImportedTree(genesis protocol.Head) (protocol.Head, error) {
 
 // confirmImportedHead withholds the first commit until every member, or every member of a replacement, has held t.head at one time. A member
 // without a head tells others that the shard does not exist, and an emptied one becomes ready on that answer.
-func (t *term) confirmImportedHead() error {
-	t.isCommitWithheld = true
+func (t *takeover) confirmImportedHead() error {
+	t.committer.isCommitWithheld = true
 	if next := t.selectImportReplacement(); next != nil {
 		t.head.Membership.Next = next
-		t.cutBatch()
+		t.committer.cutBatch()
 	}
 	head, members := t.head, t.head.Membership.Current
 	if head.Membership.Next != nil {
 		members = head.Membership.Next
 	}
 	errIncomplete := fmt.Errorf("waiting for all of %v to store the imported tree; start the missing ones, with an empty data directory if necessary", members)
-	if t.waitWhileCopying(func() bool { return members.Count(t.hasAccepted(head)) == len(members) }) != nil {
+	if t.waitWhileCopying(func() bool { return members.Count(t.replicator.hasAccepted(head)) == len(members) }) != nil {
 		return errIncomplete
 	}
 	// Only the boot that has accepted head answers the fence.
-	round := t.startFenceRound(t.followers)
+	round := t.replicator.startFenceRound(t.replicator.followers)
 	if t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 }); members.Count(round.reports.Contains) < len(members) {
 		return errIncomplete
 	}
-	t.isCommitWithheld = false
+	t.committer.isCommitWithheld = false
 	return nil
 }
 
@@ -276,9 +276,9 @@ func (t *term) confirmImportedHead() error {
 //
 // The conditions are those of replaceLostMembers, and for its reasons. A running majority has the head, so the
 // change is a joint one, and no storage node that answers may have the head of another cutover's write set.
-func (t *term) selectImportReplacement() protocol.WriteSet {
+func (t *takeover) selectImportReplacement() protocol.WriteSet {
 	current, next := t.head.Membership.Current, t.plan.writeSet
-	isFollower := func(member topology.NodeName) bool { return t.findFollower(member) != nil }
+	isFollower := func(member topology.NodeName) bool { return t.replicator.findFollower(member) != nil }
 	isKept := func(member topology.NodeName) bool { return slices.Contains(next, member) }
 	if t.head.Membership.Next != nil || t.record.Head.Timestamp != cutoverTimestamp || !slices.Equal(t.record.Head.Membership.Current, current) ||
 		current.Count(isFollower) == len(current) || current.Count(isKept) < current.Majority() || len(next) != len(current) || next.Count(isFollower) < len(next) {
@@ -296,35 +296,35 @@ func (t *term) selectImportReplacement() protocol.WriteSet {
 }
 
 // extendFrontier appends chunk to t.frontier, and calls visitSize at each size.
-func (t *term) extendFrontier(chunk *protocolpb.Chunk, visitSize func()) error {
+func (t *takeover) extendFrontier(chunk *protocolpb.Chunk, visitSize func()) error {
 	roots, rootsErr := ct.ParseHashes(chunk.Base.GetSegmentRoots())
 	leaves, leavesErr := ct.ParseLeaves(chunk.Entries)
 	if err := errors.Join(rootsErr, leavesErr); err != nil {
 		return err
 	}
-	if len(roots) > 0 && t.frontier.Size() == 0 && chunk.Start < ct.MaxTreeSize {
+	if len(roots) > 0 && t.committer.frontier.Size() == 0 && chunk.Start < ct.MaxTreeSize {
 		// Members refuse a start that implies another segment size than theirs.
 		height := 0
 		for uint64(len(roots))<<height < chunk.Start {
 			height++
 		}
-		t.frontier.Append(height, roots...)
+		t.committer.frontier.Append(height, roots...)
 	}
-	if ct.TreeSize(chunk.Start) != t.frontier.Size() {
-		return fmt.Errorf("chunk starts at %d, expected %d", chunk.Start, t.frontier.Size())
+	if ct.TreeSize(chunk.Start) != t.committer.frontier.Size() {
+		return fmt.Errorf("chunk starts at %d, expected %d", chunk.Start, t.committer.frontier.Size())
 	}
 	visitSize()
 	for _, leaf := range leaves {
-		t.frontier.Append(0, leaf.Hash())
+		t.committer.frontier.Append(0, leaf.Hash())
 		visitSize()
 	}
 	return nil
 }
 
 // stageChunk needs every follower, as the fence of a new write set does.
-func (t *term) stageChunk(chunk *protocolpb.Chunk) error {
-	pendingCount := len(t.followers)
-	for _, f := range t.followers {
+func (t *takeover) stageChunk(chunk *protocolpb.Chunk) error {
+	pendingCount := len(t.replicator.followers)
+	for _, f := range t.replicator.followers {
 		operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: t.epoch.Encode(), Chunk: chunk}}
 		request := &protocolpb.Request{Shard: string(t.signer.Name), BootId: uint64(f.bootID), Operation: operation}
 		t.env.CallMember(f.name, request, stagingTimeout, func(response *protocolpb.Response, err error) {

@@ -129,7 +129,7 @@ func (m *Machine) isSteady() bool {
 func (s *shard) listPolledMembers() protocol.WriteSet {
 	switch {
 	case s.term != nil:
-		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects).Union(s.term.probedMembers)
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects).Union(s.term.takeover.probedMembers)
 	case s.isStandby():
 		return s.latestHead.Membership.Members().Union(s.plan.writeSet)
 	default:
@@ -190,7 +190,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 
 // probePeers suspends the takeover until isSufficient, or until each of members
 // has reported on the shard or failed to.
-func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
+func (t *takeover) probePeers(members protocol.WriteSet, isSufficient func() bool) {
 	if isSufficient() {
 		return
 	}
@@ -210,7 +210,7 @@ func (t *term) probePeers(members protocol.WriteSet, isSufficient func() bool) {
 // probeStorageNodes probes every storage node, and returns those that do not report on the shard. A node whose
 // configuration lacks it proposes no settings, and its empty report says nothing about its disk.
 // The groups are small enough not to delay the commits of other shards.
-func (t *term) probeStorageNodes() (silent []topology.Node) {
+func (t *takeover) probeStorageNodes() (silent []topology.Node) {
 	const groupSize = 128
 	for group := range slices.Chunk(topology.SelectByRole(t.env.Nodes(), topology.RoleStorage), groupSize) {
 		t.probePeers(topology.ListNames(group), func() bool { return t.err != nil })

@@ -32,7 +32,7 @@ type renewal struct {
 
 // isUnbound reports whether member answers polls with a boot ID that the term cannot write to.
 func (t *term) isUnbound(member topology.NodeName) bool {
-	return t.machine.isReachable(member) && !t.machine.includesCurrentBoot(t.followers, member)
+	return t.machine.isReachable(member) && !t.machine.includesCurrentBoot(t.replicator.followers, member)
 }
 
 // includesCurrentBoot reports whether member answers polls with the boot ID that it has in followers.
@@ -47,9 +47,9 @@ func (t *term) hasUnboundMember() bool {
 
 // canAppend reports whether a majority accepts the term's batches, and could follow its renewal.
 func (t *term) canAppend() bool {
-	isStalled := !t.isDurable(t.head) && t.env.Now().Sub(t.lastBatchTime) >= t.machine.extendTimeout(appendStallTimeout)
+	isStalled := !t.replicator.isDurable(t.head) && t.env.Now().Sub(t.committer.lastBatchTime) >= t.machine.extendTimeout(appendStallTimeout)
 	return !isStalled && t.head.Membership.HasMajority(func(member topology.NodeName) bool {
-		return t.machine.includesCurrentBoot(t.followers, member) && (t.renewal == nil || t.machine.includesCurrentBoot(t.renewal.followers, member))
+		return t.machine.includesCurrentBoot(t.replicator.followers, member) && (t.renewal == nil || t.machine.includesCurrentBoot(t.renewal.followers, member))
 	})
 }
 
@@ -66,7 +66,7 @@ func (s *shard) advanceRenewal() {
 	switch {
 	case !t.canAppend():
 		// The next epoch must exceed one that a pending swap may claim.
-		if t.renewal == nil || len(t.swaps) == 0 {
+		if t.renewal == nil || len(t.committer.swaps) == 0 {
 			s.succeedTerm(t, CauseNewMemberBoot)
 		}
 	case t.renewal == nil:
@@ -74,10 +74,10 @@ func (s *shard) advanceRenewal() {
 			t.renewal = &renewal{followers: s.machine.newFollowers(t.head.Membership.Members().Union(s.plan.writeSet)), epoch: s.newEpoch()}
 		}
 	case t.record.Epoch == t.renewal.epoch:
-		if t.isFlushing = true; t.isDurable(t.head) {
+		if t.committer.isFlushing = true; t.replicator.isDurable(t.head) {
 			s.term = nil // It stays open, as the predecessor.
 			s.succeedTerm(t, CauseNewMemberBoot)
-			s.term.predecessor, s.term.epoch, s.term.followers = t, t.renewal.epoch, t.renewal.followers
+			s.term.predecessor, s.term.epoch, s.term.replicator.followers = t, t.renewal.epoch, t.renewal.followers
 		}
 	}
 }
@@ -96,16 +96,16 @@ func (t *term) computeRenewalDelay() time.Duration {
 // advancePredecessor publishes the last batches of the renewed term, and then closes it.
 func (t *term) advancePredecessor() {
 	p := t.predecessor
-	p.finishDurableBatches()
+	p.committer.finishDurableBatches()
 	if p.record.Head.IsAfter(t.record.Head) {
 		t.record = p.record
 	}
 	if p.err != nil {
 		t.fail(p.err)
-	} else if p.publishedCount == len(p.batches) || t.published.Exists() {
+	} else if p.committer.publishedCount == len(p.committer.batches) || t.published.Exists() {
 		// The term may publish first. Its tree then extends all batches of p, unless it has adopted another tail.
 		if t.published.Exists() && t.adopted.Epoch == p.epoch && t.adopted.TreeHead == p.head.TreeHead {
-			for _, b := range p.batches[p.publishedCount:] {
+			for _, b := range p.committer.batches[p.committer.publishedCount:] {
 				b.answerRequests()
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 // isLockRestored reports whether a lock without the shard's record is a snapshot from before its creation. It is not the
 // wrong lock if this process has read the record there, and was not wiped if it has the record of another shard.
-func (t *term) isLockRestored() bool {
+func (t *takeover) isLockRestored() bool {
 	if !t.hasReadRecord || t.latestHead.Epoch.Counter == 0 || !t.latestHead.Membership.HasMajority(t.isRecovered) {
 		return false
 	}

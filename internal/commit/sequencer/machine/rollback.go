@@ -13,7 +13,7 @@ import (
 
 // checkForRollback refuses a tail that may lack something acknowledged. Within the
 // fault model every check passes; none can make a takeover skip a step.
-func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head) error {
+func (t *takeover) checkForRollback(reports protocol.Reports, adopted protocol.Head) error {
 	for _, report := range reports {
 		t.observeRestriction(report)
 	}
@@ -55,7 +55,7 @@ func (t *term) checkForRollback(reports protocol.Reports, adopted protocol.Head)
 }
 
 // checkColdStart applies when no running majority remembers the log, so that the disks are the only source.
-func (t *term) checkColdStart(reports protocol.Reports, adopted protocol.Head, isNew bool) error {
+func (t *takeover) checkColdStart(reports protocol.Reports, adopted protocol.Head, isNew bool) error {
 	isIntact := func(member topology.NodeName) bool {
 		report := reports.Get(member)
 		hasLostTail := (!report.Head.Exists() || reports.IsRolledBack(member)) && !slices.Contains(adopted.JoiningMembers, member)
@@ -83,32 +83,32 @@ func newRollbackError(reports protocol.Reports, adopted protocol.Head, evidence 
 }
 
 // haltUntilCovered stores signed, with a new epoch, so that its source need not answer again.
-func (t *term) haltUntilCovered(reports protocol.Reports, adopted protocol.Head, signed ct.TreeHead, evidence string) error {
+func (t *takeover) haltUntilCovered(reports protocol.Reports, adopted protocol.Head, signed ct.TreeHead, evidence string) error {
 	t.restriction = t.restriction.Merge(protocol.Restriction{RequiredHead: signed})
 	t.replicateRestriction()
 	return errors.Join(newRollbackError(reports, adopted, evidence), t.claimEpoch())
 }
 
 // listAcceptedTimestamps returns the value of Head.AcceptedTimestamps.
-func (t *term) listAcceptedTimestamps(writeSet protocol.WriteSet) []ct.Timestamp {
+func (c *committer) listAcceptedTimestamps(writeSet protocol.WriteSet) []ct.Timestamp {
 	timestamps := make([]ct.Timestamp, len(writeSet))
 	for i, member := range writeSet {
-		if f := t.findFollower(member); f != nil {
+		if f := c.replicator.findFollower(member); f != nil {
 			timestamps[i] = f.acceptedTimestamp
 		}
 	}
 	return timestamps
 }
 
-// listJoiningMembers returns the value of Head.JoiningMembers for the head after t.head.
-func (t *term) listJoiningMembers(membership protocol.Membership) protocol.WriteSet {
-	if t.head.Epoch.Counter == 0 {
+// listJoiningMembers returns the value of Head.JoiningMembers for the head after c.head.
+func (c *committer) listJoiningMembers(membership protocol.Membership) protocol.WriteSet {
+	if c.head.Epoch.Counter == 0 {
 		return membership.Current
 	}
 	return slices.DeleteFunc(membership.Members(), func(member topology.NodeName) bool {
-		f := t.findFollower(member)
-		hasJoined := !slices.Contains(t.head.JoiningMembers, member) || f != nil && f.acceptedTimestamp > t.lastJointTimestamp
-		return hasJoined && slices.Contains(t.head.Membership.Current, member)
+		f := c.replicator.findFollower(member)
+		hasJoined := !slices.Contains(c.head.JoiningMembers, member) || f != nil && f.acceptedTimestamp > c.lastJointTimestamp
+		return hasJoined && slices.Contains(c.head.Membership.Current, member)
 	})
 }
 

@@ -63,10 +63,10 @@ func (m *Machine) runRound() {
 	minInterval := max(m.Limits.BatchInterval, m.forwardInterval/2)
 	m.nextRoundTime = policy.ComputeNextRoundTime(m.Environment.Now(), m.nextRoundTime, minInterval, m.commitLatency-commitRoundTripCount*m.distance)
 	for _, s := range m.shards {
-		if t := s.term; t != nil && t.isBatchDue(idleInterval/2) {
-			t.mayCutBatch = true
+		if t := s.term; t != nil && t.committer.isBatchDue(idleInterval/2) {
+			t.committer.mayCutBatch = true
 			s.advance()
-			t.mayCutBatch = false
+			t.committer.mayCutBatch = false
 		}
 	}
 }
@@ -74,25 +74,25 @@ func (m *Machine) runRound() {
 // cutBatchInRound cuts a batch if a round is running, and otherwise asks for one if needed.
 // An idle shard joins a round early, which saves it one of its own. A full batch waits for none,
 // so the length of the rounds does not limit the throughput.
-func (t *term) cutBatchInRound() {
-	for t.err == nil && (t.mayCutBatch || t.queueBytes >= t.machine.Limits.BatchBytes) && t.isBatchDue(idleInterval/2) && t.advanceGapCheck(t.head) {
-		t.mayCutBatch = false
-		t.cutBatch()
+func (c *committer) cutBatchInRound() {
+	for c.err == nil && (c.mayCutBatch || c.queueBytes >= c.machine.Limits.BatchBytes) && c.isBatchDue(idleInterval/2) && c.advanceGapCheck(c.head) {
+		c.mayCutBatch = false
+		c.cutBatch()
 	}
-	if !t.machine.isRoundScheduled && t.isBatchDue(idleInterval) {
-		t.machine.scheduleRound()
+	if !c.machine.isRoundScheduled && c.isBatchDue(idleInterval) {
+		c.machine.scheduleRound()
 	}
 }
 
-func (t *term) isBatchDue(maxIdleDuration time.Duration) bool {
-	if t.window == nil || t.isFlushing || t.unpublishedBytes > t.machine.Limits.UnpublishedBytes {
+func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
+	if c.window == nil || c.isFlushing || c.unpublishedBytes > c.machine.Limits.UnpublishedBytes {
 		return false
 	}
-	if len(t.queue) > 0 {
-		oldest := len(t.batches) - t.machine.getPipelineDepth()
-		return oldest < t.publishedCount || t.isDurable(t.batches[oldest].head)
+	if len(c.queue) > 0 {
+		oldest := len(c.batches) - c.machine.getPipelineDepth()
+		return oldest < c.publishedCount || c.replicator.isDurable(c.batches[oldest].head)
 	}
-	return t.publishedCount == len(t.batches) && (t.env.Now().Sub(t.lastBatchTime) >= maxIdleDuration || t.renewal != nil || t.isMembershipChangeDue())
+	return c.publishedCount == len(c.batches) && (c.env.Now().Sub(c.lastBatchTime) >= maxIdleDuration || c.renewal != nil || c.isMembershipChangeDue())
 }
 
 // recordCommitLatency bounds each sample, so that a single stall changes the mean little.

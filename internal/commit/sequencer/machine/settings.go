@@ -17,29 +17,29 @@ func (s *shard) getSettings() protocol.Settings {
 }
 
 // refreshSettings sets the settings of the next batch.
-func (t *term) refreshSettings() {
-	writeSet := t.head.Membership.Current
+func (c *committer) refreshSettings() {
+	writeSet := c.head.Membership.Current
 	var changes protocol.Reports
 	for _, member := range writeSet {
-		if report, isKnown := t.getReport(member); isKnown && report.ProposedSettings != t.head.Settings {
+		if report, isKnown := c.getReport(member); isKnown && report.ProposedSettings != c.head.Settings {
 			changes = append(changes, report)
 		}
 	}
-	if selected := protocol.SelectSettings(t.head.Settings, writeSet, changes); selected != t.head.Settings {
-		t.logger.Info("applying the settings of a majority of the write set", "settings", selected)
-		t.head.Settings = selected
+	if selected := protocol.SelectSettings(c.head.Settings, writeSet, changes); selected != c.head.Settings {
+		c.logger.Info("applying the settings of a majority of the write set", "settings", selected)
+		c.head.Settings = selected
 	}
 }
 
-func (t *term) isPastFreezeTime(timestamp ct.Timestamp) bool {
-	freezeTime := t.getSettings().FreezeTime
+func (c *committer) isPastFreezeTime(timestamp ct.Timestamp) bool {
+	freezeTime := c.getSettings().FreezeTime
 	return freezeTime != 0 && timestamp >= freezeTime
 }
 
 // freezeIfDue is irreversible, so it needs clocks that agree.
-func (t *term) freezeIfDue(now ct.Timestamp) {
-	if t.lifecycle == protocol.Active && t.clock.isAgreed && t.isPastFreezeTime(now) {
-		t.logger.Info("freezing the shard at its configured time", "tree_size", t.head.Size)
-		t.lifecycle = protocol.Frozen
+func (c *committer) freezeIfDue(now ct.Timestamp) {
+	if c.lifecycle == protocol.Active && c.clock.isAgreed && c.isPastFreezeTime(now) {
+		c.logger.Info("freezing the shard at its configured time", "tree_size", c.head.Size)
+		c.lifecycle = protocol.Frozen
 	}
 }

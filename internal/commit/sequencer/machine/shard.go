@@ -112,7 +112,7 @@ func (s *shard) observeRecord(encoded []byte) (protocol.LockRecord, error) {
 	return record, s.checkForFork()
 }
 
-func (s *shard) isServing() bool { return s.term != nil && s.term.hasTakenOver }
+func (s *shard) isServing() bool { return s.term != nil && s.term.takeover.hasTakenOver }
 
 // startTerm replaces any current term by a takeover, whose result goes to done.
 func (s *shard) startTerm(cause Cause, done func(error)) {
@@ -123,14 +123,14 @@ func (s *shard) startTerm(cause Cause, done func(error)) {
 // succeedTerm starts a takeover that inherits from previous what it would otherwise read from
 // the lock and the members.
 func (s *shard) succeedTerm(previous *term, cause Cause) {
-	done := previous.onTakeover
-	previous.onTakeover = nil
+	done := previous.takeover.onTakeover
+	previous.takeover.onTakeover = nil
 	s.observe(previous.record.Epoch, previous.record.Head)
 	s.startTerm(cause, done)
 	s.term.record, s.term.isPinned = previous.record, previous.isPinned
 	// Unless the adopted tail was committed, a prefetched window may have the keys of a later epoch's tail.
 	if previous.published.Exists() {
-		s.term.inheritedHead, s.term.inheritedWindow = previous.head.TreeHead, previous.window
+		s.term.takeover.inheritedHead, s.term.takeover.inheritedWindow = previous.head.TreeHead, previous.committer.window
 	}
 }
 

@@ -33,14 +33,14 @@ func (s *shard) refreshStalls() {
 	if s.term == nil {
 		return
 	}
-	for _, f := range s.term.followers {
+	for _, f := range s.term.replicator.followers {
 		if f.pendingTime.IsZero() {
 			continue
 		}
 		if now.Sub(f.pendingTime) >= s.machine.extendTimeout(appendStallTimeout) {
 			s.machine.peers[f.name].needsPadding = true
 		}
-		if now.Sub(s.term.lastBatchTime) < 2*idleInterval {
+		if now.Sub(s.term.committer.lastBatchTime) < 2*idleInterval {
 			s.stalls[f.name] = stall{f.bootID, s.stalls[f.name].duration + pollInterval, now}
 		}
 	}

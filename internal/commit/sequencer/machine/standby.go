@@ -33,7 +33,7 @@ const (
 
 // isLeading reports whether this node has fenced a quorum and can reach the lock.
 func (s *shard) isLeading() bool {
-	return s.term != nil && s.term.bindings != nil && !s.term.isLockStalled()
+	return s.term != nil && s.term.replicator.bindings != nil && !s.term.committer.isLockStalled()
 }
 
 // encodeHeartbeat returns the term's epoch, or nil unless isLeading. After an early fence,
@@ -226,7 +226,7 @@ func (s *shard) recordFailure(t *term) {
 	if errors.Is(t.err, errUnverifiedHistory) && s.wasSuspendedAt(s.latestHead) {
 		// Two suspended standbys would otherwise alternate, and exclude one that has kept running.
 		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, len(s.plan.standbys)-2)) * (callTimeout + delay))
-	} else if count := s.plan.healthyStandbyCount; t.needsOutsideEvidence && !t.published.Exists() && !errors.Is(t.err, errSuperseded) {
+	} else if count := s.plan.healthyStandbyCount; t.takeover.needsOutsideEvidence && !t.published.Exists() && !errors.Is(t.err, errSuperseded) {
 		// So would two whose file or connection to the mirror is at fault.
 		turnDuration := min(s.env.Now().Sub(t.startTime), claimTimeout) + delay + time.Duration(count)*standbyStagger
 		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, count-2)) * turnDuration)

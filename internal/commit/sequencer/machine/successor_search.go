@@ -13,7 +13,7 @@ const successorSampleSize = 64
 
 // searchForSuccessor precedes the claim of a cold start. A former write set that is smaller than
 // its successor tolerates fewer than f stale disks, so only another node may know of that successor.
-func (t *term) searchForSuccessor() error {
+func (t *takeover) searchForSuccessor() error {
 	membership := t.latestHead.Membership
 	// The operator's commands have probed every storage node.
 	if t.cause == CauseCreation || t.cause == CauseOperatorRecovery || membership.HasMajority(t.isRecovered) {
@@ -35,7 +35,7 @@ func (t *term) searchForSuccessor() error {
 	return t.learnBootIDs()
 }
 
-func (t *term) isReportPending(node topology.Node) bool {
+func (t *takeover) isReportPending(node topology.Node) bool {
 	_, isKnown := t.getReport(node.Name)
 	_, isFailing := t.machine.getFailureDuration(node.Name)
 	return !isKnown && !isFailing && node.State != topology.StateDown
@@ -43,7 +43,7 @@ func (t *term) isReportPending(node topology.Node) bool {
 
 // getRaisedWriteSetSize returns the size that a majority of the members proposes, or else one member with a later
 // revision. It is 0 unless it exceeds that of latestHead.
-func (t *term) getRaisedWriteSetSize() (size int, hasMajority bool) {
+func (t *takeover) getRaisedWriteSetSize() (size int, hasMajority bool) {
 	head := t.latestHead
 	var reports protocol.Reports
 	for _, member := range head.Membership.Current {

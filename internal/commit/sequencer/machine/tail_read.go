@@ -13,9 +13,9 @@ type tailRead struct {
 	err        error
 }
 
-func (t *term) startTailRead(source *follower, request *protocolpb.ReadTail) *tailRead {
+func (r *replicator) startTailRead(source *follower, request *protocolpb.ReadTail) *tailRead {
 	read := &tailRead{source: source, request: request}
-	t.callFollower(source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: request}}, func(response *protocolpb.Response, err error) {
+	r.callFollower(source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: request}}, func(response *protocolpb.Response, err error) {
 		if read.isAnswered, read.response, read.err = true, response, err; read.callback != nil {
 			read.callback(response, err)
 		}
@@ -24,15 +24,15 @@ func (t *term) startTailRead(source *follower, request *protocolpb.ReadTail) *ta
 }
 
 // readTail sends request to f.source, unless f.readAhead answers it. callback runs after readTail has returned.
-func (t *term) readTail(f *follower, request *protocolpb.ReadTail, callback func(*protocolpb.Response, error)) {
+func (r *replicator) readTail(f *follower, request *protocolpb.ReadTail, callback func(*protocolpb.Response, error)) {
 	read := f.readAhead
 	if read == nil || read.source != f.source || read.request.Start != request.Start || read.request.End > request.End ||
 		read.request.IssuerCursor != request.IssuerCursor {
-		read = t.startTailRead(f.source, request)
+		read = r.startTailRead(f.source, request)
 	}
 	if f.readAhead, read.callback = nil, callback; read.isAnswered {
-		t.env.After(0, func() {
-			if t.err == nil {
+		r.env.After(0, func() {
+			if r.err == nil {
 				callback(read.response, read.err)
 			}
 		})

@@ -12,9 +12,36 @@ import (
 	"navarretrust.example/tilelog/internal/format/tree"
 )
 
+// takeover is the part of a term that precedes its service. It is a coroutine, which
+// resumes after every event. Only its methods may wait.
+type takeover struct {
+	*term
+	resumeTakeover func() (struct{}, bool)
+	stopTakeover   func()
+	yield          func(struct{}) bool
+	// hasTakenOver implies that committer.window and published exist.
+	hasTakenOver bool
+	// onTakeover receives the result. It may be nil.
+	onTakeover func(error)
+	// imported is set only for the cutover of an import.
+	imported *ImportedTree
+
+	// probedMembers are polled in addition to the write set, during probePeers.
+	probedMembers protocol.WriteSet
+	// needsOutsideEvidence is set once the takeover has turned out to start or complete a cold start.
+	needsOutsideEvidence bool
+	// minTailSize is observedCommitSize from before the fences. A later value may be that of a later epoch.
+	minTailSize ct.TreeSize
+
+	hasPrefetchedWindow bool
+	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
+	inheritedWindow *window
+	inheritedHead   ct.TreeHead
+}
+
 // takeOver makes this node the sequencer. It is safe at any time, also while
 // another sequencer is alive. What it reads does not depend on the tree size.
-func (t *term) takeOver() error {
+func (t *takeover) takeOver() error {
 	if t.epoch.Counter != 0 {
 		return t.enterEpoch() // A renewal has learned the boot IDs and claimed the epoch.
 	}
@@ -43,7 +70,7 @@ func (t *term) takeOver() error {
 }
 
 // enterEpoch is the part of a takeover that follows the claim.
-func (t *term) enterEpoch() error {
+func (t *takeover) enterEpoch() error {
 	// From here on the previous sequencer cannot reach a majority, even if the lock rolls back.
 	reports, err := t.fenceTwice()
 	if err != nil {
@@ -72,7 +99,7 @@ func (t *term) enterEpoch() error {
 }
 
 // readRecord sets t.record. Without one, it proceeds only for an operator's command or on a restored lock.
-func (t *term) readRecord() error {
+func (t *takeover) readRecord() error {
 	if t.record.Exists() {
 		return nil // It is inherited, and claimEpoch finds any change.
 	}
@@ -110,20 +137,20 @@ func (t *term) readRecord() error {
 
 // detectLockRollback compares t.record with a head that was known before its read. A promise proves
 // nothing, because a fence may precede the claim.
-func (t *term) detectLockRollback(known protocol.Head) {
+func (t *takeover) detectLockRollback(known protocol.Head) {
 	if t.record.Epoch.Counter < known.Epoch.Counter || t.record.Head.Size < known.CommittedSize {
 		t.logLockRollback(known.Epoch, known.CommittedSize)
 	}
 }
 
-func (t *term) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeSize) {
+func (t *takeover) logLockRollback(knownEpoch protocol.Epoch, committedSize ct.TreeSize) {
 	t.logger.Error("the lock was rolled back; rolling it forward", "lock_epoch", t.record.Epoch, "storage_epoch", knownEpoch,
 		"lock_size", t.record.Head.Size, "committed_size", committedSize)
 }
 
 // substituteRecord sets t.record.Head for a lock without a record, after asking
 // every storage node whether it knows the shard.
-func (t *term) substituteRecord() error {
+func (t *takeover) substituteRecord() error {
 	if t.cause != CauseCreation && t.cause != CauseOperatorRecovery && !t.isLockRestored() {
 		return errors.New("storage holds the shard but the lock has no record of it, so the lock was wiped or is the wrong one; " +
 			"check the lock's configuration, then run `tilelog recover`")
@@ -138,7 +165,7 @@ func (t *term) substituteRecord() error {
 		t.record.Head = t.latestHead // The creation was interrupted, so no member need have a tail.
 	case t.latestHead.IsCreated():
 		// The latest head may be uncommitted, so only its membership is kept.
-		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.frontier.Root()}, Membership: t.latestHead.Membership}
+		pointer := protocol.Head{Epoch: protocol.Epoch{Counter: 1}, TreeHead: ct.TreeHead{Root: t.committer.frontier.Root()}, Membership: t.latestHead.Membership}
 		t.record.Head = pointer.Authenticate(t.signer)
 	default:
 		return errors.New("neither the lock nor any storage node that answers knows the shard")
@@ -148,7 +175,7 @@ func (t *term) substituteRecord() error {
 
 // learnBootIDs sets t.followers to the reachable members of the write set and of
 // its planned successor.
-func (t *term) learnBootIDs() error {
+func (t *takeover) learnBootIDs() error {
 	membership := t.latestHead.Membership
 	if t.cause == CauseCreation {
 		membership = t.record.Head.Membership
@@ -160,7 +187,7 @@ func (t *term) learnBootIDs() error {
 		isSettled := wasPolling || t.env.Now().Sub(t.startTime) > pollInterval || members.Count(t.machine.isReachable) == len(members)
 		return isSettled && t.cause != CauseOperatorRecovery && t.checkQuorumAvailable(membership) == nil
 	})
-	t.followers = t.machine.newFollowers(members)
+	t.replicator.followers = t.machine.newFollowers(members)
 	if t.err != nil || t.cause == CauseOperatorRecovery {
 		return t.err
 	}
@@ -173,14 +200,14 @@ func (s *shard) newEpoch() protocol.Epoch {
 }
 
 // claimEpoch swaps the record to a new epoch.
-func (t *term) claimEpoch() error {
+func (t *takeover) claimEpoch() error {
 	epoch := t.newEpoch()
 	for previous, conflictCount := t.record.Epoch, 0; t.record.Epoch != epoch; conflictCount++ {
 		// Repeated conflicts mean that the previous sequencer still commits, and may
 		// always be faster. A fence stops it, and is safe without a claim, as after a rollback of the lock.
 		if conflictCount > policy.MinPipelineDepth {
 			t.epoch = epoch
-			t.startFenceRound(t.followers)
+			t.replicator.startFenceRound(t.replicator.followers)
 		}
 		if err := t.swapEpoch(epoch); err != nil {
 			return err
@@ -195,7 +222,7 @@ func (t *term) claimEpoch() error {
 }
 
 // swapEpoch makes one attempt to write epoch to the lock, and sets t.record to the record afterwards.
-func (t *term) swapEpoch(epoch protocol.Epoch) error {
+func (t *takeover) swapEpoch(epoch protocol.Epoch) error {
 	previous := t.record
 	next := protocol.LockRecord{Epoch: epoch, Head: previous.Head, Restriction: t.restriction}.Authenticate(t.signer)
 	encoded, err := awaitResult(t, func(callback func([]byte, error)) {
@@ -213,9 +240,9 @@ func (t *term) swapEpoch(epoch protocol.Epoch) error {
 // fenceTwice returns the reports of a takeover quorum of the latest head's membership.
 // A member could promise and then roll back while the others are still being asked,
 // so a second round shows that the whole quorum held the promise at once.
-func (t *term) fenceTwice() (protocol.Reports, error) {
+func (t *takeover) fenceTwice() (protocol.Reports, error) {
 	t.minTailSize = t.observedCommitSize
-	first := t.startFenceRound(t.followers)
+	first := t.replicator.startFenceRound(t.replicator.followers)
 	for {
 		reports, err := t.awaitQuorum(first)
 		if err != nil {
@@ -224,7 +251,7 @@ func (t *term) fenceTwice() (protocol.Reports, error) {
 		if err := t.bindFollowers(reports); err != nil {
 			return nil, err
 		}
-		second, startTime := t.startFenceRound(t.filterFollowers(reports.Contains)), t.env.Now()
+		second, startTime := t.replicator.startFenceRound(t.replicator.filterFollowers(reports.Contains)), t.env.Now()
 		// If a member fails between the rounds, the second is repeated with those that answered the first one late.
 		isRepeatDue := func() bool {
 			return !t.hasQuorum(second.reports) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(startTime) >= pollInterval)
@@ -238,26 +265,7 @@ func (t *term) fenceTwice() (protocol.Reports, error) {
 	}
 }
 
-// fenceRound collects the answers to one fence per follower.
-type fenceRound struct {
-	reports      protocol.Reports
-	pendingCount int
-}
-
-func (t *term) startFenceRound(followers []*follower) *fenceRound {
-	round := &fenceRound{pendingCount: len(followers)}
-	for _, f := range followers {
-		t.sendFence(f, func(report protocol.Report, err error) {
-			round.pendingCount--
-			if err == nil {
-				round.reports = append(round.reports, report)
-			}
-		})
-	}
-	return round
-}
-
-func (t *term) hasQuorum(reports protocol.Reports) bool {
+func (t *takeover) hasQuorum(reports protocol.Reports) bool {
 	latest := reports.FindLatestHead(t.record.Head)
 	// A former write set that is smaller than its successor may be wholly stale, so its cold start must not outrun a later head.
 	hasUnfencedLaterHead := func(f *follower) bool {
@@ -265,11 +273,11 @@ func (t *term) hasQuorum(reports protocol.Reports) bool {
 		return !reports.Contains(f.name) && polled.GetLatestHead().IsAfter(latest) && polled.GetLatestHead().IsAuthentic(t.signer)
 	}
 	return latest.Membership.HasTakeoverQuorum(reports.IsTrusted, reports.Contains) &&
-		(latest.Membership.HasMajority(reports.IsTrusted) || !slices.ContainsFunc(t.followers, hasUnfencedLaterHead))
+		(latest.Membership.HasMajority(reports.IsTrusted) || !slices.ContainsFunc(t.replicator.followers, hasUnfencedLaterHead))
 }
 
 // awaitQuorum returns the round's reports so far, once they form a takeover quorum.
-func (t *term) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
+func (t *takeover) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
 	t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 || t.hasQuorum(round.reports) })
 	// An operator's recovery is judged by checkForRollback alone.
 	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
@@ -286,7 +294,7 @@ func (t *term) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
 
 // bindFollowers sets t.bindings, which every later fence carries: all that the
 // quorum knows, and this epoch's followers.
-func (t *term) bindFollowers(reports protocol.Reports) error {
+func (t *takeover) bindFollowers(reports protocol.Reports) error {
 	var bindings protocol.Bindings
 	for _, report := range reports {
 		bindings = append(bindings, report.Bindings...)
@@ -294,43 +302,43 @@ func (t *term) bindFollowers(reports protocol.Reports) error {
 	if slices.ContainsFunc(bindings, func(binding protocol.Binding) bool { return binding.Counter >= t.epoch.Counter }) {
 		return fmt.Errorf("%w: epoch counter %d was used before", errSuperseded, t.epoch.Counter)
 	}
-	t.followers = t.filterFollowers(func(member topology.NodeName) bool { return !t.findFollower(member).hasRestarted })
-	for _, f := range t.followers {
+	t.replicator.followers = t.replicator.filterFollowers(func(member topology.NodeName) bool { return !t.replicator.findFollower(member).hasRestarted })
+	for _, f := range t.replicator.followers {
 		f.isBound = false
 		bindings = append(bindings, protocol.Binding{Member: f.name, BootID: f.bootID, Counter: t.epoch.Counter})
 	}
-	t.bindings = bindings.Merge(nil)
+	t.replicator.bindings = bindings.Merge(nil)
 	return nil
 }
 
 // adoptTail sets t.adopted, and notes which followers hold it. It sends nothing.
-func (t *term) adoptTail(reports protocol.Reports, adopted protocol.Head) error {
-	for _, f := range t.followers {
+func (t *takeover) adoptTail(reports protocol.Reports, adopted protocol.Head) error {
+	for _, f := range t.replicator.followers {
 		frontier, err := tree.ParseFrontier(adopted.Size, f.frontier)
 		if err == nil && frontier.Root() == adopted.Root && reports.Get(f.name).Head.Checksum == adopted.Checksum {
-			t.frontier, f.verifiedSize, f.nextSize = frontier, adopted.Size, adopted.Size
+			t.committer.frontier, f.verifiedSize, f.nextSize = frontier, adopted.Size, adopted.Size
 		}
 	}
-	if t.frontier.Root() != adopted.Root {
+	if t.committer.frontier.Root() != adopted.Root {
 		return fmt.Errorf("no member's edge hashes give the root at tree size %d", adopted.Size)
 	}
 	if t.adopted = adopted; adopted.TreeHead == t.inheritedHead {
-		t.window = t.inheritedWindow
+		t.committer.window = t.inheritedWindow
 	}
 	t.inheritedWindow = nil
 	return nil
 }
 
 // cutFirstBatch starts the commit path, which copies the adopted tail to the followers that lack it.
-func (t *term) cutFirstBatch() {
-	t.head, t.lifecycle = t.adopted, t.adopted.Lifecycle
-	t.resetCommitGap()
-	t.cutBatch()
+func (t *takeover) cutFirstBatch() {
+	t.head, t.committer.lifecycle = t.adopted, t.adopted.Lifecycle
+	t.committer.resetCommitGap()
+	t.committer.cutBatch()
 }
 
 // awaitService waits until the term's first batch is published and its window is loaded.
-func (t *term) awaitService() error {
-	if err := t.waitWhileCopying(func() bool { return t.published.Exists() }); err != nil || t.window != nil {
+func (t *takeover) awaitService() error {
+	if err := t.waitWhileCopying(func() bool { return t.published.Exists() }); err != nil || t.committer.window != nil {
 		return err
 	}
 	return t.loadWindow()
@@ -338,11 +346,13 @@ func (t *term) awaitService() error {
 
 // waitWhileCopying waits for condition, for as long as the followers' copies of the tail make
 // progress, or a claim of a generation is pending.
-func (t *term) waitWhileCopying(condition func() bool) error {
+func (t *takeover) waitWhileCopying(condition func() bool) error {
 	for !condition() {
-		progress := t.countCopiedChunks()
-		claim := t.claim
-		hasProgressed := t.waitUntil(2*callTimeout, func() bool { return condition() || t.countCopiedChunks() > progress || t.claim != claim })
+		progress := t.replicator.countCopiedChunks()
+		claim := t.committer.claim
+		hasProgressed := t.waitUntil(2*callTimeout, func() bool {
+			return condition() || t.replicator.countCopiedChunks() > progress || t.committer.claim != claim
+		})
 		if !hasProgressed && (!claim.isPending || t.err != nil) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
 		}
@@ -352,7 +362,7 @@ func (t *term) waitWhileCopying(condition func() bool) error {
 
 // hasLostAdoptedTail reports whether every holder of the adopted tail went silent before it
 // was copied, while a majority still answers. That majority has every committed entry.
-func (t *term) hasLostAdoptedTail() bool {
+func (t *takeover) hasLostAdoptedTail() bool {
 	if !t.head.Exists() || t.published.Exists() || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
 		return false
 	}
@@ -360,7 +370,7 @@ func (t *term) hasLostAdoptedTail() bool {
 		report, _ := t.getReport(member)
 		return report.Recovered && !t.machine.isSilent(member, crashTimeout)
 	}
-	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.followers, func(f *follower) bool {
+	return t.head.Membership.HasMajority(isAnswering) && !slices.ContainsFunc(t.replicator.followers, func(f *follower) bool {
 		return f.verifiedSize >= t.adopted.Size && !t.machine.isSilent(f.name, crashTimeout)
 	})
 }

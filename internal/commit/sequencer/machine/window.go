@@ -49,43 +49,43 @@ func (w *window) add(key ct.DedupKey, result Result) {
 }
 
 // readWindow asks f for the most recent unsealed keys of the adopted tail. The first complete answer becomes t.window.
-func (t *term) readWindow(f *follower) {
+func (t *takeover) readWindow(f *follower) {
 	size, limit := t.adopted.Size, t.machine.Limits.LoadedWindow
 	start := size - min(size, ct.TreeSize(limit.MaxKeyCount))
 	read := &protocolpb.ReadKeys{
 		Start: uint64(start), Limit: uint32(size - start), IncludesUnpublished: !t.published.Exists(), MinCount: uint32(limit.MinKeyCount),
 		MinTimestamp: uint64(t.adopted.Timestamp - min(t.adopted.Timestamp, ct.Timestamp(limit.Duration.Milliseconds()))),
 	}
-	t.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}, func(response *protocolpb.Response, err error) {
-		if err != nil || t.window != nil {
+	t.replicator.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}, func(response *protocolpb.Response, err error) {
+		if err != nil || t.committer.window != nil {
 			return
 		}
 		first := ct.TreeSize(response.Start)
 		if records, err := protocol.ParseKeyRecords(response.Content, protocol.AllKeys); err == nil && first+ct.TreeSize(len(records)) == size {
-			t.window = newWindow(t.machine.Limits.Window, first, records)
+			t.committer.window = newWindow(t.machine.Limits.Window, first, records)
 		}
 	})
 }
 
 // prefetchWindow asks the local member as soon as it holds the adopted tail, so that submissions are
 // appended during the first commit. Only a later epoch can replace that tail, and then no further batch becomes durable.
-func (t *term) prefetchWindow() {
-	if t.window != nil || t.hasPrefetchedWindow || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
+func (t *takeover) prefetchWindow() {
+	if t.committer.window != nil || t.hasPrefetchedWindow || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
 		return
 	}
-	if local := t.findFollower(t.machine.Name); local != nil && local.isBound && local.verifiedSize >= t.adopted.Size {
+	if local := t.replicator.findFollower(t.machine.Name); local != nil && local.isBound && local.verifiedSize >= t.adopted.Size {
 		t.hasPrefetchedWindow = true
 		t.readWindow(local)
 	}
 }
 
 // loadWindow waits for t.window after the first publication, which starts the service.
-func (t *term) loadWindow() error {
-	isLoaded := func() bool { return t.window != nil }
+func (t *takeover) loadWindow() error {
+	isLoaded := func() bool { return t.committer.window != nil }
 	// The keys delay later responses on their connection, so the members are asked one by one, from the local one on.
 	const hedgeDelay = 50 * time.Millisecond
-	sources := t.filterFollowers(t.holdsCheckpoint(t.published))
-	localIndex := max(0, slices.Index(sources, t.findFollower(t.machine.Name)))
+	sources := t.replicator.filterFollowers(t.replicator.holdsCheckpoint(t.published))
+	localIndex := max(0, slices.Index(sources, t.replicator.findFollower(t.machine.Name)))
 	for _, f := range slices.Concat(sources[localIndex:], sources[:localIndex]) {
 		t.readWindow(f)
 		if t.waitUntil(hedgeDelay, isLoaded) || t.err != nil {
