@@ -40,8 +40,10 @@ type Head struct {
 	Lifecycle     Lifecycle
 	// CommittedLifecycle was already committed when the head was written.
 	CommittedLifecycle Lifecycle
-	Settings           Settings
-	Generation         Generation
+	// StatusTimestamp is when the shard was created or imported, or else frozen. It is zero if an earlier release has written a head since.
+	StatusTimestamp ct.Timestamp
+	Settings        Settings
+	Generation      Generation
 	// IsGenerationInterrupted means that a cold start wrote the head to complete an earlier claim of
 	// Generation. The head is never committed, and a takeover that adopts it must claim a new generation.
 	IsGenerationInterrupted bool
@@ -82,6 +84,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		},
 		Lifecycle:          Lifecycle(message.Lifecycle),
 		CommittedLifecycle: Lifecycle(message.CommittedLifecycle),
+		StatusTimestamp:    ct.Timestamp(message.StatusTimestamp),
 		Generation:         parseGeneration(message.Generation),
 		PinnedCheckpoint:   ParseCheckpoint(message.PinnedCheckpoint),
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
@@ -104,7 +107,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
-		JoiningMembers: convertStrings[string](h.JoiningMembers), CommittedLifecycle: uint32(h.CommittedLifecycle),
+		JoiningMembers: convertStrings[string](h.JoiningMembers), CommittedLifecycle: uint32(h.CommittedLifecycle), StatusTimestamp: uint64(h.StatusTimestamp),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
 		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp),
@@ -122,6 +125,14 @@ func (h Head) Exists() bool { return h.Encoded != nil }
 
 // IsCreated reports whether the head exists and is more than an import's reservation.
 func (h Head) IsCreated() bool { return h.Exists() && h.Lifecycle != Importing }
+
+// GetNextStatusTimestamp returns the StatusTimestamp of the head that follows h with lifecycle and timestamp.
+func (h Head) GetNextStatusTimestamp(lifecycle Lifecycle, timestamp ct.Timestamp) ct.Timestamp {
+	if h.Epoch.Counter == 0 || h.Lifecycle == Active && lifecycle != Active {
+		return timestamp
+	}
+	return h.StatusTimestamp
+}
 
 // IsPinned reports whether the head has a PinnedCheckpoint.
 func (h Head) IsPinned() bool { return h.PinnedCheckpoint.Note != nil }

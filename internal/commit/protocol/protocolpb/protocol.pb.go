@@ -217,6 +217,7 @@ type Head struct {
 	NextWriteSet            []string               `protobuf:"bytes,8,rep,name=next_write_set,json=nextWriteSet,proto3" json:"next_write_set,omitempty"`
 	Lifecycle               uint32                 `protobuf:"varint,9,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	CommittedLifecycle      uint32                 `protobuf:"varint,25,opt,name=committed_lifecycle,json=committedLifecycle,proto3" json:"committed_lifecycle,omitempty"`
+	StatusTimestamp         uint64                 `protobuf:"varint,40,opt,name=status_timestamp,json=statusTimestamp,proto3" json:"status_timestamp,omitempty"`
 	Generation              *Generation            `protobuf:"bytes,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	PinnedCheckpoint        *Checkpoint            `protobuf:"bytes,21,opt,name=pinned_checkpoint,json=pinnedCheckpoint,proto3" json:"pinned_checkpoint,omitempty"`
 	IsGenerationInterrupted bool                   `protobuf:"varint,22,opt,name=is_generation_interrupted,json=isGenerationInterrupted,proto3" json:"is_generation_interrupted,omitempty"`
@@ -327,6 +328,13 @@ func (x *Head) GetLifecycle() uint32 {
 func (x *Head) GetCommittedLifecycle() uint32 {
 	if x != nil {
 		return x.CommittedLifecycle
+	}
+	return 0
+}
+
+func (x *Head) GetStatusTimestamp() uint64 {
+	if x != nil {
+		return x.StatusTimestamp
 	}
 	return 0
 }
@@ -2088,7 +2096,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x9b\x06\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xc6\x06\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2099,7 +2107,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\twrite_set\x18\a \x03(\tR\bwriteSet\x12$\n" +
 	"\x0enext_write_set\x18\b \x03(\tR\fnextWriteSet\x12\x1c\n" +
 	"\tlifecycle\x18\t \x01(\rR\tlifecycle\x12/\n" +
-	"\x13committed_lifecycle\x18\x19 \x01(\rR\x12committedLifecycle\x12?\n" +
+	"\x13committed_lifecycle\x18\x19 \x01(\rR\x12committedLifecycle\x12)\n" +
+	"\x10status_timestamp\x18( \x01(\x04R\x0fstatusTimestamp\x12?\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\v2\x1f.tilelog.protocol.v1.GenerationR\n" +
 	"generation\x12L\n" +

@@ -194,6 +194,7 @@ func (c *committer) advanceHead(timestamp ct.Timestamp, checksum protocol.Checks
 
 		Generation:         cmp.Or(c.claim.current, c.head.Generation),
 		CommittedLifecycle: committedLifecycle,
+		StatusTimestamp:    c.head.GetNextStatusTimestamp(c.lifecycle, timestamp),
 		PinnedCheckpoint:   c.head.PinnedCheckpoint,
 		AcceptedTimestamps: c.listAcceptedTimestamps(membership.Current),
 		JoiningMembers:     c.listJoiningMembers(membership),
