@@ -21,15 +21,25 @@ func (f KeyFilter) omits(firstByte byte) bool { return f>>(firstByte>>4)&1 != 0 
 
 // EncodeKeyRecords concatenates each key with its big-endian timestamp.
 func EncodeKeyRecords(records []ct.KeyRecord, filter KeyFilter) []byte {
-	encoded := make([]byte, 0, len(records)+len(records)*keyRecordLength*bits.OnesCount16(uint16(^filter))/16)
+	encoded := filter.NewBuffer(len(records))
 	for i := range records {
-		if firstByte := records[i].Key[0]; filter.omits(firstByte) {
-			encoded = append(encoded, firstByte)
-		} else {
-			encoded = binary.BigEndian.AppendUint64(append(encoded, records[i].Key[:]...), uint64(records[i].Timestamp))
-		}
+		encoded = filter.AppendRecord(encoded, &records[i])
 	}
 	return encoded
+}
+
+// NewBuffer returns an empty buffer that very likely has room for recordCount records.
+func (f KeyFilter) NewBuffer(recordCount int) []byte {
+	expectedCount := recordCount * bits.OnesCount16(uint16(^f)) / 16
+	return make([]byte, 0, recordCount+min(recordCount, expectedCount+expectedCount/8+8)*keyRecordLength)
+}
+
+// AppendRecord is one step of EncodeKeyRecords.
+func (f KeyFilter) AppendRecord(encoded []byte, record *ct.KeyRecord) []byte {
+	if f.omits(record.Key[0]) {
+		return append(encoded, record.Key[0])
+	}
+	return binary.BigEndian.AppendUint64(append(encoded, record.Key[:]...), uint64(record.Timestamp))
 }
 
 // ParseKeyRecords is the inverse of EncodeKeyRecords.

@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
-	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
@@ -221,34 +219,4 @@ func (t *tail) encodeUpperTile(tile ct.Tile) []byte {
 		hashes = append(hashes, tree.ComputeRoot(group))
 	}
 	return ct.EncodeHashes(hashes)
-}
-
-// ReadKeys returns the keys of at most limit published entries from start.
-func (r *Replica) ReadKeys(start ct.LeafIndex, limit int) ([]ct.KeyRecord, error) {
-	first, records := r.readUnsealedKeys(&protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize))})
-	if first != ct.TreeSize(start) {
-		return nil, ErrSealed
-	}
-	return records, nil
-}
-
-// readUnsealedKeys returns the readable part of the requested keys, and the index of the first.
-func (r *Replica) readUnsealedKeys(request *protocolpb.ReadKeys) (ct.TreeSize, []ct.KeyRecord) {
-	current, start := r.getState(), ct.TreeSize(request.Start)
-	end := current.published
-	if request.IncludesUnpublished {
-		end = current.tail.end.Size()
-	}
-	end = min(end, start+ct.TreeSize(min(request.Limit, ct.SegmentSize)))
-	if start = max(start, current.tail.base.Size()); start >= end {
-		return start, nil
-	}
-	start += ct.TreeSize(sort.Search(int(end-start)-int(request.MinCount), func(i int) bool {
-		return current.tail.findEntry(start+ct.TreeSize(i)).Timestamp >= ct.Timestamp(request.MinTimestamp)
-	}))
-	records := make([]ct.KeyRecord, 0, end-start)
-	for entry := range current.tail.iterateEntries(start, end) {
-		records = append(records, entry.KeyRecord)
-	}
-	return start, records
 }

@@ -97,7 +97,8 @@ func (m *member) requireIntactShards() {
 		entries, err := r.readVerifiedEntries(nil, current.tail, base, current.tail.end.Size())
 		require.NoError(m, err)
 		require.Equal(m, string(joinLeaves(leaves[base:])), string(entries))
-		_, records := r.readUnsealedKeys(&protocolpb.ReadKeys{Start: uint64(base), Limit: uint32(len(leaves)), IncludesUnpublished: true})
+		encoded, _ := r.encodeKeys(&protocolpb.ReadKeys{Start: uint64(base), Limit: uint32(len(leaves)), IncludesUnpublished: true})
+		records := testutil.Must(protocol.ParseKeyRecords(encoded, protocol.AllKeys))
 		for i, leaf := range leaves[base:] {
 			require.True(m, records[i] == ct.KeyRecord{Key: leaf.Key(), Timestamp: leaf.Timestamp()})
 		}

@@ -131,8 +131,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 	case *protocolpb.Request_ReadSealed:
 		response.Content, response.Start, err = replica.readSealed(operation.ReadSealed.TilePath)
 	case *protocolpb.Request_ReadKeys:
-		start, records := replica.readUnsealedKeys(operation.ReadKeys)
-		response.Start, response.Content = uint64(start), protocol.EncodeKeyRecords(records, protocol.KeyFilter(operation.ReadKeys.OmittedPrefixes))
+		response.Content, response.Start = replica.encodeKeys(operation.ReadKeys)
 		response.IsFollowing = replica.IsFollowing()
 	default:
 		err = fmt.Errorf("node %s does not support the requested operation", s.options.Name)

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -19,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
 	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -39,6 +41,44 @@ func TestClientFollowsTakeoverAndKeepsResults(t *testing.T) {
 	current := client.DescribeShard()
 	require.Greater(t, current.Epoch, previous.Epoch)
 	require.EqualValues(t, 2, current.Checkpoint.Size)
+}
+
+// Each request has several blocks, with new entries, earlier ones, and repetitions within a block and across blocks.
+func TestDuplicatesAreRemovedFromBlocks(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	client := cluster.CreateShard()
+	client.SubmitEntry("first")
+	random := rand.New(rand.NewPCG(1, 1))
+	logged, expectedEntries := map[int]sequencer.Result{}, map[ct.LeafIndex][]byte{}
+	for _, serialCount := range []int{1, 20, 20, 200} {
+		var serials []int
+		var submissions []sequencer.Submission
+		for range 150 {
+			serials = append(serials, random.IntN(serialCount))
+			submissions = append(submissions, sequencertest.NewSubmission(fmt.Sprintf("%3000d", serials[len(serials)-1])))
+		}
+		var results []sequencer.Result
+		testutil.WaitUntil(t, sequencertest.Timeout, "the submissions have results", func() bool {
+			results, _ = client.Sequencer.Submit(t.Context(), shard, submissions)
+			return len(results) > 0 && results[0].Outcome != sequencer.Retry
+		})
+		for i, result := range results {
+			require.Contains(t, []sequencer.Outcome{sequencer.Committed, sequencer.Unverified}, result.Outcome)
+			if result.Outcome = sequencer.Committed; logged[serials[i]] == (sequencer.Result{}) {
+				require.EqualValues(t, 1+len(logged), result.Index)
+				submissions[i].Leaf.Assign(result.Index, result.Timestamp)
+				logged[serials[i]], expectedEntries[result.Index] = result, submissions[i].Leaf.Bytes()
+			}
+			require.Equal(t, logged[serials[i]], result)
+		}
+	}
+	require.EqualValues(t, 1+len(logged), client.DescribeShard().Checkpoint.Size)
+	member := cluster.Members["n2"].Replicas.Get(shard)
+	member.WaitForEntry(t.Context(), ct.LeafIndex(len(logged)))
+	for index, expected := range expectedEntries {
+		require.Equal(t, expected, testutil.Must(member.ReadEntries(index, ct.TreeSize(index+1))))
+	}
 }
 
 func TestCommandsReachSequencerAndKeepTheirErrors(t *testing.T) {

@@ -57,6 +57,7 @@ type Cluster struct {
 // Member is one node of a Cluster.
 type Member struct {
 	WriteSets *writeset.Client
+	Replicas  *replica.Set
 	// DiskReadLock stalls the reads of the node's files while it is locked.
 	DiskReadLock sync.RWMutex
 }
@@ -100,6 +101,7 @@ func (c *Cluster) startNode(node *peertest.Peer) {
 		Settings: settings, WallClock: time.Now, Fail: func(err error) { panic(err) }, Logger: logger,
 	})
 	require.NoError(c.t, err)
+	member.Replicas = replicas
 	transport := writeset.Transport{Pool: node.Pool, Replicas: replicas}
 	member.WriteSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}, Lock: &c.lock, Nodes: c.listNodes, WriteSetSize: len(c.nodes)})
 	member.WriteSets.RegisterServer(node.Server)
