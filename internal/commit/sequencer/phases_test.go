@@ -13,7 +13,7 @@ import (
 
 func TestPhaseMeansAreWeightedByEntries(t *testing.T) {
 	newCall := func(entryCount int, step time.Duration) *submitCall {
-		getTime := func(stepCount time.Duration) time.Time { return time.Unix(1, 0).Add(stepCount * step) }
+		getTime := func(stepCount int) time.Time { return time.Unix(1, 0).Add(time.Duration(stepCount) * step) }
 		times := machine.BatchTimes{Dequeued: getTime(6), Sequenced: getTime(10), Durable: getTime(15), Committed: getTime(21)}
 		return &submitCall{
 			entryCount: entryCount, receiveTime: getTime(0), parseTime: getTime(1), queueTime: getTime(3), endTime: getTime(28), answer: machine.Answer{Times: times},

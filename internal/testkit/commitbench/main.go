@@ -23,6 +23,7 @@ type options struct {
 	tileDirectory, profileDirectory            string
 	shardCount, rate, batchSize, maxBatchCount int
 	warmUp, duration, pause                    time.Duration
+	pausesSequencer                            bool
 }
 
 func main() {
@@ -40,6 +41,7 @@ func main() {
 	flag.DurationVar(&o.warmUp, "warm-up", 3*time.Second, "duration of the load before the measurement")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "duration of the measurement")
 	flag.DurationVar(&o.pause, "pause", 0, "pause a member that is not the sequencer for this long, at the start of the measurement")
+	flag.BoolVar(&o.pausesSequencer, "pause-sequencer", false, "apply -pause to the sequencer")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runBenchmark(ctx, o)

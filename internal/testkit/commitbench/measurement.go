@@ -88,7 +88,11 @@ func measureCluster(ctx context.Context, cluster *harness.Dev, load *generator, 
 		}
 	}
 	if o.pause > 0 {
-		tasks.Go(func() error { return pauseMember(ctx, cluster.Exclude(sequencerNode)[0], load, o) })
+		paused := sequencerNode
+		if !o.pausesSequencer {
+			paused = cluster.Exclude(sequencerNode)[0]
+		}
+		tasks.Go(func() error { return pauseMember(ctx, paused, load, o) })
 	}
 	wait.Sleep(ctx, o.duration)
 	totals, elapsed := load.takeTotals(), time.Since(startTime)
