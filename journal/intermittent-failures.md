@@ -78,3 +78,45 @@ its deadline, and reported whichever step the deadline interrupted. It now repor
 `TestMetricsAndLogs` once failed because the sequencer's node received the lock's leadership 4 s after its start, and logged the election. The test permits no log line then.
 The lock's leader follows the sequencer by design, so the two probably began on different nodes. Why they did, and how often they do, was unknown. The test is unchanged.
 The harness could [create a shard on any node](bug-clone-test-assumed-roles.md), which would explain it, and no longer does.
+
+## The catalog's timeout on 32 cores: N packages ran N tests each
+
+`TestDrainMovesCopiesAway` failed CI under the race detector with `read segment catalog: context deadline exceeded`, on an idle machine of 32 cores, and passed 20 of 20 runs alone.
+
+**Wrong guess.** Other packages' writes might have stalled the fsync of the fixture's etcd, which also blocks its linearizable reads. But the failure reproduced without any other package,
+by changing only `-parallel`. In the passing run below, no fsync took over 32 ms; the failing run ended before it printed that figure.
+
+**Cause.** `go test` runs as many packages as there are cores, and as many tests in each. On 32 cores, 32 of the storage package's 49 tests started together, each with 3 to 20 nodes and an etcd,
+beside 31 other packages and the compiler. More cores therefore gave each test less processor time. The same package on 4 cores, with the race detector:
+
+| `-parallel` | Slowest catalog read | Result |
+|---|---|---|
+| 4 | 0.26 s (p50 6 ms) | Passed in 49 s, with 156 s of processor time |
+| 32 | Over the timeout of 2 s | The same test failed with the same error, one more failed, and one hung |
+
+The hung test's dump showed a second cause: 24,624 idle gRPC workers. `peertest.Peer.Stop` replaces the server with a new one, which starts its workers at once, and nothing stopped the last one.
+Each has 32 + 4 × GOMAXPROCS workers, which would be 82,000 goroutines on 32 cores. What they cost was not measured by itself.
+
+**Fixes.**
+
+- CI runs one package per two cores and four tests per package. It compiles the tests beforehand, beside the steps that have no timeouts.
+- `peertest` stops the last server.
+- The storage fixture's etcd ignores deadlines. It fails only when a test says so.
+- `TestCopyAndWALOnOneHostCountOnce` needed the first node to answer the third's survey within 500 ms. It now waits for each node's catalog record.
+- `TestLossIsFoundInLargeClusterAfterCatalogIsEmptied` disables repair, so the coordinator polls once. The remaining holder ranks 16th of 20, outside the search width, so only that poll can reveal it.
+  If the poll failed or came first, the test would hang. The holders' records now precede it. This cause was found by reading; four starved runs of the test alone passed.
+
+**What did not work.** The changes to the fixture alone do not suffice. With them, at `-parallel 32` on 4 cores that also ran end-to-end tests, five tests failed or hung: four others, and the large cluster again.
+The nodes have timeouts of 300 and 500 ms between them, and react to their expiry as designed. Making each one an option would test a different product, so the limit on concurrency is the fix for that kind.
+
+## A certificate that was empty for a moment
+
+`TestNodeWithAFullDiskReloadsItsPublicCertificate` failed once in a run with six clusters on 4 cores. The harness rewrote the certificate with `os.WriteFile`, and the starting node read the truncated file:
+"failed to find any PEM data". The harness now replaces it atomically. The other 350 tests of that run passed.
+
+## The duration of CI
+
+Nothing that has a timeout runs beside another step, so only the other steps were rearranged: the Debian packages, the linter and the modules install concurrently, and all tests compile beside the models and the simulation.
+
+Not done: starting the longest end-to-end tests first. Six of them wait 60 to 70 s for the product's own timers, so a late start adds up to a minute, but `go test` gives no control over the order of parallel tests.
+Running two end-to-end packages on disjoint cores would save about two minutes by estimate, but the tests with time limits would then share a disk with imports of 10 million entries.
