@@ -95,7 +95,7 @@ func TestShardLifecycle(t *testing.T) {
 	require.Regexp(t, `2027h1 +retired`, s.runScript("tilelog status --wait 1m; tilelog shard list"))
 	require.Contains(t, s.readPath("n1", "/operator-list.json"), "ct.example.com/2027h1/log.v3.json")
 	finalHead := getTreeHead(s.readFile(filepath.Join(s.workstation, "2027h1.final-checkpoint")))
-	for _, expected := range []string{`"status": "inactive"`, `"tree_size": ` + finalHead[1], finalHead[2]} {
+	for _, expected := range []string{`"status": "inactive"`, `"intended_use": "decommissioned"`, `"tree_size": ` + finalHead[1], finalHead[2]} {
 		require.Contains(t, s.readPath("n1", "/2027h1/log.v3.json"), expected)
 	}
 	require.Empty(t, s.runScript(`id=$(ls ../hosts/n1/data/retired); find ../hosts -name retired -prune -o \( -name "2027h1*" -o -name "${id:0:16}*" \) -print`))

@@ -125,6 +125,15 @@ func (p *Problems) checkURL(field, text string) (path string) {
 	return parsed.Path
 }
 
+// CheckCosignerName applies the length limit of c2sp.org/tlog-cosignature to an origin or a witness's name.
+func CheckCosignerName(name string) error {
+	const maxNameBytes = 255
+	if len(name) > maxNameBytes {
+		return fmt.Errorf("the name has %d bytes, but tlog-cosignature permits at most %d", len(name), maxNameBytes)
+	}
+	return nil
+}
+
 func (e OutsideEvidence) validate(p *Problems) {
 	p.Require(!e.isInvalid, "outside_evidence", `must be "none", or a mapping with witnesses or a mirror`)
 	names := map[string]bool{}
@@ -136,6 +145,7 @@ func (e OutsideEvidence) validate(p *Problems) {
 		}
 		name, rest, _ := strings.Cut(witness.VerifierKey, "+")
 		p.Require(name != "" && strings.Contains(rest, "+"), field+".verifier_key", "must have the form NAME+KEY_ID+KEY")
+		p.RequireSuccess(field+".verifier_key", CheckCosignerName(name))
 		p.Require(!names[name], field+".verifier_key", "witness %q is listed twice", name)
 		names[name] = true
 	}

@@ -164,6 +164,10 @@ func (n *Node) validateShards(p *Problems) {
 		p.Require(IsShardName(shard.Name), field+".name",
 			`%q must be 1 to 63 lowercase letters, digits, hyphens or underscores, and not "health"`, shard.Name)
 		p.requireValue(field+".origin", shard.Origin)
+		// An earlier release has created such shards, which work without outside evidence.
+		if n.OutsideEvidence.HasSources() {
+			p.RequireSuccess(field+".origin", CheckCosignerName(shard.Origin))
+		}
 		p.requireValue(field+".public_key_file", shard.PublicKeyFile)
 		p.Require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
 			"is required by the submit and sequencer roles, and forbidden without them")

@@ -46,6 +46,7 @@ type mirrorShard interface {
 	ForgetCheckedIssuers()
 	RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, firstTile ct.Tile) (missingCount int, _ error)
 	TakeRegression() bool
+	WriteMetadata(ctx context.Context, content []byte) error
 }
 
 // The mirror has two publishers, so that a long upload does not delay its generation record.
@@ -62,6 +63,8 @@ type Options struct {
 	Tiles   *tiles.Reader
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
+	// BuildMetadata returns the shard's metadata.LogPath as of a head whose lifecycle is committed.
+	BuildMetadata func(context.Context, ct.ShardName, protocol.Head) ([]byte, error)
 	// DescribeShard queries a majority of the write set.
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
 	CallMember    func(context.Context, topology.NodeName, *protocolpb.Request) (*protocolpb.Response, error)
@@ -90,6 +93,8 @@ type shard struct {
 	takeovers  chan struct{}
 	// lastUpload is the mirror's newest complete publication, until waitForUpload takes it.
 	lastUpload atomic.Pointer[publication]
+	// mirroredMetadata is nil unless the mirror is known to have the metadata file.
+	mirroredMetadata atomic.Pointer[metadataVersion]
 	// scrubResults maps the ID of each requested pass to its ct.TreeSize, which is 0 until the pass has succeeded.
 	scrubResults  sync.Map
 	scrubRequests chan struct{}
@@ -156,6 +161,9 @@ func (s *Service) addMirror(configured config.Mirror) error {
 				err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
 			} else {
 				err = target.Publish(ctx, p.head.Generation, p.checkpoint)
+			}
+			if err == nil {
+				err = s.publishMetadata(ctx, state, p.head)
 			}
 			if err == nil {
 				state.lastUpload.Store(&p)

@@ -16,6 +16,7 @@ const minScrubInterval, maxScrubInterval = 10 * time.Second, 6 * time.Hour
 // by object. Such an operation can outlast a refill and a pass, so each loss starts the intervals again.
 func (s *Service) scrubMirror(ctx context.Context, state *shard) {
 	for interval := minScrubInterval; ctx.Err() == nil; {
+		state.mirroredMetadata.Store(nil) // The next upload writes it again.
 		scrubIDs, size := state.listPendingScrubs(), ct.TreeSize(0)
 		if len(scrubIDs) > 0 {
 			if uploaded := state.waitForUpload(ctx); uploaded != nil {

@@ -2,11 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"path"
+	"slices"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/frontend/public"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -21,10 +26,7 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		document := public.Document{Endpoint: refusal.Endpoint(name), ContentType: contentType, Build: build}
 		routes[path.Join("/", directory, name)] = document.NewHandler(c.refusals)
 	}
-	builder := metadata.Builder{
-		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
-		ReadState: c.readShardState,
-	}
+	builder := n.newMetadataBuilder(c)
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets, HasWitnesses: len(n.config.OutsideEvidence.Witnesses) > 0}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
 	for _, shard := range n.config.RetiredShards {
@@ -49,6 +51,23 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	return routes
 }
 
+func (n *node) newMetadataBuilder(c *components) metadata.Builder {
+	return metadata.Builder{
+		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
+		ReadState: c.readShardState,
+	}
+}
+
+// buildMirroredMetadata returns a shard's metadata file as of a head whose lifecycle is committed.
+func (n *node) buildMirroredMetadata(ctx context.Context, c *components, name ct.ShardName, head protocol.Head) ([]byte, error) {
+	index := slices.Index(n.config.ShardNames(), name)
+	state := metadata.ShardState{Shard: n.config.Shards[index], Head: head.TreeHead, IsFrozen: head.Lifecycle != protocol.Active}
+	if head.Settings.Exists() {
+		state.Shard = applySettings(state.Shard, head.Settings)
+	}
+	return n.newMetadataBuilder(c).BuildLogInState(ctx, index, state)
+}
+
 func (c *components) readShardState(ctx context.Context, shard config.Shard) metadata.ShardState {
 	ctx, cancel := context.WithTimeout(ctx, tiles.ProbeTimeout)
 	defer cancel()
@@ -57,6 +76,7 @@ func (c *components) readShardState(ctx context.Context, shard config.Shard) met
 		state.Head, state.IsFrozen = description.Checkpoint.TreeHead, description.Frozen
 	} else {
 		state.Head, state.IsFrozen = c.writeSets.GetCommittedHead(shard.Name)
+		state.IsNotCreated = errors.Is(err, writeset.ErrNotCreated)
 	}
 	if settings, err := c.writeSets.GetSettings(ctx, shard.Name); err == nil && settings.Exists() {
 		state.Shard = applySettings(shard, settings)

@@ -31,6 +31,9 @@ func (n *node) openEvidence(c *components) (err error) {
 			}
 			return protocol.Head{}, false
 		},
+		BuildMetadata: func(ctx context.Context, shard ct.ShardName, head protocol.Head) ([]byte, error) {
+			return n.buildMirroredMetadata(ctx, c, shard, head)
+		},
 		DescribeShard: c.writeSets.Describe,
 		CallMember:    writeset.Transport{Pool: c.pool, Replicas: c.replicas}.Call,
 		HaltShard:     c.sequencer.HaltShard,

@@ -57,7 +57,7 @@ func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	}
 	f.validateNodes(&p, plan.BuildConfigurations())
 	f.validateRedundancy(&p, plan.Nodes)
-	f.validateShards(&p, plan.Shards)
+	f.validateShards(&p, plan.Shards, bundle.Directory(plan.SourceDirectory))
 	f.validateEncryption(&p, plan.Nodes)
 	f.validateFiles(&p, plan.SourceDirectory)
 	return p
@@ -111,13 +111,16 @@ func (f *clusterFile) validateRedundancy(p *config.Problems, nodes []config.Node
 		"is required with 5 or more storage hosts: 3 tolerates one failed host, and 5 tolerates two")
 }
 
-func (f *clusterFile) validateShards(p *config.Problems, shards []config.Shard) {
+func (f *clusterFile) validateShards(p *config.Problems, shards []config.Shard, directory bundle.Directory) {
 	p.Require(len(shards) == 0 || slices.ContainsFunc(f.Shards, func(shard clusterShard) bool { return !shard.Retired }), "shards", "are all retired")
 	owners := map[ct.LogID]ct.ShardName{}
 	for i, shard := range shards {
 		prefix := fmt.Sprintf("shards[%d].", i)
 		p.Require(shard.PublicKeyFile == "", prefix+"public_key_file", "is derived from the private key; delete the field")
 		p.Require(f.Shards[i].Origin == "" || originPattern.MatchString(shard.Origin), prefix+"origin", "%q is not a URL without scheme and trailing slash", shard.Origin)
+		if len(directory.ListKeyFiles(shard.Name)) == 0 { // An existing shard's origin cannot change.
+			p.RequireSuccess(prefix+"origin", config.CheckCosignerName(shard.Origin))
+		}
 		if shard.PrivateKeyFile == "" {
 			continue
 		}

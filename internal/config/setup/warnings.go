@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"crypto/x509"
 	"fmt"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 
@@ -18,6 +20,9 @@ const (
 	minRangeMonths   = 3
 	maxRangeMonths   = 12
 	minCoverageYears = 3
+	// A monitor must be able to read at minReadFactor times the log's growth, which is assumed to be at most growthPerSecond entries.
+	minReadFactor, growthPerSecond = 1.5, 3000
+	monitorRootName                = "Merge Delay Monitor Root"
 )
 
 // listWarnings returns the settings that are correct only in unusual deployments. Like
@@ -26,6 +31,8 @@ func (f *clusterFile) listWarnings(plan bundle.Plan) (p config.Problems) {
 	f.comparePublicTLS(&p, plan)
 	if f.Metadata.IntendedUse != config.TestUse {
 		f.checkRanges(&p, plan.Shards)
+		f.checkReadLimit(&p)
+		f.checkMonitorRoot(&p, plan.SourceDirectory)
 	}
 	for i := range p {
 		p[i].Message = "warning: " + p[i].Message
@@ -80,10 +87,33 @@ func (f *clusterFile) checkRanges(p *config.Problems, shards []config.Shard) {
 			"the range is %.0f days long, but Chrome's log policy requires %d to %d months", limit.Sub(start).Hours()/24, minRangeMonths, maxRangeMonths)
 		p.Require(!start.After(coveredUntil), prefix+"not_after_start",
 			"no shard accepts a NotAfter from %s until this time, but Chrome's log policy requires contiguous ranges", coveredUntil.Format(time.RFC3339))
+		p.Require(shards[i].FreezeAt.IsZero() || !shards[i].FreezeAt.Before(limit), prefix+"freeze_at",
+			"precedes not_after_limit, but Chrome's log policy requires a log to accept certificates until its range ends")
 		if limit.After(coveredUntil) {
 			coveredUntil = limit
 		}
 	}
 	p.Require(!coveredUntil.Before(time.Now().AddDate(minCoverageYears, 0, 0)), "shards",
 		"the last range ends on %s, but Chrome's log policy expects shards for at least %d years ahead", coveredUntil.Format(time.DateOnly), minCoverageYears)
+}
+
+func (f *clusterFile) checkReadLimit(p *config.Problems) {
+	// Each data tile also needs its hash tile.
+	maxGrowth := float64(f.ClientLimits.ReadsPerSecond) * ct.TileWidth / 2 / minReadFactor
+	p.Require(maxGrowth == 0 || maxGrowth >= growthPerSecond, "client_limits.reads_per_second",
+		"Chrome's log policy requires that a monitor can read at %v times the growth rate, so with this limit all shards together may grow by only %.0f entries a second", minReadFactor, maxGrowth)
+}
+
+// checkMonitorRoot skips the roots that are on the hosts or in a CCADB report, which lists that root.
+func (f *clusterFile) checkMonitorRoot(p *config.Problems, sourceDirectory string) {
+	if f.CCADBURL != "" || slices.ContainsFunc(f.RootsFiles, filepath.IsAbs) {
+		return
+	}
+	var files roots.Files
+	for _, path := range f.RootsFiles {
+		files.Roots = append(files.Roots, filepath.Join(sourceDirectory, path))
+	}
+	set, err := roots.Load(files)
+	p.Require(err != nil || slices.ContainsFunc(set.Certificates(), func(der []byte) bool { return bytes.Contains(der, []byte(monitorRootName)) }), "roots_files",
+		"Chrome's log policy requires Google's %s among the accepted roots", monitorRootName)
 }

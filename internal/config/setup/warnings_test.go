@@ -2,6 +2,7 @@ package setup
 
 import (
 	"io"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 )
 
 func TestForbiddenRangesCauseWarnings(t *testing.T) {
@@ -20,11 +22,32 @@ func TestForbiddenRangesCauseWarnings(t *testing.T) {
 		{"2999-07-01", "3000-07-02"}: "requires 3 to 12 months",
 		{"2999-07-02", "3000-01-01"}: "no shard accepts a NotAfter from 2999-07-01T00:00:00Z",
 	} {
-		enterDirectory(t)
-		require.NoError(t, runInitialize(t, strings.Split(validFile, "\n")[3]+"\n", "", "2027h1", "2999h1", "2027h2", "last, not_after_start: "+limits[0]+", not_after_limit: "+limits[1]))
-		var output strings.Builder
-		require.NoError(t, CheckFile("cluster.yaml", &output))
-		require.Regexp(t, expected, output.String())
+		require.Regexp(t, expected, readWarnings(t, "2027h2", "last, not_after_start: "+limits[0]+", not_after_limit: "+limits[1]))
+	}
+}
+
+// readWarnings applies pairs of replacements to a file that causes no warning.
+func readWarnings(t *testing.T, replacements ...string) string {
+	enterDirectory(t)
+	require.NoError(t, os.WriteFile("roots.pem", []byte(chaintest.EncodePEM(chaintest.IssueCA(nil, monitorRootName))), 0o600))
+	defaults := []string{strings.Split(validFile, "\n")[3] + "\n", "", "[tls/cluster-ca.pem]", "[roots.pem]", "2027h1", "2999h1", "2027h2", "2999h2"}
+	require.NoError(t, runInitialize(t, append(replacements, defaults...)...))
+	var output strings.Builder
+	require.NoError(t, CheckFile("cluster.yaml", &output))
+	return output.String()
+}
+
+// See journal/browser-rules.md.
+func TestForbiddenLimitsCauseWarnings(t *testing.T) {
+	for replacement, expected := range map[[2]string]string{
+		{"version: 1", "version: 1\nclient_limits: {reads_per_second: 36}"}:                                "^$",
+		{"version: 1", "version: 1\nclient_limits: {reads_per_second: 3}"}:                                 "reads_per_second: warning: .* only 256 entries a second",
+		{"version: 1", "version: 1\nclient_limits: {reads_per_second: 3}\nmetadata: {intended_use: test}"}: "^$",
+		{"2027h1", "2999h1, freeze_at: 2999-07-01"}:                                                        "^$",
+		{"2027h1", "2999h1, freeze_at: 2999-06-01"}:                                                        "freeze_at: warning: precedes not_after_limit",
+		{"[tls/cluster-ca.pem]", "[tls/cluster-ca.pem]"}:                                                   "roots_files: warning: .*Merge Delay Monitor Root",
+	} {
+		require.Regexp(t, expected, readWarnings(t, replacement[:]...))
 	}
 }
 

@@ -39,7 +39,8 @@ func (c *Client) OpenShard(signer *LogSigner, reader *tiles.Reader, collector *C
 // ReadHead returns a head with only the size that the witness has cosigned.
 //
 // A witness reveals it only in exchange for a signed checkpoint. The empty tree at
-// timestamp 0 precedes every tree, so signing it commits the log to nothing.
+// timestamp 0 precedes every tree, so signing it commits the log to nothing. The timestamp must stay 0: in
+// c2sp.org/tlog-cosignature, any other makes the ML-DSA-44 signature state the largest tree, which must not shrink.
 func (s *Shard) ReadHead(ctx context.Context) (ct.TreeHead, error) {
 	emptyRoot, err := tlog.TreeHash(0, nil)
 	if err != nil {

@@ -17,6 +17,8 @@ import (
 
 const (
 	schemaPrefix = "https://googlechrome.github.io/CertificateTransparency/"
+	// decommissionedUse is the intended use of a log that is permanently shut down.
+	decommissionedUse = "decommissioned"
 	// maxMergeDelaySeconds is the browsers' limit. The actual delay is zero.
 	maxMergeDelaySeconds = 60
 )
@@ -42,6 +44,10 @@ type ShardState struct {
 	// Head is the newest committed head that is known, or zero.
 	Head     ct.TreeHead
 	IsFrozen bool
+	// StatusTimestamp is when the shard became active, or else frozen. It is zero if the node's heads do not record that.
+	StatusTimestamp ct.Timestamp
+	// IsNotCreated means that a zero Head is proven, as opposed to unknown.
+	IsNotCreated bool
 }
 
 func (b Builder) getOperatorName() string {
@@ -92,23 +98,30 @@ func (b Builder) describeShard(shard config.Shard, key []byte) Log {
 
 // BuildLog returns the content of a shard's LogPath.
 func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
-	state := b.ReadState(ctx, b.Shards[shardIndex])
-	shard, head, isFrozen := state.Shard, state.Head, state.IsFrozen
+	return b.BuildLogInState(ctx, shardIndex, b.ReadState(ctx, b.Shards[shardIndex]))
+}
+
+// BuildLogInState is BuildLog without ReadState. It fails if the status is unknown, because the schema requires one.
+func (b Builder) BuildLogInState(ctx context.Context, shardIndex int, state ShardState) ([]byte, error) {
 	key, err := x509.MarshalPKIXPublicKey(b.Logs[shardIndex].PublicKey)
 	if err != nil {
 		return nil, err
 	}
-	log := b.describeShard(shard, key)
-	if !isFrozen && !shard.FreezeAt.IsZero() {
-		log.PlannedChanges = []PlannedChange{{ReadOnly, shard.FreezeAt.UTC()}}
+	log := b.describeShard(state.Shard, key)
+	switch hasHead := state.Head != (ct.TreeHead{}); {
+	case hasHead && state.IsFrozen:
+		log.Status, log.StatusTime = ReadOnly, b.readStatusTime(ctx, state)
+		log.FinalTreeHead = &TreeHead{Root: state.Head.Root[:], Size: uint64(state.Head.Size)}
+	case hasHead:
+		log.Status, log.StatusTime = Active, b.readStatusTime(ctx, state)
+	case state.IsNotCreated:
+		// The status has never changed, and all nodes must state the same time.
+		log.Status, log.StatusTime, log.IsNotCreated = Inactive, time.Unix(0, 0).UTC(), true
+	default:
+		return nil, fmt.Errorf("the status of shard %s is unknown until the node reaches its write set or the lock", state.Shard.Name)
 	}
-	// What is unknown is omitted, so that the static fields need no other node.
-	if head != (ct.TreeHead{}) {
-		log.Status = Active
-		if isFrozen {
-			log.Status, log.FinalTreeHead = ReadOnly, &TreeHead{Root: head.Root[:], Size: uint64(head.Size)}
-		}
-		log.StatusTime, _ = b.readStatusTime(ctx, shard.Name, head, isFrozen)
+	if log.Status != ReadOnly && !state.Shard.FreezeAt.IsZero() {
+		log.PlannedChanges = []PlannedChange{{ReadOnly, state.Shard.FreezeAt.UTC()}}
 	}
 	return encodeFile(log)
 }
@@ -116,30 +129,28 @@ func (b Builder) BuildLog(ctx context.Context, shardIndex int) ([]byte, error) {
 // BuildRetiredLog returns the content of a retired shard's LogPath.
 func (b Builder) BuildRetiredLog(shard config.RetiredShard) ([]byte, error) {
 	log := b.describeShard(shard.Shard, shard.PublicKey)
-	log.Status, log.StatusTime = Inactive, shard.RetiredAt.UTC()
+	log.IntendedUse, log.Status, log.StatusTime = decommissionedUse, Inactive, shard.RetiredAt.UTC()
 	if len(shard.FinalRootHash) > 0 {
 		log.FinalTreeHead = &TreeHead{Root: shard.FinalRootHash, Size: uint64(shard.FinalTreeSize)}
 	}
 	return encodeFile(log)
 }
 
-// readStatusTime returns the time of an active shard's first entry, or of a frozen
-// shard's last. An empty shard has only the date of its checkpoint.
-func (b Builder) readStatusTime(ctx context.Context, shard ct.ShardName, head ct.TreeHead, isFrozen bool) (time.Time, error) {
-	if head.Size == 0 {
-		return head.Timestamp.Time().UTC().Truncate(24 * time.Hour), nil
+// readStatusTime estimates a missing StatusTimestamp by the time of an active shard's first entry, or of
+// a frozen shard's last. Without that entry, it is the date of the checkpoint.
+func (b Builder) readStatusTime(ctx context.Context, state ShardState) time.Time {
+	if state.StatusTimestamp != 0 {
+		return state.StatusTimestamp.Time().UTC()
 	}
-	var index ct.LeafIndex
-	if isFrozen {
-		index = ct.LeafIndex(head.Size - 1)
+	if state.Head.Size > 0 {
+		var index ct.LeafIndex
+		if state.IsFrozen {
+			index = ct.LeafIndex(state.Head.Size - 1)
+		}
+		content, readErr := b.ReadEntry(ctx, state.Shard.Name, index)
+		if leaf, _, err := ct.CutLeaf(content); readErr == nil && err == nil {
+			return leaf.Timestamp().Time().UTC()
+		}
 	}
-	content, err := b.ReadEntry(ctx, shard, index)
-	if err != nil {
-		return time.Time{}, err
-	}
-	leaf, _, err := ct.CutLeaf(content)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return leaf.Timestamp().Time().UTC(), nil
+	return state.Head.Timestamp.Time().UTC().Truncate(24 * time.Hour)
 }
