@@ -98,10 +98,14 @@ func TestClientCommandsUseTheMetadata(t *testing.T) {
 	_, err = cluster.runClient("submit", chainFile, "--shard", first.Name)
 	require.ErrorContains(t, err, "status 400")
 
+	commandTime := time.Now().Truncate(time.Millisecond)
 	_, err = cluster.RunCommand(t.Context(), "shard", "freeze", second.Name, "--confirm", second.Name, "--operator", cluster.GetBundles().OperatorDirectory())
 	require.NoError(t, err)
 	fields = cluster.readJSON(cluster.Nodes[2].URL + "/" + second.Name + "/log.v3.json")
 	require.Equal(t, "readonly", fields["status"])
+	statusTime, err = time.Parse(time.RFC3339, fields["status_timestamp"].(string))
+	require.NoError(t, err)
+	require.False(t, statusTime.Before(commandTime), "status_timestamp %v precedes the freeze", statusTime)
 	require.Subset(t, fields["final_tree_head"], map[string]any{"tree_size": 1.0})
 }
 

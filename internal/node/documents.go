@@ -61,7 +61,7 @@ func (n *node) newMetadataBuilder(c *components) metadata.Builder {
 // buildMirroredMetadata returns a shard's metadata file as of a head whose lifecycle is committed.
 func (n *node) buildMirroredMetadata(ctx context.Context, c *components, name ct.ShardName, head protocol.Head) ([]byte, error) {
 	index := slices.Index(n.config.ShardNames(), name)
-	state := metadata.ShardState{Shard: n.config.Shards[index], Head: head.TreeHead, IsFrozen: head.Lifecycle != protocol.Active}
+	state := metadata.ShardState{Shard: n.config.Shards[index], Head: head.TreeHead, IsFrozen: head.Lifecycle != protocol.Active, StatusTimestamp: head.StatusTimestamp}
 	if head.Settings.Exists() {
 		state.Shard = applySettings(state.Shard, head.Settings)
 	}
@@ -78,6 +78,7 @@ func (c *components) readShardState(ctx context.Context, shard config.Shard) met
 		state.Head, state.IsFrozen = c.writeSets.GetCommittedHead(shard.Name)
 		state.IsNotCreated = errors.Is(err, writeset.ErrNotCreated)
 	}
+	state.StatusTimestamp = c.writeSets.GetStatusTimestamp(shard.Name, state.IsFrozen)
 	if settings, err := c.writeSets.GetSettings(ctx, shard.Name); err == nil && settings.Exists() {
 		state.Shard = applySettings(shard, settings)
 	}
