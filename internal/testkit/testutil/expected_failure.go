@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// ExpectFailure marks the test of an open bug, which the README lists under "Known issues".
+// ExpectFailure marks the test of an open bug, which docs/known-issues.md lists.
 // check asserts the promised behavior on its own argument, and t fails if those assertions pass.
 // Setup belongs before the call and asserts on t, so that a broken setup also fails the test.
 func ExpectFailure(t testing.TB, check func(t require.TestingT)) {
@@ -20,7 +20,7 @@ func ExpectFailure(t testing.TB, check func(t require.TestingT)) {
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Error("the expected failure did not occur; if the bug is fixed, remove ExpectFailure and the README's known issue")
+		t.Error("the expected failure did not occur; if the bug is fixed, remove ExpectFailure and its row in docs/known-issues.md")
 		return
 	}
 	t.Logf("expected failure: %s", strings.Join(recorder.messages, "\n"))
