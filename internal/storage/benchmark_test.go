@@ -2,10 +2,12 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -47,6 +49,51 @@ func BenchmarkSealing(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64((getCPUTime(b)-cpuAtStart).Microseconds())/float64(b.N*ct.SegmentSize), "CPU-µs/entry")
+}
+
+var entryRateFlag = flag.Int("entry-rate", 200_000, "entries per second that BenchmarkSustainedSealing publishes")
+
+// BenchmarkSustainedSealing publishes 40 segments of real entries at a fixed rate. It reports the largest backlog
+// of a member, the time from the last publication to the last trim, and the CPU time of all nodes, which
+// includes generating each entry twice. Use -benchtime 1x.
+func BenchmarkSustainedSealing(b *testing.B) {
+	const segmentCount = 40
+	content := segmenttest.NewRealisticLog(b)
+	_, err := getID(segmentCount - 1).ReadRoot(content.ReadTile) // Fills the cache of roots.
+	require.NoError(b, err)
+	for _, nodeCount := range []int{3, 5, 20} {
+		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
+			cluster := newTestCluster(b, nodeCount)
+			cluster.content = content
+			cluster.configure = func(options *storage.Options) { options.RepairDelay = 0 }
+			cluster.startAll()
+			members, maxBacklog := cluster.nodes[:3], ct.TreeSize(0)
+			startTime, cpuAtStart := time.Now(), getCPUTime(b)
+			for index := range ct.SegmentIndex(segmentCount) {
+				time.Sleep(time.Until(startTime.Add(time.Duration(index.Start()) * time.Second / time.Duration(*entryRateFlag))))
+				cluster.publish(index.End())
+				for _, node := range members {
+					base, published := node.replica.Bounds()
+					maxBacklog = max(maxBacklog, (published-base)/ct.SegmentSize)
+				}
+			}
+			lastPublicationTime := time.Now()
+			for _, node := range members {
+				node.waitUntilTrimmed(segmentCount * ct.SegmentSize)
+			}
+			b.ReportMetric(time.Since(lastPublicationTime).Seconds(), "drain-s")
+			b.ReportMetric(float64(maxBacklog), "max-unsealed-segments")
+			for index := range ct.SegmentIndex(segmentCount) {
+				testutil.WaitUntil(b, waitTimeout, "exactly three nodes have a copy", func() bool {
+					return len(slices.DeleteFunc(slices.Clone(cluster.nodes), func(node *testNode) bool {
+						_, err := os.Stat(node.getPath(getID(index)))
+						return err != nil
+					})) == 3
+				})
+			}
+			b.ReportMetric(float64((getCPUTime(b)-cpuAtStart).Microseconds())/(segmentCount*ct.SegmentSize), "CPU-µs/entry")
+		})
+	}
 }
 
 // BenchmarkReadTile reads real data tiles from the page cache, one at a time.

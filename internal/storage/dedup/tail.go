@@ -18,7 +18,7 @@ const (
 	// caught up reads about preferredTailKeys at a time, which is far below minLagLimit.
 	preferredTailKeys = 1024
 	minTailInterval   = 40 * time.Millisecond
-	maxTailInterval   = 2 * time.Second
+	maxTailInterval   = 5 * time.Second
 	// After lookups of lookupsPerTailRead keys, a replica reads before its interval ends, so that
 	// it follows a sudden rise in load. That holds if it gets at least 1% of the lookups.
 	lookupsPerTailRead = minLagLimit / 128

@@ -29,6 +29,9 @@ const (
 	// by pollIntervalPerNode for each node, which bounds the records read a second.
 	pollsPerDelay       = 8
 	pollIntervalPerNode = 2 * time.Millisecond
+	// Once its result and the nodes' states have not changed for longer than Options.Delay,
+	// only one poll in idlePollDivisor takes place.
+	idlePollDivisor = 3
 	// replanInterval is the longest time between plans while nothing but free
 	// space changes.
 	replanInterval = time.Minute
@@ -75,6 +78,11 @@ type coordinator struct {
 	// isSettled means that the plan for latest was empty.
 	isSettled bool
 	warnings  rate.Sometimes
+
+	previousTable placement.Table
+	// changedAt is the time of the last change in the nodes' states or the catalog, or of the last plan with tasks.
+	changedAt time.Time
+	pollCount int
 }
 
 func newCoordinator(options Options, log *ct.Log) *coordinator {
@@ -94,14 +102,33 @@ func (c *coordinator) run(ctx context.Context) {
 		switch {
 		case !c.options.IsRegistered():
 			interval /= pollsPerDelay
+		case c.skipIdlePoll(table):
 		case c.options.Client.IsCoordinator(ctx, c.log.ID):
+			previous := c.latest.Load()
 			c.executePlan(ctx, c.createPlan(ctx, table), min(maxTasks, tasksPerNode*len(table)))
+			if current := c.latest.Load(); !c.isSettled || previous == nil || current != previous && !current.hasSameInput(previous) {
+				c.changedAt = time.Now()
+			}
 		default:
 			c.latest.Store(nil)
 			c.downSince = nil
 		}
 		wait.SleepPeriod(ctx, interval-time.Since(startedAt))
 	}
+}
+
+// skipIdlePoll reports whether the next poll is omitted.
+func (c *coordinator) skipIdlePoll(table placement.Table) bool {
+	isEquivalent := func(a, b topology.Node) bool {
+		return a.Name == b.Name && a.State == b.State && a.Draining == b.Draining && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
+	}
+	if !slices.EqualFunc(table, c.previousTable, isEquivalent) {
+		c.changedAt = time.Now()
+	}
+	c.previousTable = table
+	c.pollCount++
+	// A node that is down stays eligible for Options.Delay.
+	return time.Since(c.changedAt) > c.options.Delay+c.options.Delay/2 && c.pollCount%idlePollDivisor != 0
 }
 
 // createPlan reads the catalog and returns the tasks to start, in order.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
 
 var keyCountFlag = flag.Int("keys", 1_000_000, "number of keys that BenchmarkStore appends")
@@ -51,5 +52,26 @@ func BenchmarkStore(b *testing.B) {
 	}
 	b.ReportMetric(float64(appendTime)/float64(*keyCountFlag), "append-cpu-ns/key")
 	b.ReportMetric(float64(missTime)/float64(len(absentKeys)*stepCount/2), "miss-cpu-ns")
+	require.NoError(b, store.Close())
+}
+
+// BenchmarkSustainedAppends appends 200,000 keys a second, as a replica does that follows the log. It
+// reports how far the appends fell behind, and the CPU time without generating the keys. Use -benchtime 1x.
+func BenchmarkSustainedAppends(b *testing.B) {
+	const batchSize, batchInterval = 8000, 40 * time.Millisecond
+	store, err := Open(Options{Directory: b.TempDir(), FS: pebblefs.Adapt(vfs.Default), FlushInterval: 4 * time.Second})
+	require.NoError(b, err)
+	entries, _ := makeEntries(0, *keyCountFlag)
+	var maxDelay time.Duration
+	cpuTime := measureCPUTime(b, func() {
+		for start, dueTime := 0, time.Now(); start < len(entries); start, dueTime = start+batchSize, dueTime.Add(batchInterval) {
+			time.Sleep(time.Until(dueTime))
+			require.NoError(b, store.Append(AllPartitions, ct.LeafIndex(start), entries[start:min(start+batchSize, len(entries))]))
+			maxDelay = max(maxDelay, time.Since(dueTime))
+		}
+		waitUntilMerged(store)
+	})
+	b.ReportMetric(float64(cpuTime)/float64(len(entries)), "cpu-ns/key")
+	b.ReportMetric(maxDelay.Seconds()*1000, "max-delay-ms")
 	require.NoError(b, store.Close())
 }
