@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
@@ -100,4 +102,23 @@ func TestSealingAvoidsNearlyFullDisks(t *testing.T) {
 			t.Errorf("full node %s received a copy", node.Name)
 		}
 	}
+}
+
+func TestBuilderThatIsNotChosenStoresNoCopy(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	cluster.configure = func(options *storage.Options) {
+		options.FirstTransferTimeout, options.RepairDelay = time.Hour, time.Hour
+	}
+	builder := cluster.nodes[0]
+	for _, node := range cluster.nodes[1:] {
+		node.updateRow(func(row *topology.Node) { row.FreeBytes = math.MaxInt64 })
+	}
+	cluster.startAll()
+	builder.replica.published.Store(ct.SegmentSize)
+	builder.waitUntilTrimmed(ct.SegmentSize)
+	testutil.WaitUntil(t, waitTimeout, "the other nodes have copies, and the transient copy is deleted", func() bool {
+		return len(testutil.Must(os.ReadDir(builder.directory+"/tmp"))) == 0 && len(cluster.listHolders(0)) >= 3
+	})
+	require.ElementsMatch(t, cluster.nodes[1:], cluster.listHolders(0))
 }

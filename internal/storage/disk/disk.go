@@ -69,6 +69,9 @@ type Disk struct {
 	// lossFound has a channel for each configured log.
 	lossFound map[ct.LogID]chan struct{}
 
+	// transientCopies maps a segment.ID to the *segment.Reader of BuildTransient.
+	transientCopies sync.Map
+
 	// nameMutex makes a change of file names and the matching inventory update
 	// atomic. It is held across I/O, and taken before mutex.
 	nameMutex sync.Mutex

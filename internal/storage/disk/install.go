@@ -94,17 +94,28 @@ func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.Wr
 	return nil
 }
 
-// Build installs segment id from the entries that segment.Build reads, if they give root.
-// confirm, unless nil, runs after the last read and can prevent the installation.
-func (d *Disk) Build(id segment.ID, root ct.Hash, policy ReservePolicy, confirm func() error, readEntries func(ct.Tile) ([]byte, error)) error {
-	write := func(file io.WriterAt) error {
-		_, err := segment.Build(file, id, readEntries)
-		if err == nil && confirm != nil {
-			return confirm()
-		}
-		return err
+// Source has the entries of a new copy.
+type Source struct {
+	// Root is what the entries must give.
+	Root ct.Hash
+	// ReadEntries is the argument of segment.Build.
+	ReadEntries func(ct.Tile) ([]byte, error)
+	// Confirm, unless nil, runs after the last read, and can reject the copy.
+	Confirm func() error
+}
+
+func (s Source) writeSegment(file io.WriterAt, id segment.ID) error {
+	_, err := segment.Build(file, id, s.ReadEntries)
+	if err == nil && s.Confirm != nil {
+		return s.Confirm()
 	}
-	return d.installCopy(id, policy, write, func(reader *segment.Reader) error { return reader.VerifyRoot(root) })
+	return err
+}
+
+// Build installs segment id from source.
+func (d *Disk) Build(id segment.ID, policy ReservePolicy, source Source) error {
+	write := func(file io.WriterAt) error { return source.writeSegment(file, id) }
+	return d.installCopy(id, policy, write, func(reader *segment.Reader) error { return reader.VerifyRoot(source.Root) })
 }
 
 // checkSpace returns ErrFull if free space is below the reserve, which is left
@@ -140,9 +151,10 @@ func (d *Disk) checkFault(err error) error {
 // writebackWriter starts the writeback of its file after every writebackIntervalBytes, once the previous
 // one has ended. Unlike an fsync, that neither commits the file system's journal nor flushes the disk's cache.
 type writebackWriter struct {
-	disk       *Disk
-	file       *os.File
-	policy     ReservePolicy
+	disk   *Disk
+	file   *os.File
+	policy ReservePolicy
+	// dirtyBytes may start below zero, which postpones the first writeback.
 	dirtyBytes int
 }
 

@@ -128,10 +128,7 @@ func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream
 		return err
 	}
 	output := s.limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request)
-	return convertError(s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
-		_, err := reader.WriteTo(output)
-		return err
-	}))
+	return convertError(s.options.Disk.WriteFile(id, output))
 }
 
 // ReadInventory implements the Segments service.

@@ -103,11 +103,12 @@ func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	}
 	var decoder *segment.EntryDecoder
 	isTileComplete := true
-	return r.options.Disk.Build(id, root, disk.UseReserve, nil, func(tile ct.Tile) (entries []byte, err error) {
+	readEntries := func(tile ct.Tile) (entries []byte, err error) {
 		if isTileComplete {
 			decoder = segment.NewEntryDecoder(r.options.Client.OpenTile(id.Log, tile))
 		}
 		entries, isTileComplete, err = decoder.ReadEntries(ctx, 0, tile.Width)
 		return entries, err
-	})
+	}
+	return r.options.Disk.Build(id, disk.UseReserve, disk.Source{Root: root, ReadEntries: readEntries})
 }

@@ -123,7 +123,7 @@ func callAll[T any](ctx context.Context, c *Client, names []topology.NodeName, t
 	return replies
 }
 
-// receiveChunks passes each chunk of stream to consume, which may retain it.
+// receiveChunks passes each chunk of stream to consume, which must not retain it.
 func receiveChunks(stream grpc.ServerStreamingClient[storagepb.Chunk], consume func([]byte) error) error {
 	for {
 		chunk, err := stream.Recv()

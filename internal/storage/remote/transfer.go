@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -45,7 +47,7 @@ func (c *Client) Download(ctx context.Context, output io.Writer, source topology
 	defer cancel()
 	stallTimer := time.AfterFunc(stallTimeout, cancel)
 	defer stallTimer.Stop()
-	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, request)
+	stream, err := c.connect(source, peer.Repair).ReadFile(ctx, request, grpc.ForceCodecV2(storagepb.NewChunkCodec()))
 	if err != nil {
 		return err
 	}

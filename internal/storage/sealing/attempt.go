@@ -3,6 +3,7 @@ package sealing
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -36,42 +37,86 @@ type attempt struct {
 	// members is a result of rankMembers.
 	members, holders []topology.NodeName
 	// fileSize is that of a holder's copy.
-	fileSize      int64
-	needsBuild    bool
-	reservePolicy disk.ReservePolicy
+	fileSize            int64
+	needsBuild, isRetry bool
+	reservePolicy       disk.ReservePolicy
 	// baseTimeout is that of a transfer of no bytes.
-	baseTimeout time.Duration
+	baseTimeout  time.Duration
+	fillDuration time.Duration
 }
 
 // run returns nil if f+1 hosts then have a copy.
-func (a *attempt) run(ctx context.Context) error {
+func (a *attempt) run(ctx context.Context) (err error) {
 	a.sealing.Store(a.id, struct{}{})
 	defer a.sealing.Delete(a.id)
 	// Once f+1 hosts have copies, the entries may leave the WAL.
-	fillDuration, err := measureFillDuration(a.replica, a.id)
-	if err == nil && a.needsBuild {
-		err = a.buildCopy(ctx)
+	if a.fillDuration, err = measureFillDuration(a.replica, a.id); err != nil {
+		return err
 	}
+	if !a.needsBuild {
+		return a.distributeCopies(ctx, false)
+	}
+
+	if err := a.buildSlots.Acquire(ctx); err != nil {
+		return err
+	}
+	releaseSlot := sync.OnceFunc(a.buildSlots.Release)
+	defer releaseSlot()
+	source := a.newSource(ctx)
+	// The builder keeps a copy only if placement chooses it; otherwise write set members would fill up first.
+	// A retry stores one anyway, since few other hosts may accept it. Repair removes that surplus copy.
+	if !a.isRetry && !slices.Contains(a.options.Client.GetTable().Filter(placement.IsWritable).Choose(a.id, nil), a.options.Name) {
+		return a.options.Disk.BuildTransient(a.id, source, func(fileSize int64) error {
+			releaseSlot()
+			a.fileSize = fileSize
+			return a.distributeCopies(ctx, true)
+		})
+	}
+	if err := a.options.Disk.Build(a.id, a.reservePolicy, source); err != nil {
+		return err
+	}
+	releaseSlot()
+	err = a.options.Disk.Inspect(a.id, func(reader *segment.Reader) error {
+		a.holders, a.fileSize = append(a.holders, a.options.Name), reader.Size()
+		return nil
+	})
 	if err != nil {
 		return err
 	}
+	return a.distributeCopies(ctx, false)
+}
 
-	// The builder keeps its copy only if placement chooses it too; otherwise
-	// write set members would fill up first. Repair removes the surplus copy.
-	writable := a.options.Client.GetTable().Filter(placement.IsWritable)
-	if a.reservePolicy == disk.UseReserve {
+// newSource returns a paced reader of the WAL.
+func (a *attempt) newSource(ctx context.Context) disk.Source {
+	pacer, entries := &segment.Pacer{Slots: a.buildSlots}, &walReader{replica: a.replica}
+	return disk.Source{Root: a.root, Confirm: entries.verifyLastPage, ReadEntries: func(tile ct.Tile) ([]byte, error) {
+		content, err := entries.readEntries(tile)
+		if err != nil {
+			return nil, err
+		}
+		return content, pacer.WaitForTile(ctx, content)
+	}}
+}
+
+// distributeCopies returns nil if f+1 hosts then hold a copy. A transient copy on this node is only a source.
+func (a *attempt) distributeCopies(ctx context.Context, hasTransientCopy bool) error {
+	sources, writable := a.holders, a.options.Client.GetTable().Filter(placement.IsWritable)
+	if hasTransientCopy {
+		sources = append(slices.Clone(a.holders), a.options.Name)
+	}
+	if hasTransientCopy || a.reservePolicy == disk.UseReserve {
 		writable = writable.Filter(func(node topology.Node) bool { return node.Name != a.options.Name })
 	}
 	timeout := a.baseTimeout + estimateSlowTransfer(a.fileSize)
 	replication := remote.Replication{
-		ID: a.id, Holders: a.holders, Candidates: writable.Select(writable.Choose(a.id, nil)),
+		ID: a.id, Holders: sources, Candidates: writable.Select(writable.Choose(a.id, nil)),
 		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: timeout,
-		BytesPerSecond: uint64(transferSpeedup * float64(a.fileSize) / fillDuration.Seconds()),
+		BytesPerSecond: uint64(transferSpeedup * float64(a.fileSize) / a.fillDuration.Seconds()),
 		Verifier:       &remote.VerifierPolicy{BusyNodes: a.members, HedgeDelay: timeout / hedgesPerTimeout},
 	}
 	retainedHolders, failures := a.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {
-		replication.Holders = slices.Concat(a.holders, retainedHolders)
+		replication.Holders = slices.Concat(sources, retainedHolders)
 		replication.Candidates = writable.Filter(func(node topology.Node) bool { return !remote.HasReply(failures, node.Name) })
 		retainedHolders, _ = a.options.Client.Replicate(ctx, replication)
 	}
@@ -80,28 +125,4 @@ func (a *attempt) run(ctx context.Context) error {
 		return remote.NewShortageError(a.id, hostCount, requiredCopies, failures)
 	}
 	return nil
-}
-
-// buildCopy writes the local copy from the WAL, and adds it to the holders.
-func (a *attempt) buildCopy(ctx context.Context) error {
-	if err := a.buildSlots.Acquire(ctx); err != nil {
-		return err
-	}
-	defer a.buildSlots.Release()
-	pacer, entries := segment.Pacer{Slots: a.buildSlots}, walReader{replica: a.replica}
-	err := a.options.Disk.Build(a.id, a.root, a.reservePolicy, entries.verifyLastPage, func(tile ct.Tile) ([]byte, error) {
-		content, err := entries.readEntries(tile)
-		if err != nil {
-			return nil, err
-		}
-		return content, pacer.WaitForTile(ctx, content)
-	})
-	if err != nil {
-		return err
-	}
-	a.holders = append(a.holders, a.options.Name)
-	return a.options.Disk.Inspect(a.id, func(reader *segment.Reader) error {
-		a.fileSize = reader.Size()
-		return nil
-	})
 }

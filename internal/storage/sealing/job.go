@@ -98,7 +98,7 @@ func (j *job) advance(ctx context.Context) error {
 	}
 
 	next := &attempt{
-		Sealer: j.Sealer, id: j.id, replica: j.replica, root: root, members: j.members,
+		Sealer: j.Sealer, id: j.id, replica: j.replica, root: root, members: j.members, isRetry: j.failureCount > 0,
 		baseTimeout: j.options.FirstTransferTimeout << min(j.failureCount, maxBackoffExponent),
 	}
 	isSealedElsewhere := false
