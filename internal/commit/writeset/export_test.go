@@ -21,3 +21,6 @@ func (c *Client) SetRelayLatency(latency time.Duration) {
 
 // ListRelays is listRelays.
 var ListRelays = listRelays
+
+// ReadRemotePage is Transport.readRemotePage.
+var ReadRemotePage = Transport.readRemotePage

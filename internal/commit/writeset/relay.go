@@ -69,28 +69,34 @@ func listRelays(nodes []topology.Node, zone string, logID ct.LogID, head protoco
 	return sequencers
 }
 
-// selectRelay returns "" if tile should be read from the members.
-func (c *Client) selectRelay(s *shard, tile ct.Tile) topology.NodeName {
+// selectRelay returns "" if tile should be read from the members. next is the relay's following tile.
+func (c *Client) selectRelay(s *shard, tile ct.Tile) (relay topology.NodeName, next ct.Tile) {
 	head := s.getLastResult().head
 	if s.local != nil && s.local.IsFollowing() {
 		head = s.local.Head()
 	}
 	relays := listRelays(s.Nodes(), s.Zone, s.log.ID, head)
 	if len(relays) == 0 || !head.Exists() {
-		return ""
+		return "", next
 	}
-	relay := relays[tile.Index%uint64(len(relays))]
+	relay = relays[tile.Index%uint64(len(relays))]
 	if c.relays.isPenalized(relay) || s.Transport.Pool.GetDistance() > maxRelayDistance {
-		return ""
+		return "", next
 	}
-	return relay
+	next = tile
+	next.Index += uint64(len(relays))
+	return relay, next
 }
 
 // readFullDataTile asks the relay, and then the members if it fails or is slow.
 func (c *Client) readFullDataTile(ctx context.Context, s *shard, tile ct.Tile, request *writesetpb.PageRequest) (TilePage, error) {
-	relay := c.selectRelay(s, tile)
+	relay, next := c.selectRelay(s, tile)
 	if relay == "" {
 		return c.readPage(ctx, request)
+	}
+	relayRequest := &writesetpb.PageRequest{Shard: request.Shard, TilePath: request.TilePath, IsForRelay: true}
+	if next.End() <= c.GetCommittedSize(s.log.Name) {
+		relayRequest.NextRelayIndex = next.Index
 	}
 	// ErrSealed is an answer, after which no other source is asked.
 	type answer struct {
@@ -101,7 +107,7 @@ func (c *Client) readFullDataTile(ctx context.Context, s *shard, tile ct.Tile, r
 	var hasRelayEnded atomic.Bool
 	first, err := hedge.Read(ctx, []bool{true, false}, delay, func(ctx context.Context, isRelay bool) (result answer, err error) {
 		if isRelay {
-			result.page, err = parsePage(c.readRelayPage(ctx, relay, request))
+			result.page, err = parsePage(c.readRelayPage(ctx, relay, relayRequest))
 			hasRelayEnded.Store(ctx.Err() == nil)
 			if err == nil {
 				c.relays.delay.RecordLatency(time.Since(startTime))
@@ -118,7 +124,6 @@ func (c *Client) readFullDataTile(ctx context.Context, s *shard, tile ct.Tile, r
 }
 
 func (c *Client) readRelayPage(ctx context.Context, relay topology.NodeName, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
-	request = &writesetpb.PageRequest{Shard: request.Shard, TilePath: request.TilePath, IsForRelay: true}
 	transport := c.options.Transport
 	if transport.Replicas != nil && relay == transport.Replicas.Name() {
 		return c.tiles.ReadPage(ctx, request)

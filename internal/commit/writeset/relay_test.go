@@ -48,16 +48,16 @@ func TestRelaysAreTheNodesWithTheLeastCommitWork(t *testing.T) {
 	require.Empty(t, listRelays(5, "a", keep))
 }
 
-// publishFirstTile returns a client that knows the tile to be published.
-func publishFirstTile(t *testing.T, cluster *sequencertest.Cluster, newContent func(index int) string) *sequencertest.Client {
+// publishTiles returns a client that knows tileCount tiles to be published.
+func publishTiles(t testing.TB, cluster *sequencertest.Cluster, tileCount ct.TreeSize, newContent func(index int) string) *sequencertest.Client {
 	writer, reader := cluster.CreateShard(), cluster.AddClient("reader", topology.RoleRead)
-	testutil.WaitUntil(t, sequencertest.Timeout, "the first tile is published", func() bool {
+	testutil.WaitUntil(t, sequencertest.Timeout, "the tiles are published", func() bool {
 		submissions := make([]sequencer.Submission, 64)
 		for index := range submissions {
 			submissions[index] = sequencertest.NewSubmission(newContent(index))
 		}
 		_, err := writer.Sequencer.Submit(t.Context(), shard, submissions)
-		return err == nil && reader.DescribeShard().Checkpoint.Size >= ct.TileWidth
+		return err == nil && reader.DescribeShard().Checkpoint.Size >= tileCount*ct.TileWidth
 	})
 	return reader
 }
@@ -65,7 +65,7 @@ func publishFirstTile(t *testing.T, cluster *sequencertest.Cluster, newContent f
 func TestFullDataTileIsCompressedByOneMember(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t)
-	reader := publishFirstTile(t, cluster, func(index int) string { return rand.Text() + string(bytes.Repeat([]byte(strconv.Itoa(index)), 200)) })
+	reader := publishTiles(t, cluster, 3, func(index int) string { return rand.Text() + string(bytes.Repeat([]byte(strconv.Itoa(index)), 200)) })
 	expected := segment.CompressTile(testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, firstDataTile)))
 	clients := []*writeset.Client{reader.WriteSets}
 	for _, member := range cluster.Members {
@@ -86,6 +86,9 @@ func TestFullDataTileIsCompressedByOneMember(t *testing.T) {
 		}
 	}
 	require.Len(t, compressors, 1)
+	testutil.WaitUntil(t, sequencertest.Timeout, "the relay has prefetched its next tile", func() bool {
+		return cluster.Members[compressors[0]].WriteSets.HasCompressed(shard, ct.Tile{Kind: ct.DataTile, Index: 2, Width: ct.TileWidth})
+	})
 
 	cluster.StopNode(compressors[0])
 	require.Equal(t, expected, testutil.Must(reader.WriteSets.ReadTilePage(t.Context(), shard, firstDataTile, 0)).Content, "after the relay has stopped")
@@ -95,7 +98,7 @@ func TestTilesThatExceedTheLinkAreRead(t *testing.T) {
 	t.Parallel()
 	for name, entryBytes := range map[string]int{"one large page": 4 << 10, "several pages": 10 << 10} {
 		cluster := sequencertest.Start(t)
-		reader := publishFirstTile(t, cluster, func(int) string {
+		reader := publishTiles(t, cluster, 1, func(int) string {
 			content := make([]byte, entryBytes)
 			testutil.Must(rand.Read(content))
 			return string(content)

@@ -22,6 +22,9 @@ const compressedCacheBytes = 32 << 20
 // maxDiskReadCount bounds the threads and buffers that a stalled disk retains.
 const maxDiskReadCount = 32
 
+// maxPrefetchCount leaves most of maxDiskReadCount to tiles that are requested.
+const maxPrefetchCount = 8
+
 // tileServer reads the local replicas, and serves as a relay. It compresses each full data tile once, however many
 // nodes read it. Partial tiles are left to the readers, because few ask for the same width.
 type tileServer struct {
@@ -35,6 +38,7 @@ type tileServer struct {
 	compressors, compressorQueue *semaphore.Weighted
 	diskReads                    *semaphore.Weighted
 	linkCalls                    *semaphore.Weighted
+	prefetches                   *semaphore.Weighted
 	issuers                      *issuerSearcher
 }
 
@@ -47,7 +51,8 @@ func newTileServer(shards map[ct.ShardName]*shard, readPage func(context.Context
 	return &tileServer{
 		shards: shards, readPage: readPage, compressed: cache.NewBytes[tileKey](compressedCacheBytes),
 		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), compressorQueue: semaphore.NewWeighted(maxDiskReadCount),
-		diskReads: semaphore.NewWeighted(maxDiskReadCount), linkCalls: semaphore.NewWeighted(maxLinkCallCount), issuers: newIssuerSearcher(),
+		diskReads: semaphore.NewWeighted(maxDiskReadCount), linkCalls: semaphore.NewWeighted(maxLinkCallCount), prefetches: semaphore.NewWeighted(maxPrefetchCount),
+		issuers: newIssuerSearcher(),
 	}
 }
 
@@ -65,6 +70,7 @@ func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageReque
 		return nil, fmt.Errorf("start_offset %d is outside %s", request.StartOffset, tile.Path())
 	}
 	if request.IsForRelay {
+		t.prefetchTile(ctx, s, request.NextRelayIndex)
 		return t.relayTile(ctx, s, tile)
 	}
 	if request.AcceptsGzip && request.StartOffset == 0 {
@@ -128,6 +134,20 @@ func (t *tileServer) relayTile(ctx context.Context, s *shard, tile ct.Tile) (*wr
 		return nil, fmt.Errorf("%s has several pages", tile.Path())
 	}
 	return newGzipPage(content), nil
+}
+
+// prefetchTile spares a monitor that reads tiles in sequence the wait for a member and for the compression.
+func (t *tileServer) prefetchTile(ctx context.Context, s *shard, index uint64) {
+	tile := ct.Tile{Kind: ct.DataTile, Index: index, Width: ct.TileWidth}
+	if _, isCached := t.compressed.Peek(tileKey{s.log.Name, tile}); index == 0 || isCached || !t.prefetches.TryAcquire(1) {
+		return
+	}
+	go func() {
+		defer t.prefetches.Release(1)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
+		defer cancel()
+		_, _ = t.relayTile(ctx, s, tile) // A request for the tile reports the error.
+	}()
 }
 
 // compressTile returns nil for a tile of several pages.

@@ -226,9 +226,11 @@ type PageRequest struct {
 	// The member may compress a full data tile that has one page.
 	AcceptsGzip bool `protobuf:"varint,4,opt,name=accepts_gzip,json=acceptsGzip,proto3" json:"accepts_gzip,omitempty"`
 	// The server is the relay of this full data tile. It reads the tile from the write set, and compresses it.
-	IsForRelay    bool `protobuf:"varint,5,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsForRelay bool `protobuf:"varint,5,opt,name=is_for_relay,json=isForRelay,proto3" json:"is_for_relay,omitempty"`
+	// Unless 0, the index of the relay's next full data tile, which is committed. The relay prepares it.
+	NextRelayIndex uint64 `protobuf:"varint,6,opt,name=next_relay_index,json=nextRelayIndex,proto3" json:"next_relay_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -294,6 +296,13 @@ func (x *PageRequest) GetIsForRelay() bool {
 		return x.IsForRelay
 	}
 	return false
+}
+
+func (x *PageRequest) GetNextRelayIndex() uint64 {
+	if x != nil {
+		return x.NextRelayIndex
+	}
+	return 0
 }
 
 // Page is a whole hash tile, or whole entries of a data tile.
@@ -444,14 +453,15 @@ const file_internal_commit_writeset_writesetpb_writeset_proto_rawDesc = "" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\")\n" +
 	"\rCheckResponse\x12\x18\n" +
-	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xa8\x01\n" +
+	"\aproblem\x18\x01 \x01(\tR\aproblem\"\xd2\x01\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x1b\n" +
 	"\ttile_path\x18\x02 \x01(\tR\btilePath\x12!\n" +
 	"\fstart_offset\x18\x03 \x01(\rR\vstartOffset\x12!\n" +
 	"\faccepts_gzip\x18\x04 \x01(\bR\vacceptsGzip\x12 \n" +
 	"\fis_for_relay\x18\x05 \x01(\bR\n" +
-	"isForRelay\"u\n" +
+	"isForRelay\x12(\n" +
+	"\x10next_relay_index\x18\x06 \x01(\x04R\x0enextRelayIndex\"u\n" +
 	"\x04Page\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x1d\n" +
 	"\n" +
