@@ -95,3 +95,84 @@ duplicates, which static-ct-api permits and our P5 does not.
 signature, so tilelog answered such a leaf as a duplicate, and `verify-history` reported 88 false violations beside 32,154
 receipts. Verifying the signatures of duplicates would have hidden that, at the cost of one verification each. The generator
 changes the serial number instead. `TestInvalidSubmissionsGetNoReceipt` fails with the old generator.
+
+## 100,000 submissions per second
+
+The generator took 380 µs per submission, so 100,000/s needed 38 cores or a corpus of 77 MB per second of the run. The
+figures from here on are from 2 to 4 cores of a 32-core EPYC at a load average of 15 to 30, whose other work shows as noise.
+100,000/s on 12 cores was not run, for lack of idle cores.
+
+### Signing
+
+| µs per leaf | RSA-2048 | P-256 | P-384 |
+|---|---|---|---|
+| f6fdc95 | 368, 395, 388 | 38, 39, 40 | 210, 252, 266 |
+| With the signers below (one run) | 24 | 16 | 21 |
+| And DER built in one buffer (15 allocations, not 114) | 11, 14, 16, 15 | 6, 8, 8, 9 | 9, 11, 12, 12 |
+
+The leaves' sizes and gzip ratios are unchanged, and 500 TBSCertificates hashed the same before and after the second change.
+
+**RSA.** The table of prime counts above is flat because of `math/big`, not of the arithmetic. With 32 primes of 64 bits, an
+exponentiation is about 95 one-word Montgomery multiplications, and the 32 are independent, so the processor overlaps them. The
+modulus has 2048 bits and e is 65537, so verifying costs the same. This reverses the earlier choice: such a key can be factored in seconds.
+A corpus of signatures would have kept the keys safe, but needs 0.4 core-seconds per 1,000 leaves before each run.
+
+**ECDSA.** A pool of precomputed nonces would repeat r, and costs start-up time in proportion to its size. We keep 64 nonces and
+add one fixed step to each: an affine addition and the nonce's inverse, with both inversions shared by the batch, take 12 modular multiplications
+with the signature. `math/big` suffices. No r repeats. Related nonces reveal the key, and a user may pass any key in
+`--ca`. Recognizing our issuer names would have exposed the CAs of earlier releases, which promised more. So `Create` adds an extension to its issuers, and only
+those get the fast path. `Issuer.IssueLeaf` stays deterministic for tests.
+
+| Whole generator, closed loop, constant response, 3 cores | µs per receipt | Receipts/s |
+|---|---|---|
+| f6fdc95 | 378, 376, 390 | 7,700, 7,700, 7,400 |
+| f6fdc95 with a new CA (32 primes in `math/big`) | 189, 214, 215 | 15,200, 13,300, 13,300 |
+| Now | 39, 55, 39 | 71,700, 49,800, 70,200 |
+
+The open loop takes 54 to 65 µs at 36,000/s: 30% leaves, 26% system calls. Its serial parts are the recorder (2.3 µs) and the schedule (1.6 µs).
+
+### A backlog slowed the generator down
+
+On two cores, 40,000/s offered gave 13,000/s, and even 25,000/s lost most of its first second. A late schedule starts a goroutine and a
+connection for each submission, which makes it later still.
+
+| Change | Effect |
+|---|---|
+| Encode a request only once it has a connection | 14,300/s of 40,000: within the noise. Kept, because a waiting submission holds no request buffer. |
+| Yield after each 32 new workers | No gain beside the table change below; removed. |
+| Yield after each leaf | None; removed. |
+| **Grow the descriptor table at the start** | Receipts in the first second of 36,000/s: 16,300, 7,300, 4,200, 12,600 without; 36,000, 35,900, 31,900, 36,000 with. |
+| `GOGC=400` | Overloaded on 2 cores: 14,500 and 14,100/s became 31,200/s. On 3 cores: 39,400, 28,700, 31,400 became 36,700, 38,400, 31,500. None below saturation. |
+
+Our first guess was the Go scheduler, hence the two yields. The cause is probably that Linux waits for an RCU grace period at each doubling of a threaded process's descriptor table, and blocks `socket`
+meanwhile; we measured the remedy, not the wait. Of 17 runs at 36,000/s with the table grown, 6 still had a p99 of 0.5 to 1.4 s, with either `GOGC`. We did not separate the
+host, the one-core server and the generator there. The harness ramps each step up, and reports a client that fell behind.
+
+A tailing monitor on one connection needs two round trips per 256 entries, so at 2 ms it cannot exceed 64,000 entries/s, and would
+have understated the read load. It now adds connections, but only above 8,192 new entries per poll, so that lighter workloads are unchanged.
+
+Following weights is the default of the commands but not of the package: it would move traffic away from the sequencer in fault tests, and make them easier.
+For the same reason a failed endpoint keeps its weight.
+
+### Checking
+
+| 355,297 receipts, 4 cores shared with the log | CPU seconds | Seconds |
+|---|---|---|
+| f6fdc95 | 36.1, 41.3, 41.2 | 11.8, 13.7, 13.5 |
+| Now | 20.8, 21.7, 20.3 | 6.9, 7.3, 6.8 |
+
+| From profiles, µs per receipt | Before | After |
+|---|---|---|
+| Signature: a table of the log key's multiples replaces 256 doublings by 26 additions | 75 | 32 |
+| The serial scan: only duplicates and reads pass through the cache of recent claims | 6.3 | 4.1 |
+
+Records are now scanned in parallel, and three partitions are read while others are checked; four cores cannot show that gain. The table is the checker's own
+code on `nistec`, not the server's, and `crypto/ecdsa` confirms each rejection. `GOGC=400` gained nothing here. By these figures 8 cores check 90,000 receipts/s (not measured).
+Each of several clients downloads every data tile of the run, since their entries interleave. Recording leaf hashes would avoid that, but not check the stored chains.
+
+### One command for the table
+
+`tilelog-harness throughput` runs nothing on other machines, so a node exports its processors' times and its disk writes. It sums only the processors
+that it may run on, which makes the same figure right for pinned nodes on one machine. `go_sched_gomaxprocs_threads` was the first source for the core count, but
+nodes lower it when idle: four nodes that could each use four cores reported nine. CPU time per receipt divides by the clients' receipts, not the nodes', because an overloaded node also signs for clients that have left.
+Clients exchange latency sketches, as quantiles cannot be combined. Each step is a separate run with a drain, so that one step's backlog does not count in the next.

@@ -3,12 +3,12 @@ package main
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/format/pemfile"
 	"navarretrust.example/tilelog/internal/testkit/history"
 	"navarretrust.example/tilelog/internal/testkit/load"
 )
@@ -82,8 +82,8 @@ func readLoadTLSConfig(rootsFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", rootsFile)
+	if config.RootCAs, err = pemfile.ParsePool(content); err != nil {
+		return nil, fmt.Errorf("%s: %w", rootsFile, err)
 	}
 	return config, nil
 }

@@ -72,8 +72,8 @@ func ReadPublicKey(path string) ([]byte, error) {
 		return nil, err
 	}
 	block, _ := pem.Decode(content)
-	if block == nil || block.Type != "PUBLIC KEY" {
-		return nil, fmt.Errorf("%s: expected a first PEM block of type PUBLIC KEY", path)
+	if block == nil || block.Type != "PUBLIC KEY" || bytes.Count(content, []byte("-----BEGIN")) != 1 {
+		return nil, fmt.Errorf("%s: expected exactly one PEM block, of type PUBLIC KEY", path)
 	}
 	return block.Bytes, nil
 }
