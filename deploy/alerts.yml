@@ -115,6 +115,14 @@ groups:
           summary: "Shard {{ $labels.shard }} has {{ $value }} live copies of its {{ $labels.data }}."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogredundancylost
 
+      - alert: TilelogZoneCritical
+        expr: max by (critical_zone) (tilelog_zone_critical) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.critical_zone }} would stop the log."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogzonecritical
+
       - alert: TilelogShardNotCreated
         expr: max by (shard) (tilelog_shard_not_created) == 1
         for: 1d

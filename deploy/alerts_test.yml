@@ -98,6 +98,15 @@ tests:
     promql_expr_test:
       - {expr: *firing, eval_time: 3m, exp_samples: []}
 
+  - name: a zone is critical for longer than a change of hosts takes
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_zone_critical{critical_zone="a"}', values: '1x70'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 50m, exp_samples: []}
+      - {expr: *firing, eval_time: 65m, exp_samples: [{labels: '{alertname="TilelogZoneCritical"}', value: 1}]}
+
   - name: a shard that is never created
     interval: 5m
     input_series:

@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"net"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +29,25 @@ func TestPublicPortAcceptsConnectionsDuringWALReplay(t *testing.T) {
 		return connection.Close()
 	})
 	cluster.waitForAdminText("/status.json", "the data directory to be read", node)
+	cluster.requireStatusCode(http.StatusOK, http.MethodGet, node.AdminURL+"/live")
+	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, node.AdminURL+"/ready")
+}
+
+// See journal/orchestrator-probes.md.
+func TestReadyProbeNeedsRecoveryButNoShard(t *testing.T) {
+	cluster := startIdleCluster(t, harness.Options{SkipCreation: true})
+	cluster.waitForAdminText("/ready", "ok", cluster.Nodes...)
+	_, err := cluster.runOperator(time.Minute, "shard", "create", cluster.Target.Logs[0].Name)
+	require.NoError(t, err)
+	cluster.appendEntries(1)
+
+	// A restarted node cannot recover without a majority.
+	node := cluster.Nodes[0]
+	cluster.killNodes(cluster.Nodes...)
+	cluster.startNodes(node)
+	cluster.waitForAdminText("/status.json", `"boot_id"`, node)
+	cluster.requireStatusCode(http.StatusOK, http.MethodGet, node.AdminURL+"/live")
+	cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, node.AdminURL+"/ready")
+	cluster.startNodes(cluster.Exclude(node)...)
+	cluster.waitForAdminText("/ready", "ok", cluster.Nodes...)
 }

@@ -89,7 +89,8 @@ func loadNode(options Options) (n *node, err error) {
 func (n *node) run(ctx context.Context) error {
 	n.setStartupStep("the lock on the data directory")
 	adminServer := admin.NewServer(admin.Options{
-		ReadStatus: n.readStatus, ReadOverview: n.readOverview, Gatherer: prometheus.Gatherers{n.metrics, prometheus.GathererFunc(n.gatherShardMetrics)},
+		ReadStatus: n.readStatus, ReadOverview: n.readOverview, ListWaits: n.listWaits,
+		Gatherer: prometheus.Gatherers{n.metrics, prometheus.GathererFunc(n.gatherShardMetrics)},
 	})
 	if err := n.startListener("listen.admin", n.config.Listen.Admin, adminServer.Serve); err != nil {
 		return err

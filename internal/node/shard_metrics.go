@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	metricspb "github.com/prometheus/client_model/go"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
@@ -54,6 +55,9 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	if age, hasCheck := n.getHealthCheckAge(); age > 0 {
 		setGauge("tilelog_health_check_age_seconds", "Time since a trusted proxy checked this node's health, or else since the start of this boot.",
 			prometheus.Labels{"checked": strconv.FormatBool(hasCheck)}, age.Seconds())
+	}
+	for _, zone := range topology.ListCriticalZones(status.Nodes, n.config.WriteSetSize) {
+		setGauge("tilelog_zone_critical", "1 for each zone whose loss would stop the log.", prometheus.Labels{"critical_zone": zone.Name}, 1)
 	}
 	for name := range c.lockPorts.listUnreachable() {
 		setGauge("tilelog_lock_port_unreachable", "1 for each voter to whose lock port this node cannot connect.", prometheus.Labels{"member": string(name)}, 1)

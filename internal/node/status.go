@@ -81,6 +81,16 @@ func (n *node) reportState(ctx context.Context, c *components) {
 
 func (c *components) isLockLeader() bool { return c.lockMember != nil && c.lockMember.IsLeader() }
 
+// listWaits is empty exactly while the node is serving.
+func (n *node) listWaits() []string {
+	c := n.components.Load()
+	if c == nil {
+		return []string{*n.startupStep.Load()}
+	}
+	_, waiting := c.refreshState()
+	return waiting
+}
+
 func (n *node) readStatus(ctx context.Context) admin.Status {
 	status := admin.Status{Name: n.config.Name, PID: os.Getpid()}
 	for _, shard := range n.config.Shards {

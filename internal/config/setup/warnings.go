@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -29,6 +31,7 @@ const (
 // validate, it needs a plan with all of the file's shards.
 func (f *clusterFile) listWarnings(plan bundle.Plan) (p config.Problems) {
 	f.comparePublicTLS(&p, plan)
+	f.checkZones(&p, plan.Nodes)
 	if f.Metadata.IntendedUse != config.TestUse {
 		f.checkRanges(&p, plan.Shards)
 		f.checkReadLimit(&p)
@@ -38,6 +41,16 @@ func (f *clusterFile) listWarnings(plan bundle.Plan) (p config.Problems) {
 		p[i].Message = "warning: " + p[i].Message
 	}
 	return p
+}
+
+func (f *clusterFile) checkZones(p *config.Problems, configured []config.Node) {
+	nodes := make([]topology.Node, len(configured))
+	for i, node := range configured {
+		nodes[i] = node.AsSeed().AsNode()
+	}
+	for _, zone := range topology.ListCriticalZones(nodes, cmp.Or(f.WriteSetSize, 3)) {
+		p.Require(false, "nodes", "the loss of zone %q would stop the log, because too few hosts in other zones have the roles %v", zone.Name, zone.Roles)
+	}
 }
 
 // comparePublicTLS finds what works only if a proxy serves clients with another scheme or certificate.

@@ -77,3 +77,9 @@ func TestPublicURLBelongsToOneShard(t *testing.T) {
 	require.ErrorContains(t, runInitialize(t, "2027h1", "2027h1, origin: log.example", "2027h2", "2027h2, monitoring_url: 'https://LOG.example:443/'"),
 		"shards[1].monitoring_url: is also a public URL of shard 2027h1")
 }
+
+func TestCriticalZoneCausesAWarning(t *testing.T) {
+	for zone, expected := range map[string]string{"b": "^$", "a": `nodes: warning: the loss of zone "a" would stop the log.*\[lock storage\]`} {
+		require.Regexp(t, expected, readWarnings(t, "name: n1", "name: n1, zone: a", "name: n2", "name: n2, zone: "+zone, "name: n3", "name: n3, zone: c"))
+	}
+}
