@@ -89,7 +89,7 @@ on a busy machine; gzip includes partial tiles.
 | Sealing reuses the compressed tiles | Not built: 8 shards would keep about 200 MB in memory to save one compression of each tile | no |
 
 The saving of 0.09 cores is 2% of the total, before the cost of the transfers, and the totals were too noisy to show a net gain. It would add
-a round trip between sites to a monitor's read, and traffic to the links that commits use.
+a round trip between sites to a monitor's read, and traffic to the links that commits use. At higher rates, [relays](tile-relays.md) replaced this decision.
 
 ## Monitors beside a flood of duplicates
 
