@@ -99,12 +99,18 @@ func TestUncommittedEntriesStayUnreadableAfterAPowerCut(t *testing.T) {
 	cluster.killNodes(cluster.EtcdMembers...)
 	uncommitted := cluster.submitRefusedChains(1, absent)[0]
 	cluster.killNodes(cluster.Nodes...)
-	require.True(t, containsBytes(t, second.DataDirectory+"/wal", uncommitted[0]), "the entry did not reach %s", second)
+	require.True(t, containsBytes(t, second.DataDirectory+"/wal", getSignatureSample(uncommitted[0])), "the entry did not reach %s", second)
 	cluster.startNodes(append(nodeList{second, third}, cluster.EtcdMembers...)...)
 	cluster.readPath(second, "tile/data/000.p/1")
 	for _, path := range []string{"tile/data/000.p/2", "tile/0/000.p/2", "ct/v1/get-entries?start=1&end=1"} {
 		cluster.requireStatusCode(http.StatusServiceUnavailable, http.MethodGet, second.GetShardURL(path))
 	}
+}
+
+// getSignatureSample returns random bytes that identify certificate, and that the WAL's compression leaves unchanged.
+// It omits the last ones, with which a match of the following field could begin.
+func getSignatureSample(certificate []byte) []byte {
+	return certificate[len(certificate)-24 : len(certificate)-8]
 }
 
 // containsBytes reports whether a file under directory contains expected.

@@ -32,11 +32,11 @@ func TestFsckNamesMemberWithDamagedWAL(t *testing.T) {
 	require.NoError(t, os.Rename(issuerFile+".moved", issuerFile))
 	cluster.requireOutput(" 0 problems", "fsck")
 
-	entry, _, err := cluster.options.IssueEntry(0)
+	_, chain, err := cluster.options.IssueEntry(0)
 	require.NoError(t, err)
 	for _, path := range testutil.Must(filepath.Glob(filepath.Join(directory, "*/*.wal"))) {
-		if offset := bytes.Index(testutil.Must(os.ReadFile(path)), entry.Certificate); offset >= 0 {
-			flipByte(t, path, int64(offset+100))
+		if offset := bytes.Index(testutil.Must(os.ReadFile(path)), getSignatureSample(chain[0])); offset >= 0 {
+			flipByte(t, path, int64(offset))
 		}
 	}
 	cluster.requireFailure("write set member n2: WAL is corrupt", "fsck")
