@@ -19,3 +19,15 @@ func HashLeaves(leaves []Leaf, hashes []Hash, keys []DedupKey) {
 	}
 	batch.Finish()
 }
+
+// HashReceipts returns the digest that SignReceipt signs for each of leaves.
+func HashReceipts(leaves []Leaf) [][sha256.Size]byte {
+	var receiptPrefix [2]byte
+	digests := make([][sha256.Size]byte, len(leaves))
+	batch := multihash.NewBatch()
+	for i, leaf := range leaves {
+		batch.Add(&digests[i], receiptPrefix[:], leaf.encoded[:leaf.entryEnd])
+	}
+	batch.Finish()
+	return digests
+}

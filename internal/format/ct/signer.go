@@ -68,7 +68,15 @@ func (s *Signer) signDigest(digest Hash) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("sign with the key of shard %s: %w", s.Name, err)
 	}
+	return EncodeSignature(der), nil
+}
+
+// GetPrivateKey is for a faster signer of HashReceipts, which must give the signatures of SignReceipt.
+func (s *Signer) GetPrivateKey() *ecdsa.PrivateKey { return s.privateKey }
+
+// EncodeSignature returns the digitally-signed value of a DER signature by a log's key.
+func EncodeSignature(der []byte) []byte {
 	signature := binary.BigEndian.AppendUint16(make([]byte, 0, 4+len(der)), algorithmECDSAWithSHA256)
 	signature = binary.BigEndian.AppendUint16(signature, uint16(len(der)))
-	return append(signature, der...), nil
+	return append(signature, der...)
 }

@@ -12,6 +12,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ const (
 // Options configures a Validator.
 type Options struct {
 	Roots *roots.Store
+	// Verifier, unless nil, is shared with other users.
+	Verifier *sigverify.Verifier
 }
 
 // Validator serves all shards of a node. It is safe for concurrent use.
@@ -44,7 +47,7 @@ type Validator struct {
 
 // NewValidator returns a validator that follows changes of options.Roots.
 func NewValidator(options Options) *Validator {
-	return &Validator{roots: options.Roots, cache: newIssuerCache(issuerCacheBytes), verifier: new(sigverify.Verifier)}
+	return &Validator{roots: options.Roots, cache: newIssuerCache(issuerCacheBytes), verifier: cmp.Or(options.Verifier, new(sigverify.Verifier))}
 }
 
 // Submission is a chain that has passed every check except its signatures. It

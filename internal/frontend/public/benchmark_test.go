@@ -96,7 +96,7 @@ func TestReceiptAllocationsAreBounded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector, which runs the short tests, changes allocations")
 	}
-	const receiptCount, maxAllocationCount, maxAllocatedBytes = 5000, 200, 28 << 10
+	const receiptCount, maxAllocationCount, maxAllocatedBytes = 5000, 160, 24 << 10
 	driver := newReceiptDriver(t, testca.RSA2048)
 	driver.obtainReceipts(receiptCount)
 	var before, after runtime.MemStats

@@ -23,7 +23,9 @@ func (p *pipeline) runBatch() {
 	endPhaseOfJobs(jobs, phaseBatchWait)
 	unverified, unsigned := splitJobs(jobs)
 	verified := p.verifyJobs(unverified)
-	signReceipts(unsigned)
+	for i, duplicate := range unsigned {
+		duplicate.signer.signReceipts(unsigned[i : i+1])
+	}
 	groups := groupForForwarding(verified)
 	if len(groups) == 0 {
 		slot.release(isUrgent)
@@ -126,27 +128,16 @@ func (p *pipeline) forwardJobs(group forwardGroup) {
 	if len(committed) > 0 {
 		defer p.processors.acquireSlot(stageSign).release(true)
 		endPhaseOfJobs(committed, phaseSignWait)
-		signReceipts(committed)
+		committed[0].signer.signReceipts(committed)
 	}
 }
 
 func (p *pipeline) submitGroup(group forwardGroup) ([]sequencer.Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), admission.HoldTimeout)
 	defer cancel()
-	results, err := p.sequencer.Submit(ctx, group.jobs[0].signer.Name, group.submissions)
+	results, err := p.sequencer.Submit(ctx, group.jobs[0].signer.shard, group.submissions)
 	if err == nil && len(results) != len(group.submissions) {
 		err = fmt.Errorf("received %d results for %d submissions", len(results), len(group.submissions))
 	}
 	return results, err
-}
-
-// signReceipts finishes the jobs. A published checkpoint must contain each receipt's entry.
-func signReceipts(jobs []*job) {
-	for _, current := range jobs {
-		current.receipt.signature, current.err = current.signer.SignReceipt(current.receipt.leaf)
-	}
-	endPhaseOfJobs(jobs, phaseSign)
-	for _, current := range jobs {
-		current.finish(current.err)
-	}
 }

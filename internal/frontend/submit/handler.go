@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
+	"navarretrust.example/tilelog/internal/frontend/sigverify"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/storage/dedup"
@@ -119,8 +120,9 @@ type services struct {
 
 type shardState struct {
 	Shard
-	finder *entryFinder
-	window *admission.Window
+	finder   *entryFinder
+	receipts *receiptSigner
+	window   *admission.Window
 }
 
 // NewHandler registers the handler's metrics.
@@ -128,7 +130,8 @@ func NewHandler(options Options) *Handler {
 	if options.GetNodeCount == nil {
 		options.GetNodeCount = func() int { return 1 }
 	}
-	validator := chain.NewValidator(chain.Options{Roots: options.Roots})
+	verifier := new(sigverify.Verifier)
+	validator := chain.NewValidator(chain.Options{Roots: options.Roots, Verifier: verifier})
 	h := &Handler{
 		HealthChecker: newHealthChecker(options),
 		services:      services{sequencer: options.Sequencer, findIssuers: options.FindIssuers, congestion: options.Congestion},
@@ -152,7 +155,10 @@ func NewHandler(options Options) *Handler {
 		if options.GetDiskLatency != nil {
 			window.GetDiskLatency = options.GetDiskLatency
 		}
-		h.shards[shard.Signer.Name] = &shardState{Shard: shard, finder: newEntryFinder(shard.Signer.Name, options, scanner), window: window}
+		h.shards[shard.Signer.Name] = &shardState{
+			Shard: shard, finder: newEntryFinder(shard.Signer.Name, options, scanner),
+			receipts: newReceiptSigner(shard.Signer, verifier), window: window,
+		}
 	}
 	return h
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// lookupInterval bounds the rate of calls, each of which costs about as much CPU
 	// as a signature. See journal/submit-path.md.
-	lookupInterval    = 4 * time.Millisecond
+	lookupInterval    = 2 * time.Millisecond
 	maxLookupKeyCount = 1024
 	// maxPendingLookups is reached only by calls that outlast their deadline, as on
 	// a stalled local disk.

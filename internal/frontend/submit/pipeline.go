@@ -32,7 +32,7 @@ const (
 // is closed, the pipeline owns the job and its chain.
 type job struct {
 	kind     jobKind
-	signer   *ct.Signer
+	signer   *receiptSigner
 	priority admission.Priority
 	client   admission.Client
 	// clientContext ends when the client has gone.

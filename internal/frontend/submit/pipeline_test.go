@@ -20,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 	"navarretrust.example/tilelog/internal/frontend/roots"
+	"navarretrust.example/tilelog/internal/frontend/sigverify"
 	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -41,6 +42,7 @@ func failSubmissions(context.Context, []sequencer.Submission) ([]sequencer.Resul
 }
 
 var (
+	testVerifier  = new(sigverify.Verifier)
 	testRoot      = chaintest.IssueCA(nil, "root")
 	testValidator = chain.NewValidator(chain.Options{Roots: roots.NewStore(testutil.Must(roots.NewSet(chaintest.ListDER(testRoot), nil)))})
 )
@@ -59,11 +61,15 @@ func issueVerifiedChains(t *testing.T, count int, options ...chaintest.Option) [
 	return chains
 }
 
+func newTestSigner(t *testing.T) *receiptSigner {
+	return newReceiptSigner(tilestest.NewLog(t).Signer, testVerifier)
+}
+
 func newTestPipeline(target Sequencer) *pipeline {
 	return newPipeline(testValidator, target, new(admission.Reputation), func() int { return 1 })
 }
 
-func newLogJob(t *testing.T, signer *ct.Signer, parsed *chain.Submission) *job {
+func newLogJob(t *testing.T, signer *receiptSigner, parsed *chain.Submission) *job {
 	return &job{signer: signer, priority: priorityPrecertificate, clientContext: t.Context(), chain: parsed, clock: phaseClock{startTime: time.Now()}}
 }
 
@@ -72,14 +78,15 @@ func newTestSubmission(t *testing.T, target Sequencer, parsed *chain.Submission,
 	window := admission.NewWindow(func() time.Duration { return 0 }, creditDelay, creditDelay)
 	return &submission{
 		services: &services{pipeline: newTestPipeline(target), sequencer: target}, clientContext: t.Context(),
-		shard:    &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, window: window},
+		shard:    &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, receipts: newTestSigner(t), window: window},
 		priority: priorityPrecertificate, step: stepLog, parsed: parsed, clock: phaseClock{startTime: time.Now()},
 	}
 }
 
 func TestPipelineSignsExactlyTheCommittedEntries(t *testing.T) {
 	outcomes := []sequencer.Outcome{sequencer.Retry, sequencer.Committed, sequencer.Unverified}
-	signers := []*ct.Signer{tilestest.NewLog(t).Signer, tilestest.NewLog(t).Signer}
+	keys := []*ct.Signer{tilestest.NewLog(t).Signer, tilestest.NewLog(t).Signer}
+	signers := []*receiptSigner{newReceiptSigner(keys[0], testVerifier), newReceiptSigner(keys[1], testVerifier)}
 	// The watermark identifies a job.
 	getAnswer := func(i int) sequencer.Result {
 		return sequencer.Result{Outcome: outcomes[i%len(outcomes)], Index: ct.LeafIndex(1000 - i), Timestamp: ct.Timestamp(i)}
@@ -119,7 +126,7 @@ func TestPipelineSignsExactlyTheCommittedEntries(t *testing.T) {
 		if answer := getAnswer(i); answer.Outcome == sequencer.Committed {
 			expected.leaf = parseLeaf(leaves[i]).Leaf()
 			expected.leaf.Assign(answer.Index, answer.Timestamp)
-			expected.signature = testutil.Must(finished.signer.SignReceipt(expected.leaf))
+			expected.signature = testutil.Must(keys[i%len(keys)].SignReceipt(expected.leaf))
 		}
 		require.NoError(t, finished.err)
 		require.Equal(t, getAnswer(i), finished.result)
@@ -131,7 +138,7 @@ func TestPipelineRefusesAWrongNumberOfResults(t *testing.T) {
 	p := newTestPipeline(scriptedSequencer{submit: func(context.Context, []sequencer.Submission) ([]sequencer.Result, error) {
 		return []sequencer.Result{{Outcome: sequencer.Committed}, {Outcome: sequencer.Committed}}, nil
 	}})
-	pending := newLogJob(t, tilestest.NewLog(t).Signer, issueVerifiedChains(t, 1)[0])
+	pending := newLogJob(t, newTestSigner(t), issueVerifiedChains(t, 1)[0])
 	_, err := p.runJob(t.Context(), pending)
 	require.ErrorContains(t, err, "2 results for 1 submissions")
 	require.Zero(t, pending.receipt)
@@ -147,7 +154,7 @@ type forwardedCall struct {
 func recordCalls(t *testing.T, chains []*chain.Submission) (calls []forwardedCall) {
 	synctest.Test(t, func(t *testing.T) {
 		var mutex sync.Mutex
-		startTime, signer := time.Now(), tilestest.NewLog(t).Signer
+		startTime, signer := time.Now(), newTestSigner(t)
 		p := newTestPipeline(scriptedSequencer{submit: func(_ context.Context, submissions []sequencer.Submission) ([]sequencer.Result, error) {
 			mutex.Lock()
 			calls = append(calls, forwardedCall{time.Since(startTime), len(submissions)})

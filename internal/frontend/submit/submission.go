@@ -267,7 +267,7 @@ func (s *submission) runChainJob(ctx context.Context, kind jobKind) (*job, error
 // runJob returns nil in place of a job that the pipeline still owns.
 func (s *submission) runJob(ctx context.Context, kind jobKind) (*job, error) {
 	pending := &job{
-		kind: kind, signer: s.shard.Signer, priority: s.priority, client: s.client, clientContext: s.clientContext,
+		kind: kind, signer: s.shard.receipts, priority: s.priority, client: s.client, clientContext: s.clientContext,
 		chain: s.parsed, watermark: s.miss.Watermark, receipt: s.receipt, clock: s.clock,
 	}
 	isAbandoned, err := s.pipeline.runJob(ctx, pending)
