@@ -1,5 +1,7 @@
 # Signature verification and signing
 
+On amd64, this verifier now decides only what [vector-verification.md](vector-verification.md) does not prove.
+
 ## Problem
 
 With issuer chains cached, one signature is about 90% of validation, and more with a P-384 issuer. A few issuers sign

@@ -170,6 +170,40 @@ func TestEdgeScalarsAreProven(t *testing.T) {
 	})
 }
 
+// An integer has a leading zero byte in DER exactly if its top bit is set, so the short values matter too.
+func TestOnlyDERIntegersBelowTheOrderAreProven(t *testing.T) {
+	encodeElement := func(tag byte, content ...[]byte) []byte {
+		return slices.Concat([]byte{tag, byte(len(slices.Concat(content...)))}, slices.Concat(content...))
+	}
+	forEachCurve(t, func(t *testing.T, c testCurve, random *rand.Rand) {
+		secret, prover := c.drawScalar(random), NewProver(c.Curve)
+		publicKey := c.derivePublicKey(secret)
+		listEncodings := func(x *big.Int) (encodings [][]byte) {
+			for _, value := range []*big.Int{x, new(big.Int).Add(x, c.n), c.n, new(big.Int)} {
+				for zeroCount := range 3 {
+					encodings = append(encodings, encodeElement(2, make([]byte, zeroCount), value.Bytes()))
+				}
+			}
+			return encodings
+		}
+		for _, s := range []*big.Int{big.NewInt(1), big.NewInt(0x7f), big.NewInt(0x80), new(big.Int).Rsh(c.n, 1), new(big.Int).Sub(c.n, big.NewInt(1))} {
+			nonce := c.drawScalar(random)
+			r := c.computeR(secret, nonce, new(big.Int))
+			digest := c.encodeScalar(c.reduce(new(big.Int).Sub(c.multiply(s, nonce), c.multiply(r, secret))))
+			var claims []Claim
+			for _, encodedR := range listEncodings(r) {
+				for _, encodedS := range listEncodings(s) {
+					claims = append(claims, Claim{PublicKey: publicKey, Digest: digest, Signature: encodeElement(0x30, encodedR, encodedS)})
+				}
+			}
+			prover.Prove(claims)
+			expected := testutil.Must(asn1.Marshal([]*big.Int{r, s}))
+			require.True(t, slices.ContainsFunc(claims, func(claim Claim) bool { return claim.IsProven && c.isValid(claim) }))
+			requireProven(t, claims, func(index int) bool { return bytes.Equal(claims[index].Signature, expected) })
+		}
+	})
+}
+
 // combination is the point generator × G + key × Q.
 type combination struct{ generator, key *big.Int }
 
