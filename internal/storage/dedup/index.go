@@ -24,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -46,8 +47,10 @@ const (
 	buildKeysPerSecond = 1_500_000
 	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
 	maxReaders = 512
-	// maxCachedFiles, over all shards, covers the runs that misses read in a shard of 10^9 entries on five nodes.
-	maxCachedFiles = 64
+	// The file cache has 1/cachedFileDivisor of the descriptors, within these bounds. Over all shards, maxCachedFiles
+	// covers the runs that misses read in all partitions of two shards of 2 * 10^10 entries.
+	minCachedFiles, maxCachedFiles = 64, 512
+	cachedFileDivisor              = 32
 )
 
 // Registry is the part of *cluster.Registry that an Index uses.
@@ -158,7 +161,7 @@ func New(options Options) (*Index, error) {
 		verifyPacer:  admission.Pacer{Limiter: rate.NewLimiter(mergeBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
 		verifySlot:   semaphore.NewWeighted(1),
 		readers:      semaphore.NewWeighted(maxReaders),
-		fileCache:    keystore.NewFileCache(maxCachedFiles),
+		fileCache:    keystore.NewFileCache(int(min(max(minCachedFiles, descriptors.GetLimit()/cachedFileDivisor), maxCachedFiles))),
 	}
 	for _, log := range options.Logs {
 		x.logs[log.Name] = &logState{id: log.ID}

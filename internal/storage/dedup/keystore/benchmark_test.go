@@ -2,6 +2,7 @@ package keystore
 
 import (
 	"flag"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -74,4 +75,32 @@ func BenchmarkSustainedAppends(b *testing.B) {
 	b.ReportMetric(float64(cpuTime)/float64(len(entries)), "cpu-ns/key")
 	b.ReportMetric(maxDelay.Seconds()*1000, "max-delay-ms")
 	require.NoError(b, store.Close())
+}
+
+// BenchmarkMissInLargeRuns reads the filters of 7 runs in each partition from the page cache. The runs have no records, and take 550 MB.
+func BenchmarkMissInLargeRuns(b *testing.B) {
+	const runCount, smallestRunEntries = 7, maxResidentBytes / bucketLength * entriesPerBucket
+	directory := b.TempDir()
+	store := openStore(b, vfs.Default, directory)
+	for partition := range AllPartitions.All() {
+		for level := runCount - 1; level >= 0; level-- {
+			start := store.Watermarks()[partition]
+			require.NoError(b, store.Ingest(b.Context(), partition, start, start+smallestRunEntries<<level, produceChunks(nil, partition, 0, 0)))
+		}
+	}
+	require.NoError(b, store.Close())
+	_, keys := makeEntries(0, 1<<16)
+	for _, fileCount := range []int{64, 512} {
+		b.Run(fmt.Sprint("files=", fileCount), func(b *testing.B) {
+			store, err := Open(Options{Directory: directory, FS: pebblefs.Adapt(vfs.Default), FileCache: NewFileCache(fileCount)})
+			require.NoError(b, err)
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i = (i + 1) % len(keys) {
+				if matches, _, err := store.LookupCached(keys[i : i+1]); err != nil || matches[0].Found {
+					b.Fatalf("absent key has matches %v, error %v", matches, err)
+				}
+			}
+			require.NoError(b, store.Close())
+		})
+	}
 }
