@@ -29,6 +29,9 @@ const (
 	failureCycleLength  = 16
 	rebuildFailureCount = 2
 	warningFailureCount = 4
+	// Only the oldest maxPersistentJobs segments of a log are attempted after rebuildFailureCount failures,
+	// so that a lasting fault does not keep the node building.
+	maxPersistentJobs = 4
 	// Before reserveFailureCount failures, a job leaves the segment to the members with free space.
 	reserveFailureCount = 4
 )
@@ -108,9 +111,11 @@ func (j *job) advance(ctx context.Context) error {
 			next.holders, next.fileSize = append(next.holders, reply.Node), reply.Value.GetSize()
 		}
 	}
+	first, _ := getPendingRange(j.replica)
 	switch elapsed := time.Since(j.startedAt); {
 	case j.options.Client.GetTable().Select(next.holders).CountHosts() >= requiredCopies, // The catalog update is pending.
 		time.Since(j.attemptEndedAt) < minPollInterval,
+		j.failureCount >= rebuildFailureCount && j.id.Index >= first+maxPersistentJobs,
 		isSealedElsewhere && elapsed < peerSealingTimeout+2*estimateSlowTransfer(next.fileSize),
 		elapsed < rankDelay*time.Duration(slices.Index(j.members, j.options.Name)):
 		return nil
