@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -118,13 +118,31 @@ func NewClient(options ClientOptions) *Client {
 }
 
 // Submit makes one attempt to log submissions, and returns one result for each.
-// It does not retain them. They may have machine.MaxSubmissionBytes in all. Every error is retryable.
+// It does not retain them. Every error is retryable.
 func (c *Client) Submit(ctx context.Context, shard ct.ShardName, submissions []Submission) ([]Result, error) {
 	target, err := c.awaitSequencer(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
+	if groups := splitSubmissions(submissions); len(groups) > 1 {
+		return c.submitGroups(ctx, target, shard, groups)
+	}
 	return c.submitTo(ctx, target, shard, submissions)
+}
+
+// submitGroups sends one request per group. It fails only if all do, and the others' results are Retry.
+func (c *Client) submitGroups(ctx context.Context, target topology.NodeName, shard ct.ShardName, groups [][]Submission) ([]Result, error) {
+	errs := make([]error, len(groups))
+	results := parallel.Map(len(groups), groups, func(i int, group []Submission) (results []Result) {
+		if results, errs[i] = c.submitTo(ctx, target, shard, group); errs[i] != nil {
+			return slices.Repeat([]Result{{Outcome: Retry}}, len(group))
+		}
+		return results
+	})
+	if !slices.Contains(errs, nil) {
+		return nil, errs[0]
+	}
+	return slices.Concat(results...), nil
 }
 
 // IsInOutage reports whether shard has lacked a sequencer for longer than a failover
@@ -364,34 +382,4 @@ func (c *Client) getAnswerTime(shard ct.ShardName, target topology.NodeName) tim
 		return time.Time{}
 	}
 	return c.answerTimes[shard]
-}
-
-func encodeSubmissions(shard ct.ShardName, submissions []Submission, acceptsBlocks bool) (_ *sequencerpb.SubmitRequest, err error) {
-	request := &sequencerpb.SubmitRequest{Shard: string(shard), Watermarks: make([]uint64, len(submissions))}
-	leaves, length := make([]ct.Leaf, len(submissions)), 0
-	for i, submission := range submissions {
-		leaves[i], request.Watermarks[i] = submission.Leaf, uint64(submission.Watermark)
-		length += len(submission.Leaf.Bytes())
-	}
-	if acceptsBlocks {
-		request.Blocks, err = block.CompressAll(make([]byte, 0, length/2), leaves)
-		return request, err
-	}
-	request.Leaves = make([]byte, 0, length)
-	for _, leaf := range leaves {
-		request.Leaves = append(request.Leaves, leaf.Bytes()...)
-	}
-	return request, nil
-}
-
-func listIssuers(submissions []Submission) (certificates [][]byte) {
-	isListed := map[ct.Fingerprint]bool{}
-	for _, submission := range submissions {
-		for _, issuer := range submission.Issuers {
-			if !isListed[issuer.Fingerprint] {
-				isListed[issuer.Fingerprint], certificates = true, append(certificates, issuer.DER)
-			}
-		}
-	}
-	return certificates
 }

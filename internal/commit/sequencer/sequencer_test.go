@@ -3,6 +3,7 @@ package sequencer_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,6 +79,24 @@ func TestDuplicatesAreRemovedFromBlocks(t *testing.T) {
 	member.WaitForEntry(t.Context(), ct.LeafIndex(len(logged)))
 	for index, expected := range expectedEntries {
 		require.Equal(t, expected, testutil.Must(member.ReadEntries(index, ct.TreeSize(index+1))))
+	}
+}
+
+func TestSubmissionsMayExceedOneMessage(t *testing.T) {
+	t.Parallel()
+	client := sequencertest.Start(t).CreateShard()
+	var submissions []sequencer.Submission
+	for serial := range 24 {
+		submissions = append(submissions, sequencertest.NewSubmission(fmt.Sprintf("%800000d", serial)))
+	}
+	var results []sequencer.Result
+	testutil.WaitUntil(t, sequencertest.Timeout, "all submissions have results", func() bool {
+		results, _ = client.Sequencer.Submit(t.Context(), shard, submissions)
+		return len(results) > 0 && !slices.Contains(results, sequencer.Result{Outcome: sequencer.Retry})
+	})
+	require.EqualValues(t, len(submissions), client.DescribeShard().Checkpoint.Size)
+	for serial, result := range results {
+		require.Equal(t, result.Index, client.SubmitEntry(fmt.Sprintf("%800000d", serial)).Index)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// MaxSubmissionBytes bounds the uncompressed entries of one call of Submit.
-const MaxSubmissionBytes = 12 << 20
+// maxSubmissionBytes bounds the uncompressed entries of one call of Submit.
+const maxSubmissionBytes = 12 << 20
 
 // Submissions are validated entries, each of which the index lacks below its watermark. The zero value has none.
 type Submissions struct {
@@ -45,8 +45,8 @@ func ParseSubmissions(blocks []byte, watermarks []ct.TreeSize) (Submissions, err
 	parsed := Submissions{watermarks: watermarks, size: entrySize{compressed: len(blocks)}}
 	keys := make([]ct.DedupKey, 0, len(watermarks))
 	err := block.Scan(blocks, block.Keys|block.Fingerprints, func(content *block.Content) error {
-		if parsed.size.uncompressed += len(content.Entries); parsed.size.uncompressed > MaxSubmissionBytes {
-			return fmt.Errorf("request has over %d bytes of entries", MaxSubmissionBytes)
+		if parsed.size.uncompressed += len(content.Entries); parsed.size.uncompressed > maxSubmissionBytes {
+			return fmt.Errorf("request has over %d bytes of entries", maxSubmissionBytes)
 		}
 		keys = append(keys, content.Keys...)
 		parsed.blocks = append(parsed.blocks, submittedBlock{content.Block, keys[len(keys)-len(content.Keys):], slices.Clone(content.Fingerprints)})
