@@ -10,4 +10,4 @@ and has neither TCP's windows nor a lock leader on another node.
 
 **Fix.** None was attempted. The remaining round trips are those that earlier attempts could not remove safely.
 
-**Test.** `TestWritesResumeInTimeBetweenDistantSitesWithBusyLinks` is an expected failure.
+**Test.** `TestWritesResumeInTimeBetweenDistantSitesWithBusyLinks` is an expected failure. It takes the worst of five phases of the polls, with 30 and 40 ms of queueing.
