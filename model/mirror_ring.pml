@@ -1,0 +1,213 @@
+/*
+ * The ring of journal/mirror-commits.md (rules R1 to R7), request by request. The design is not built yet.
+ *
+ * A writer is one term. Nothing else fences it, which covers any state of the disks and the lock,
+ * copies of the cluster, and `recover --from-mirror` beside a running one. The bucket is intact. It executes a
+ * request at any later time or never, and may lose the response. Each object adds one entry.
+ *
+ * Bounds: WRITERS (at most 3), SLOTS, DEPTH (PUTs in flight), and OBJECTS after the initial ones.
+ * Each other macro that the model tests removes one rule, or, if it begins with REACH_, asserts that a state is unreachable.
+ */
+
+#include "mirror_common.h"
+
+#define LAST_NUMBER (SLOTS - 1 + OBJECTS)
+/* An object is its own entity tag. Writer 0 has created the keys. */
+#define OBJECT(number, author) (4 * (number) + (author))
+#define NUMBER(object) ((object) / 4)
+#define AUTHOR(object) ((object) % 4)
+#define SLOT(number) slot[(number) % SLOTS]
+#define TAG(number) tag[SLOTS * (writer - 1) + (number) % SLOTS]
+#define PARENT(object) (NUMBER(object) == NUMBER(claim_parent[AUTHOR(object)]) + 1 -> claim_parent[AUTHOR(object)] : (object) - 4)
+#define HAS_CHILD(object) (NUMBER(SLOT(NUMBER(object) + 1)) == NUMBER(object) + 1 && PARENT(SLOT(NUMBER(object) + 1)) == (object))
+#define TIMESTAMP(object) (NUMBER(object) + clock_offset[AUTHOR(object)])
+#define CLAIM_NUMBER (NUMBER(claim_parent[writer]) + 1)
+#define PENDING_BIT(number) (1 << ((number) - confirmed[writer] - 1))
+
+#ifdef REUSE_UNCOVERED_SLOT
+#define IS_REUSABLE(number) true
+#else
+#define IS_REUSABLE(number) ((number) <= tiled_number + SLOTS)
+#endif
+
+#ifdef PIPELINE_CLAIM
+#define WINDOW DEPTH
+#else
+#define WINDOW (confirmed[writer] < CLAIM_NUMBER -> 1 : DEPTH)
+#endif
+
+#ifdef KEEP_ORPHANS
+#define IS_REPLACEABLE(number) (NUMBER(SLOT(number)) < (number))
+#else
+#define IS_REPLACEABLE(number) (NUMBER(SLOT(number)) <= (number))
+#endif
+
+mtype = { UNUSED, SEARCHING, WRITING };
+
+byte slot[SLOTS], tiled_number = SLOTS - 1;
+bool is_halted;
+/* While a writer searches, its claim_parent is the last object of the chain that it has read. */
+mtype phase[WRITERS + 1] = UNUSED;
+byte claim_parent[WRITERS + 1], clock_offset[WRITERS + 1], tag[SLOTS * WRITERS];
+/* The numbers in (confirmed, sent] are pending, and acknowledged is a bit mask of them. */
+byte confirmed[WRITERS + 1], sent[WRITERS + 1], acknowledged[WRITERS + 1];
+/* The object of the largest tree that was signed. */
+byte signed_object = OBJECT(SLOTS - 1, 0);
+/* These are zero between steps. */
+byte writer, number, object, i;
+
+inline find_ancestor(descendant, ancestor_number) {
+  object = descendant;
+  do
+  :: NUMBER(object) > ancestor_number -> object = PARENT(object)
+  :: else -> break
+  od
+}
+
+inline sign(signed, timestamp) {
+  if
+  :: NUMBER(signed) > NUMBER(signed_object) ->
+    find_ancestor(signed, NUMBER(signed_object));
+    CHECK(NO_FORK, object == signed_object);
+    CHECK(TIMESTAMPS_INCREASE, timestamp > TIMESTAMP(signed_object));
+    signed_object = signed
+  :: else ->
+    find_ancestor(signed_object, NUMBER(signed));
+    CHECK(NO_FORK, object == signed);
+    CHECK(TIMESTAMPS_INCREASE, object == signed_object || timestamp < TIMESTAMP(signed_object))
+  fi
+}
+
+inline list_tags() {
+  for (i : 0 .. SLOTS - 1) { TAG(i) = slot[i] }
+}
+
+/* The search begins at any object that some writer has confirmed. */
+inline start_search() {
+  choose(number, SLOTS - 1, NUMBER(signed_object));
+  d_step {
+    list_tags();
+    find_ancestor(signed_object, number);
+#ifdef TRUST_HIGHEST_NUMBER
+    for (i : 0 .. SLOTS - 1) { object = (slot[i] > object -> slot[i] : object) }
+#endif
+    claim_parent[writer] = object;
+    phase[writer] = SEARCHING
+  }
+}
+
+inline read_next_slot() {
+  number = CLAIM_NUMBER;
+  if
+  :: HAS_CHILD(claim_parent[writer]) -> claim_parent[writer] = SLOT(number)
+  :: !HAS_CHILD(claim_parent[writer]) && IS_REPLACEABLE(number) && IS_REUSABLE(number) && number <= LAST_NUMBER ->
+#ifdef REACH_ORPHAN_REPLACEMENT
+    CHECK(UNREACHABLE, NUMBER(SLOT(number)) != number);
+#endif
+    TAG(number) = SLOT(number);
+    confirmed[writer] = number - 1; sent[writer] = number; phase[writer] = WRITING;
+#ifndef IGNORE_PARENT_TIMESTAMP
+    clock_offset[writer] = clock_offset[AUTHOR(claim_parent[writer])];
+#endif
+    if
+    :: writer == 1 -> clock_offset[writer] = LAST_NUMBER /* Its clock is ahead. */
+    :: else
+    fi
+  :: else
+  fi
+}
+
+inline execute_put() {
+  if
+  :: SLOT(number) == TAG(number) ->
+    SLOT(number) = OBJECT(number, writer);
+    if
+    :: acknowledged[writer] = acknowledged[writer] | PENDING_BIT(number)
+    :: skip /* The response is lost. */
+    fi
+#ifdef DELETE_OBJECTS
+  :: number <= tiled_number -> acknowledged[writer] = acknowledged[writer] | PENDING_BIT(number) /* The key is free again. */
+#endif
+  fi
+}
+
+/* After another writer's object, a term sends nothing more. That needs no step, because any term may stop. */
+inline resolve_put() {
+  if
+  :: SLOT(number) == OBJECT(number, writer) -> acknowledged[writer] = acknowledged[writer] | PENDING_BIT(number)
+  :: SLOT(number) != OBJECT(number, writer) && SLOT(number) != TAG(number) ->
+#if defined(HALT_ON_COLLISION)
+    is_halted = true
+#elif defined(RETRY_WITH_NEW_TAG)
+    TAG(number) = SLOT(number)
+#elif defined(COMPARE_ONLY_NUMBER)
+    acknowledged[writer] = acknowledged[writer] | (NUMBER(SLOT(number)) == number -> PENDING_BIT(number) : 0)
+#else
+    skip
+#endif
+  fi
+}
+
+inline confirm_next_object() {
+  confirmed[writer]++;
+  acknowledged[writer] = acknowledged[writer] >> 1;
+  TAG(confirmed[writer]) = OBJECT(confirmed[writer], writer);
+  sign(OBJECT(confirmed[writer], writer), TIMESTAMP(OBJECT(confirmed[writer], writer)));
+#ifdef LIST_AFTER_CLAIM
+  if
+  :: confirmed[writer] == CLAIM_NUMBER -> list_tags()
+  :: else
+  fi;
+#endif
+#ifdef REACH_LAST_OBJECT
+  CHECK(UNREACHABLE, signed_object != OBJECT(LAST_NUMBER, WRITERS) || AUTHOR(claim_parent[writer]) != WRITERS - 1);
+#endif
+}
+
+/* The tiles and the chain hold all that was signed, and a new writer that runs alone can append. */
+inline check_bucket() {
+  find_ancestor(signed_object, tiled_number);
+  do
+  :: HAS_CHILD(object) -> object = SLOT(NUMBER(object) + 1)
+  :: else -> break
+  od;
+  CHECK(CAN_RESUME, !is_halted && (IS_REPLACEABLE(NUMBER(object) + 1) || NUMBER(object) < NUMBER(signed_object)));
+  number = object;
+  find_ancestor(number, NUMBER(signed_object));
+  CHECK(NO_LOST_RECEIPT, object == signed_object)
+}
+
+active proctype writers() {
+  d_step {
+    for (i : 0 .. SLOTS - 1) { slot[i] = OBJECT(i, 0) }
+    i = 0
+  }
+  do
+  :: atomic {
+      choose(writer, 1, WRITERS);
+      if
+      :: phase[writer] == UNUSED && (writer == 1 || phase[writer - 1] != UNUSED) -> start_search()
+      :: phase[writer] == SEARCHING -> read_next_slot()
+      :: phase[writer] == WRITING && sent[writer] < LAST_NUMBER && sent[writer] < confirmed[writer] + WINDOW && IS_REUSABLE(sent[writer] + 1) ->
+        sent[writer]++
+      :: sent[writer] > confirmed[writer] ->
+        choose(number, confirmed[writer] + 1, sent[writer]);
+        if
+        :: execute_put()
+        :: resolve_put()
+        :: else
+        fi
+      :: acknowledged[writer] & 1 -> d_step { confirm_next_object() }
+      :: writer == 1 && tiled_number < NUMBER(signed_object) -> tiled_number++
+#ifdef SIGN_OUT_OF_ORDER
+      :: acknowledged[writer] & 2 -> sign(OBJECT(sent[writer], writer), TIMESTAMP(OBJECT(sent[writer], writer)))
+#endif
+#ifdef SIGN_WITHOUT_PUT
+      :: confirmed[writer] >= CLAIM_NUMBER -> sign(OBJECT(confirmed[writer], writer), 255)
+#endif
+      :: else
+      fi;
+      d_step { check_bucket(); writer = 0; number = 0; object = 0; i = 0 }
+    }
+  od
+}
