@@ -160,7 +160,7 @@ for mutation in RESUME_FROM_CLOSED_RING IGNORE_CLOSED_RING TRUST_LEAVING_HEAD; d
 done
 check_violation mirror_takeover NO_FORK "${one_term[@]}" "${entering[@]}" SKIP_RING_AT_COLD_START
 check_violation mirror_takeover NO_FORK "${two_takeovers[@]}" "${entering[@]}" LEARN_BOOTS_AFTER_CLAIM
-check_violation mirror_takeover NO_FORK "${one_term[@]}" OVERRIDE IGNORE_LATER_MODE
+check_violation mirror_takeover NO_FORK NODES=3 HEADS=4 EPOCHS=2 TERMS=1 OVERRIDE IGNORE_LATER_MODE
 check_violation mirror_takeover NO_FORK "${one_term[@]}" OVERRIDE DETACH_ON_MAJORITY
 check_violation mirror_takeover NO_FORK "${two_terms[@]}" ONLY_COLD_STARTS MEMORY ADOPT_ANY_TAIL
 check_violation mirror_takeover NO_FORK NODES=3 HEADS=3 EPOCHS=2 TERMS=2 ONLY_COLD_STARTS BUCKET_RESTORE IGNORE_DIVERGENT_EPOCH
