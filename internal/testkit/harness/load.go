@@ -26,7 +26,6 @@ func NewLoadOptions(rate float64) load.Options {
 	options := load.DefaultOptions()
 	options.Rate = rate
 	options.Duration = 0
-	// Issuing with RSA or P-384 keys would take more CPU time than the servers use.
 	options.KeyMix = "p256"
 	options.PollInterval = 200 * time.Millisecond
 	return options
