@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// issuerCacheBytes holds about 4,000 chains of an intermediate and a root.
-	issuerCacheBytes = 16 << 20
-	// issuerOverheadBytes estimates an issuer's memory beyond its DER encoding.
-	issuerOverheadBytes = 768
+	// issuerCacheBytes holds about 6,000 chains of an intermediate and a root.
+	issuerCacheBytes = 40 << 20
+	// issuerOverheadBytes estimates an issuer's memory beyond its DER encoding, with a prepared RSA key.
+	issuerOverheadBytes = 2304
 )
 
 // issuerChain is an immutable, verified chain from a CA to an accepted root.

@@ -9,7 +9,7 @@ import (
 
 // IsCanonicalPrecertificate reports whether every re-encoding of c preserves its bytes, so that
 // ListTBSEncodings(nil) has one element. It allocates nothing. It reports false for
-// some forms that would be preserved too, such as unique identifiers, and c must come from Parse.
+// some forms that would be preserved too, such as unique identifiers.
 func (c *Certificate) IsCanonicalPrecertificate() bool {
 	const version3 = "\xa0\x03\x02\x01\x02"
 	fields, isVersion3 := bytes.CutPrefix(c.tbsFields, []byte(version3))
@@ -18,7 +18,7 @@ func (c *Certificate) IsCanonicalPrecertificate() bool {
 	// The names and the key are copied as they are.
 	return isVersion3 && input.ReadASN1(&serialNumber, asn1.INTEGER) && isMinimalInteger(serialNumber) &&
 		input.SkipASN1(asn1.SEQUENCE) && isCanonicalAlgorithm(c.innerAlgorithm) && input.SkipASN1(asn1.SEQUENCE) &&
-		input.ReadASN1(&validity, asn1.SEQUENCE) && skipCanonicalTime(&validity) && skipCanonicalTime(&validity) &&
+		input.ReadASN1(&validity, asn1.SEQUENCE) && skipCanonicalTime(&validity) && skipCanonicalTime(&validity) && validity.Empty() &&
 		input.SkipASN1(asn1.SEQUENCE) && input.SkipASN1(asn1.SEQUENCE) && input.Empty() && c.hasCanonicalExtensions()
 }
 
@@ -66,9 +66,10 @@ func (c *Certificate) hasCanonicalExtensions() bool {
 		if !input.ReadASN1(&content, asn1.SEQUENCE) || !content.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) || !isMinimalOID(id) {
 			return false
 		}
-		if content.PeekASN1Tag(asn1.BOOLEAN) && !bytes.HasPrefix(content, []byte("\x01\x01\xff")) {
+		const critical = "\x01\x01\xff"
+		if content = bytes.TrimPrefix(content, []byte(critical)); !content.SkipASN1(asn1.OCTET_STRING) || !content.Empty() {
 			return false
 		}
 	}
-	return extensionCount > 1
+	return extensionCount > 1 && c.extensionsTrailer.Empty() && c.tbsTrailer.Empty()
 }

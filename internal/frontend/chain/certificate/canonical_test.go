@@ -18,6 +18,7 @@ func generateTBS(random *rand.Rand) []byte {
 		}
 		return []byte(variants[random.IntN(len(variants))])
 	}
+	drawTrailer := func() []byte { return draw("", "", "\x05\x00") }
 	drawTime := func() []byte {
 		return draw("\x17\x0d270301000000Z", "\x17\x0b2703010000Z", "\x17\x11270301000000+0100", "\x17\x0d500301000000Z",
 			"\x18\x0f20270301000000Z", "\x18\x0f20500101000000Z", "\x18\x0f20491231235959Z", "\x18\x1320600301000000+0100")
@@ -28,25 +29,27 @@ func generateTBS(random *rand.Rand) []byte {
 	extensions := [][]byte{encodeExtension("\x2b\x06\x01\x04\x01\xd6\x79\x02\x04\x03", "\x01\x01\xff", []byte("\x05\x00"))}
 	for range random.IntN(4) {
 		id := draw("\x55\x1d\x11", "\x55\x80\x1d\x11", "\x80\x55\x1d", "\x55\x81\x80\x00", "\x88\x37\x01")
-		extensions = append(extensions, encodeExtension(string(id), string(draw("", "\x01\x01\x00", "\x01\x01\xff")), nil))
+		extensions = append(extensions, encodeSequence(encodeElement(0x06, id), draw("", "\x01\x01\x00", "\x01\x01\xff"), encodeElement(0x04), drawTrailer()))
 	}
 	return encodeSequence(
 		draw("\xa0\x03\x02\x01\x02", "", "\xa0\x03\x02\x01\x00", "\xa0\x04\x02\x02\x00\x02", "\xa0\x05\x02\x01\x02\x05\x00"),
 		draw("\x02\x01\x07", "\x02\x02\x00\x07", "\x02\x02\x00\x87", "\x02\x02\xff\x87", "\x02\x02\xff\x07", "\x02\x01\x87", "\x02\x00"),
-		algorithm, encodeSequence(), encodeSequence(drawTime(), drawTime()), encodeSequence(), key,
-		draw("", "\x81\x02\x00\x01", "\x81\x01\x00", "\x82\x02\x01\x00"), encodeElement(0xa3, encodeSequence(extensions...)))
+		algorithm, encodeSequence(), encodeSequence(drawTime(), drawTime(), drawTrailer()), encodeSequence(), key,
+		draw("", "\x81\x02\x00\x01", "\x81\x01\x00", "\x82\x02\x01\x00"), encodeElement(0xa3, encodeSequence(extensions...), drawTrailer()), drawTrailer())
 }
 
 // checkCanonical reports whether tbs is canonical. The re-encoding libraries are the reference.
 func checkCanonical(t *testing.T, tbs []byte) bool {
-	parsed, err := certificate.Parse(encodeSequence(tbs, encodeSequence(), encodeElement(0x03, []byte{0})))
+	parsed, err := certificate.ParseLenient(encodeSequence(tbs, encodeSequence(), encodeElement(0x03, []byte{0})))
 	if err != nil {
 		return false
 	}
 	if hasPoison, _ := parsed.CheckPoison(); !hasPoison || !parsed.IsCanonicalPrecertificate() {
 		return false
 	}
-	require.Len(t, parsed.ListTBSEncodings(nil), 1, "TBSCertificate %x", tbs)
+	for _, reencoded := range parsed.ReencodeTBS() {
+		require.Equal(t, parsed.RemovePoison(), reencoded, "TBSCertificate %x", tbs)
+	}
 	return true
 }
 
@@ -62,7 +65,7 @@ func TestCanonicalPrecertificateHasOneEncoding(t *testing.T) {
 		mutated[random.IntN(len(tbs))] = byte(random.Uint32())
 		checkCanonical(t, mutated)
 	}
-	require.Greater(t, canonicalCount, sampleCount/5)
+	require.Greater(t, canonicalCount, sampleCount/10)
 }
 
 func FuzzCanonicalPrecertificate(f *testing.F) {

@@ -20,9 +20,12 @@ import (
 // and the list may be empty. Otherwise, the first result is that of RemovePoison.
 func (c *Certificate) ListTBSEncodings(issuer *Certificate) (encodings [][]byte) {
 	var signer *ctx509.Certificate
-	if issuer != nil && issuer.HasExtendedKeyUsage(UsagePrecertificateSigning) {
+	switch {
+	case issuer != nil && issuer.HasExtendedKeyUsage(UsagePrecertificateSigning):
 		signer = issuer.convertSigningCertificate()
-	} else {
+	case c.IsCanonicalPrecertificate():
+		return [][]byte{c.RemovePoison()}
+	default:
 		encodings = append(encodings, c.RemovePoison())
 	}
 	return slices.CompactFunc(append(encodings, reencodeTBS(c.tbs, signer)...), bytes.Equal)
