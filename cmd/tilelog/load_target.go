@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/pemfile"
 	"navarretrust.example/tilelog/internal/testkit/history"
 	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/targetfile"
 )
 
 // loadTargetFlags describes either a cluster file or one log.
@@ -41,7 +43,7 @@ func (target *loadTargetFlags) addFlags(command *cobra.Command) {
 
 func (target *loadTargetFlags) applyTo(options *load.Options) (err error) {
 	if target.clusterFile != "" {
-		options.Target, err = load.ReadCluster(target.clusterFile)
+		options.Target, err = targetfile.ReadCluster(target.clusterFile)
 	} else {
 		options.Target, err = target.describeLog()
 	}
@@ -66,7 +68,7 @@ func (target *loadTargetFlags) describeLog() (_ load.Target, err error) {
 		log.Endpoints = append(log.Endpoints, history.Endpoint{Name: prefix, SubmissionPrefix: prefix, MonitoringPrefix: monitoring[i%len(monitoring)]})
 	}
 	if target.publicKeyFile != "" {
-		log.PublicKey, err = load.ReadPublicKey(target.publicKeyFile)
+		log.PublicKey, err = targetfile.ReadPublicKey(target.publicKeyFile)
 	}
 	return load.Target{Logs: []history.Log{log}}, err
 }
@@ -78,7 +80,7 @@ func readLoadTLSConfig(rootsFile string) (*tls.Config, error) {
 	if rootsFile == "" {
 		return config, nil
 	}
-	content, err := load.ReadTextFile(rootsFile)
+	content, err := os.ReadFile(rootsFile)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/testkit/history"
-	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/targetfile"
 )
 
 func newVerifyHistoryCommand() *cobra.Command {
@@ -28,7 +28,7 @@ func newVerifyHistoryCommand() *cobra.Command {
 				return err
 			}
 			if clusterFile != "" {
-				target, err := load.ReadCluster(clusterFile)
+				target, err := targetfile.ReadCluster(clusterFile)
 				if err != nil {
 					return err
 				}

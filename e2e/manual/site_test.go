@@ -28,6 +28,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/process"
 	"navarretrust.example/tilelog/internal/testkit/history"
 	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/targetfile"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
@@ -255,7 +256,7 @@ func (s *site) readPath(node, path string) (body string) {
 }
 
 func (s *site) newLoadOptions(shard string, nodes ...string) load.Options {
-	publicKey, err := load.ReadPublicKey(filepath.Join(s.workstation, "log-keys", shard+".pub.pem"))
+	publicKey, err := targetfile.ReadPublicKey(filepath.Join(s.workstation, "log-keys", shard+".pub.pem"))
 	require.NoError(s.t, err)
 	start, _ := config.ParseHalfYear(shard)
 	target := history.Log{Name: shard, Origin: "ct.example.com/" + shard, PublicKey: publicKey, NotAfterStart: start, NotAfterLimit: start.AddDate(0, 6, 0)}

@@ -20,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 	"navarretrust.example/tilelog/internal/testkit/harness/process"
 	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/targetfile"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
@@ -84,7 +85,7 @@ func newCluster(directory string, binaries Binaries) (*Cluster, error) {
 }
 
 func (cluster *Cluster) readTarget() (err error) {
-	if cluster.Target, err = load.ReadCluster(cluster.ClusterFile); err != nil || cluster.Target.CADirectory == "" {
+	if cluster.Target, err = targetfile.ReadCluster(cluster.ClusterFile); err != nil || cluster.Target.CADirectory == "" {
 		return err
 	}
 	cluster.authority, err = testca.Open(cluster.Target.CADirectory)

@@ -17,6 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/operator/dev"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/load"
+	"navarretrust.example/tilelog/internal/testkit/targetfile"
 )
 
 const adminTimeout = 5 * time.Second
@@ -31,7 +32,7 @@ type Cluster struct {
 // OpenCluster reads a directory that Prepare or `tilelog dev` wrote.
 func OpenCluster(directory string) (*Cluster, error) {
 	path := filepath.Join(directory, manifestFile)
-	target, err := load.ReadCluster(path)
+	target, err := targetfile.ReadCluster(path)
 	if err != nil {
 		return nil, err
 	}
