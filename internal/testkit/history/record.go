@@ -53,6 +53,8 @@ type Event struct {
 	// Status is zero after a transport error or timeout.
 	Status     int
 	RetryAfter string
+	// Date is the response's Date value, if it has a RetryAfter.
+	Date string
 	// Detail is a transport error, a decoding error or the start of an error response.
 	Detail string
 
@@ -95,6 +97,11 @@ func OpenRecord(path string, header *Header) (*stream.Reader[Event], error) {
 func (event *Event) IsRefusal() bool {
 	return event.Status == http.StatusServiceUnavailable || event.Status == http.StatusTooManyRequests ||
 		event.Status == http.StatusRequestTimeout
+}
+
+// GetRetryDelay returns the delay after End that the response's Retry-After states.
+func (event *Event) GetRetryDelay() (delay time.Duration, isValid bool) {
+	return ParseRetryAfter(event.RetryAfter, event.Date)
 }
 
 // IsFinalError reports whether the response is an error that CT clients do not retry.

@@ -15,7 +15,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	ct "github.com/google/certificate-transparency-go"
@@ -82,7 +81,7 @@ func newTreeChecker(log Log, client *http.Client, directory string, result *Resu
 	prefix := filepath.Join(directory, hex.EncodeToString(logID))
 	return &treeChecker{
 		log: log, logID: logID, verifier: verifier, result: result, recentClaims: recentClaims,
-		fetcher:    &fetcher{client: client, endpoints: log.Endpoints, result: result, skipUntil: make([]atomic.Int64, len(log.Endpoints))},
+		fetcher:    newFetcher(client, log.Endpoints, result),
 		claims:     newSpill[claim](prefix + "-claims"),
 		keys:       newSpill[indexedKey](prefix + "-keys"),
 		frozenKeys: newSpill[refusedKey](prefix + "-frozen-keys"),

@@ -87,7 +87,9 @@ func (c *client) roundTrip(event *history.Event, request call, response *fasthtt
 		return false
 	}
 	if event.Status = response.StatusCode(); event.Status != http.StatusOK {
-		event.RetryAfter = string(response.Header.Peek("Retry-After"))
+		if event.RetryAfter = string(response.Header.Peek("Retry-After")); event.RetryAfter != "" {
+			event.Date = string(response.Header.Peek("Date"))
+		}
 		event.Detail = truncateDetail(response.Body())
 	}
 	return event.Status == http.StatusOK

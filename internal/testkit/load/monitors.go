@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -83,6 +84,7 @@ func (r *reader) readNewTiles(ctx context.Context, tiles []tlog.Tile) {
 	var group sync.WaitGroup
 	for i := range workers {
 		workers[i].entryCount = 0
+		workers[i].retryTimes = maps.Clone(r.retryTimes)
 		group.Go(func() {
 			for index := i; index < len(tiles); index += len(workers) {
 				workers[i].readTile(ctx, tiles[index])
@@ -107,7 +109,7 @@ func (r *reader) downloadRepeatedly(ctx context.Context, phase float64) {
 		size, _ := r.readTreeSize(ctx)
 		tileCount := size / history.TileWidth
 		if tileCount == 0 {
-			wait.Sleep(ctx, readRetryInterval)
+			r.waitBeforeRetry(ctx)
 		}
 		first := int64(phase*float64(tileCount)) + int64(r.options.Seed&math.MaxInt32)
 		for i := int64(0); i < tileCount && wait.Sleep(ctx, limiter.Reserve().Delay()); i++ {

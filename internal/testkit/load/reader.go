@@ -31,10 +31,15 @@ type reader struct {
 	entryCount int64
 	// weights, if set, selects the endpoint after each successful request.
 	weights weights
+	// retryTimes holds, per endpoint, when its latest Retry-After ends, as an offset from the run's start.
+	retryTimes map[int]time.Duration
 }
 
 func (r *run) newReader(kind string, log, endpoint int) *reader {
-	return &reader{run: r, log: log % len(r.logs), endpoint: endpoint % len(r.logs[0].Endpoints), counters: r.statistics.readers[kind]}
+	return &reader{
+		run: r, log: log % len(r.logs), endpoint: endpoint % len(r.logs[0].Endpoints),
+		counters: r.statistics.readers[kind], retryTimes: map[int]time.Duration{},
+	}
 }
 
 func (r *reader) advanceEndpoint() { r.endpoint = (r.endpoint + 1) % len(r.logs[0].Endpoints) }
@@ -63,11 +68,18 @@ func (r *reader) readPath(ctx context.Context, kind history.Kind, path string) (
 		r.counters.addRead(event, ok, len(response.Body()))
 	}
 	if !ok {
+		delay, _ := event.GetRetryDelay()
+		r.retryTimes[r.endpoint] = event.End + delay
 		r.advanceEndpoint()
 	} else if r.weights != nil {
 		r.endpoint = r.weights.drawEndpoint(rand.IntN)
 	}
 	return event, ok
+}
+
+// waitBeforeRetry waits for readRetryInterval, and until the Retry-After of the next endpoint has ended.
+func (r *reader) waitBeforeRetry(ctx context.Context) {
+	wait.Sleep(ctx, max(readRetryInterval, r.retryTimes[r.endpoint]-time.Since(r.start)))
 }
 
 func (r *reader) readTreeSize(ctx context.Context) (int64, bool) {
@@ -87,7 +99,7 @@ func (r *reader) readTile(ctx context.Context, tile tlog.Tile) {
 		}
 		switch {
 		case !ok && !event.IsFinalError():
-			wait.Sleep(ctx, readRetryInterval)
+			r.waitBeforeRetry(ctx)
 		case tile.L == 0:
 			tile.L = history.DataLevel
 		default:

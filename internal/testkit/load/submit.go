@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/segmentio/encoding/json"
@@ -126,11 +125,8 @@ func (policy *retryPolicy) planRetry(failed *history.Event) time.Duration {
 		return 0
 	}
 	jitter := rand.N(maxJitter)
-	if seconds, err := strconv.ParseUint(failed.RetryAfter, 10, 31); err == nil {
-		return time.Duration(seconds)*time.Second + jitter
-	}
-	if date, err := http.ParseTime(failed.RetryAfter); err == nil {
-		return max(time.Until(date), jitter)
+	if delay, isValid := failed.GetRetryDelay(); isValid {
+		return delay + jitter
 	}
 	if failed.Status == http.StatusRequestTimeout {
 		return jitter
