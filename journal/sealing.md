@@ -36,3 +36,5 @@ Skipping the receivers' verification would save 7.8 µs per entry, and was rejec
 
 There is no election. Members rank themselves by the same hash, and each waits 2 s longer than the one before. Two
 builders at once waste 0.6 s of CPU and nothing else.
+
+Since [sealing-throughput.md](sealing-throughput.md), only one receiver decompresses a new segment.
