@@ -18,7 +18,7 @@ flight. The nodes fsync, seal and index, and their CPU time includes that. Resul
 | Compress each batch once on the sequencer, outside the mutex | Not built. The sequencer would still decompress the submissions, compress them again, and keep both forms. |
 | **The submit node compresses; the sequencer fills in a header** | Chosen. A submitted entry has index and timestamp zero, and they are the only bytes that the sequencer changes. A block's header carries them, and decompression applies them. |
 | Keep the uncompressed entries from parsing until the batch is cut | Not built. It saves one decompression of 0.3 µs, but a queued entry would take 2,000 bytes instead of 460. |
-| Hash outside the mutex | Not built. The head must be current after a cut, and the timestamp is in the first block of every leaf hash. Hashing there now takes about 1 µs per entry. |
+| Hash outside the mutex | Not built. The head must be current after a cut, and the timestamp is in the first block of every leaf hash. The whole cut now takes 1.5 µs of CPU time per entry, partly in parallel. |
 | Sign checkpoints outside the mutex | Not built. It is one signature per shard and round, 0.8% of the CPU time at 3,000/s, and would move invariant I2 out of the simulated machine. |
 
 A block with a duplicate or a refused entry is compressed again without it, under the mutex. Members and clients learn from responses whether a peer accepts blocks,
@@ -104,6 +104,7 @@ No function of the commit path exceeds 3%. It is a cost per round, in cold cache
 - The expected failure of [the distant failover](bug-distant-failover-slow.md) stopped failing, at 1.50 s against a limit of 1.52, although nothing had fixed it. With f6fdc95 the same scenario takes 1.2 to 1.6 s, depending on the phase of the polls.
   The test now takes the worst of five phases and two delays.
 - `tilelog-harness faults --rate 8000 --shards 1 --count 10` passed with seed 1, with 947,265 verified receipts, after [a fix to the harness](bug-fault-runs-fail-fsck.md).
+  Seed 3 passed on five nodes at 4,000/s with 8 disk and process faults, and 315,098 verified receipts. Seed 2 passed 9 of its 11 rounds before an outside timeout ended it, so its history was not verified.
 
 ## The split of `term`
 
