@@ -66,18 +66,21 @@ The mean time at the sequencer, in ms, from `tilelog_commit_phase_seconds`:
 | 110,000/s | 0.1 | 0.2 | 6.3 | 2.5 | 8.7 | 3.9 | 1.2 | 0.3 |
 | Saturated, 165,000/s | 0.2 | 0.2 | 8.4 | 10.4 | 33.0 | 17.5 | 3.1 | 1.8 |
 
-The goal of 200,000/s was reached in one run only. The 6 cores are the limit: the nodes used 4.9 of them, and the client most of the rest.
+The goal of 200,000/s was reached in one run only. The 6 cores are the limit: the nodes used 4.9 of them, and the client most of the rest. On 9 cores, one run of 12 s gave 218,000/s at 26.8 µs, with 7 unsealed segments at its end.
 
 ## Limits as rate × time
 
 Limits count compressed bytes, so the same memory lasts about four times as long. A full batch waits for no round. The window holds 3 s of keys, and a takeover loads 1 s, up to 65,536 keys.
-A catch-up copies blocks, three times as many entries per chunk.
+A catch-up copies blocks, up to four times as many entries per chunk (three in the runs below). It can still [be slower than the log](bug-catch-up-slower-than-log.md).
 
 | Fault, one run each | Result |
 |---|---|
 | A member pauses for 3 s at 70,000/s | It held the recent entries after 4.6 s with uncompressed chunks, and after 3.0 s with blocks. |
-| A member pauses for 3 s; 8 s, at 110,000/s | After 3.1 s; 6.7 s. Nothing was refused. |
+| A member pauses for 3 s; 8 s, at 110,000/s | After 3.1 s; 6.7 s. Nothing was refused. A later run of the first, with four pages per chunk, took 4.9 s. |
 | The sequencer pauses for 3 s at 100,000/s | The client, which does not retry, lost 0.5 s of entries. The former sequencer caught up after 2.1 s. |
+
+On twenty 4-core machines, with the whole request path, the sequencer's link was the limit at 87,000/s. There it is no member, so it sends three copies of 740 bytes, and the append phase took 136 ms.
+Forwarding between members would remove that; it is not built.
 
 Not done: nothing slows commits when sealing falls behind. At saturation, 3 to 6 segments were unsealed after 10 s, and 11 before sealing became faster.
 A cold start that only witnesses can confirm still allows them a lag of 8,192 entries, so after a power cut at a high rate it needs `tilelog recover`.

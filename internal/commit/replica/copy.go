@@ -9,8 +9,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// copyCompressionRatio is what a copy with blocks expects. It reads that many times MaxChunkBytes of entries.
-const copyCompressionRatio = 3
+// maxCompressedPageCount bounds the pages of MaxChunkBytes, before compression, in one chunk.
+const maxCompressedPageCount = 4
 
 // readTail returns the next chunk that a sequencer copies to a lagging member. It
 // exceeds MaxChunkBytes by at most one entry or block, and the issuers of one entry.
@@ -26,23 +26,37 @@ func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, err
 	if start < t.base.Size() {
 		return chunk, r.fillIssuerPage(chunk, t, request.IssuerCursor)
 	}
-	pageBytes := r.options.MaxChunkBytes
-	if request.AcceptsBlocks {
-		pageBytes *= copyCompressionRatio
-	}
+	return chunk, r.fillPages(chunk, t, limit, request.AcceptsBlocks)
+}
+
+// fillPages adds a prefix of the entries from chunk.Start to limit. It reads a further page only while compression leaves room.
+func (r *Replica) fillPages(chunk *protocolpb.Chunk, t *tail, limit ct.TreeSize, mayCompress bool) (err error) {
 	page := pages.Get().(*[]byte)
 	defer pages.Put(page)
-	var err error
-	if *page, err = r.readEntries(*page, t, start, t.findPageEnd(start, limit, pageBytes)); err != nil {
-		return nil, err
+	var attached issuerList
+	for start, pageCount := ct.TreeSize(chunk.Start), 0; start < limit && pageCount < maxCompressedPageCount && r.hasRoom(chunk, &attached); pageCount++ {
+		end := t.findPageEnd(start, limit, r.options.MaxChunkBytes)
+		if *page, err = r.readEntries(*page, t, start, end); err != nil {
+			return err
+		}
+		// Only an imported entry can be too large for a block.
+		isCompressed := mayCompress && len(*page) <= block.MaxEntryBytes
+		if !isCompressed && pageCount > 0 {
+			break
+		}
+		if err := r.fillEntries(chunk, &attached, *page, isCompressed); err != nil {
+			return err
+		}
+		if start = end; !isCompressed {
+			break
+		}
 	}
-	leaves, err := ct.ParseLeaves(*page)
-	if err != nil {
-		return nil, err
-	}
-	// Only an imported entry can be too large for a block.
-	isCompressed := request.AcceptsBlocks && len(*page) <= block.MaxEntryBytes
-	return chunk, r.fillEntries(chunk, leaves, isCompressed)
+	chunk.Issuers = attached.encode()
+	return nil
+}
+
+func (r *Replica) hasRoom(chunk *protocolpb.Chunk, attached *issuerList) bool {
+	return len(chunk.Entries)+len(chunk.Blocks)+attached.length < r.options.MaxChunkBytes
 }
 
 var pages = sync.Pool{New: func() any { return new([]byte) }}
@@ -65,28 +79,30 @@ func (r *Replica) fillIssuerPage(chunk *protocolpb.Chunk, t *tail, cursor *proto
 	return nil
 }
 
-// fillEntries adds a prefix of leaves with its issuers.
-func (r *Replica) fillEntries(chunk *protocolpb.Chunk, leaves []ct.Leaf, isCompressed bool) error {
-	var attached issuerList
-	hasRoom := func() bool { return len(chunk.Entries)+len(chunk.Blocks)+attached.length < r.options.MaxChunkBytes }
+// fillEntries adds entries and attaches their issuers, until the chunk has no room.
+func (r *Replica) fillEntries(chunk *protocolpb.Chunk, attached *issuerList, entries []byte, isCompressed bool) error {
+	leaves, err := ct.ParseLeaves(entries)
+	if err != nil {
+		return err
+	}
+	hasRoom := func() bool { return r.hasRoom(chunk, attached) }
 	// The entries [start, end) have their issuers attached, and await their block.
 	for start, end, length := 0, 0, 0; end < len(leaves) && hasRoom(); {
 		leaf := leaves[end]
-		if err := r.attachIssuers(&attached, leaf); err != nil {
+		if err := r.attachIssuers(attached, leaf); err != nil {
 			return err
 		}
 		end, length = end+1, length+len(leaf.Bytes())
 		if !isCompressed {
 			chunk.Entries = append(chunk.Entries, leaf.Bytes()...)
 		} else if length >= min(block.TargetBytes, r.options.MaxChunkBytes) || end == len(leaves) || !hasRoom() {
-			var err error
 			if chunk.Blocks, _, err = block.Compress(chunk.Blocks, leaves[start:end], length); err != nil {
 				return err
 			}
-			chunk.BlockEntryCount, start, length = uint64(end), end, 0
+			chunk.BlockEntryCount += uint64(end - start)
+			start, length = end, 0
 		}
 	}
-	chunk.Issuers = attached.encode()
 	return nil
 }
 
