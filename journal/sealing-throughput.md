@@ -64,7 +64,7 @@ They still verify every checksum and the root, which is the evidence on which su
 
 It also moves work off the write set: the builder sends once, the verifier is a member only if all targets are, and the sequencer builds last.
 The cost is a second transfer in series, about 0.7 s, before the third copy exists. A verifier that stalls would delay all copies, so the others start after a third of its timeout.
-A node of an earlier release returns no hash, and ignores one, so it causes full verification.
+A node of an earlier release returns no hash, and ignores one, so it causes full verification. With two of five nodes upgraded from f6fdc95 at 20,000/s, all 13 complete segments had three identical copies.
 
 ### Where the time goes now
 
@@ -88,6 +88,7 @@ The aim was 15 µs with the lookup. Compression stands in the way.
 - **Reusing the tiles that were compressed for tailing monitors.** It would save gzip whenever monitors follow the log, but those tiles are spread over the relays, and
   nothing ties them to the WAL's checksum.
 - **Taking the leaf hashes and keys from the WAL's index.** It saves 0.5 µs, and the builder would no longer notice entries that differ from the tree.
+- **A DEFLATE encoder for tiles.** It might save 1 µs on an idle machine, by estimate, for a codec of our own on the durable path. Level 1 of the library saves 0.1 µs.
 - **Direct I/O.** The sender, the verifier and the first monitors all read a new file from the page cache.
 
 ## Idle polls
