@@ -62,7 +62,8 @@ Two changes were not measured alone: a page is compared with the WAL's checksum 
 It returns the hash of the file's header, which has every block's checksum. The others fetch its file, and skip the entries only if their header has that hash.
 They still verify every checksum and the root, which is the evidence on which surplus copies were already deleted.
 
-It also moves work off the write set: the builder sends once, the verifier is a member only if all targets are, and the sequencer builds last.
+It also moves work off the write set: the builder sends once, the verifier is a member only if no other target is free, and the sequencer builds and verifies last.
+So the sequencer, whose link is the limit on 20 machines, normally sends no segment. It still receives its share: rebalancing would otherwise bring it the same bytes later.
 The cost is a second transfer in series, about 0.7 s, before the third copy exists. A verifier that stalls would delay all copies, so the others start after a third of its timeout.
 A node of an earlier release returns no hash, and ignores one, so it causes full verification. With two of five nodes upgraded from f6fdc95 at 20,000/s, all 13 complete segments had three identical copies.
 

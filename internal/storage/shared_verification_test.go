@@ -55,9 +55,22 @@ func (c recordingConnection) Invoke(ctx context.Context, method string, request,
 
 func TestOneTargetVerifiesTheEntriesAndSuppliesTheOther(t *testing.T) {
 	t.Parallel()
+	for sequencer, expectedVerifier := range map[topology.NodeName]topology.NodeName{"n2": "n3", "n3": "n2"} {
+		t.Run("sequencer "+string(sequencer), func(t *testing.T) {
+			t.Parallel()
+			checkSharedVerification(t, sequencer, expectedVerifier)
+		})
+	}
+}
+
+// checkSharedVerification has n1, the only member, seal a segment.
+func checkSharedVerification(t *testing.T, sequencer, expectedVerifier topology.NodeName) {
 	cluster, recorder := newTestCluster(t, 3), &fetchRecorder{}
 	cluster.configure = func(options *storage.Options) {
 		options.FirstTransferTimeout, options.RepairDelay = time.Hour, time.Hour
+		options.ReadWriteSet = func(context.Context, ct.ShardName) ([]topology.NodeName, topology.NodeName, error) {
+			return []topology.NodeName{"n1"}, sequencer, nil
+		}
 		if options.Name == "n1" {
 			recorder.Pool, options.Pool = options.Pool, recorder
 		}
@@ -70,6 +83,7 @@ func TestOneTargetVerifiesTheEntriesAndSuppliesTheOther(t *testing.T) {
 		return len(recorder.targets) == 2
 	})
 	require.Len(t, cluster.listHolders(0), 3)
+	require.Equal(t, expectedVerifier, recorder.targets[0])
 	require.Empty(t, recorder.requests[0].GetVerifiedHeaderHash())
 	require.NotEmpty(t, recorder.reports[0].GetVerifiedHeaderHash())
 	require.Equal(t, recorder.reports[0].GetVerifiedHeaderHash(), recorder.requests[1].GetVerifiedHeaderHash())

@@ -34,8 +34,9 @@ type attempt struct {
 	id      segment.ID
 	replica Replica
 	root    ct.Hash
-	// members is a result of rankMembers.
-	members, holders []topology.NodeName
+	// busyNodes are the members and then the sequencer, which need not be one.
+	busyNodes []topology.NodeName
+	holders   []topology.NodeName
 	// fileSize is that of a holder's copy.
 	fileSize            int64
 	needsBuild, isRetry bool
@@ -112,7 +113,7 @@ func (a *attempt) distributeCopies(ctx context.Context, hasTransientCopy bool) e
 		ID: a.id, Holders: sources, Candidates: writable.Select(writable.Choose(a.id, nil)),
 		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: timeout,
 		BytesPerSecond: uint64(transferSpeedup * float64(a.fileSize) / a.fillDuration.Seconds()),
-		Verifier:       &remote.VerifierPolicy{BusyNodes: a.members, HedgeDelay: timeout / hedgesPerTimeout},
+		Verifier:       &remote.VerifierPolicy{BusyNodes: a.busyNodes, HedgeDelay: timeout / hedgesPerTimeout},
 	}
 	retainedHolders, failures := a.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {

@@ -45,9 +45,10 @@ type job struct {
 	trimmer      *trimmer
 	startedAt    time.Time
 	failureCount int
-	// members is the last result of rankMembers, from rankedAt.
-	members  []topology.NodeName
-	rankedAt time.Time
+	// members and sequencer are the last results of rankMembers, from rankedAt.
+	members   []topology.NodeName
+	sequencer topology.NodeName
+	rankedAt  time.Time
 	// attemptResult is nil unless an attempt is running. The polls continue meanwhile, so that one slow target delays no trim.
 	attemptResult  chan error
 	attemptEndedAt time.Time
@@ -91,7 +92,8 @@ func (j *job) advance(ctx context.Context) error {
 		return err
 	}
 	if time.Since(j.rankedAt) >= rankDelay {
-		j.members, j.rankedAt = j.rankMembers(ctx), time.Now()
+		j.members, j.sequencer = j.rankMembers(ctx)
+		j.rankedAt = time.Now()
 	}
 	copies := j.options.Client.FindCopies(ctx, j.id, remote.StatTimeout, j.members...)
 	requiredCopies := j.options.GetRequiredCopies()
@@ -101,7 +103,7 @@ func (j *job) advance(ctx context.Context) error {
 	}
 
 	next := &attempt{
-		Sealer: j.Sealer, id: j.id, replica: j.replica, root: root, members: j.members, isRetry: j.failureCount > 0,
+		Sealer: j.Sealer, id: j.id, replica: j.replica, root: root, busyNodes: append(slices.Clone(j.members), j.sequencer), isRetry: j.failureCount > 0,
 		baseTimeout: j.options.FirstTransferTimeout << min(j.failureCount, maxBackoffExponent),
 	}
 	isSealedElsewhere := false
@@ -132,16 +134,16 @@ func (j *job) advance(ctx context.Context) error {
 // rankMembers returns the live write set members in the order in which they attempt to seal. The first
 // is the likeliest to be chosen as a holder, but the sequencer, which is the busiest, follows the others.
 // The result includes this node, last if it is draining or not a member.
-func (j *job) rankMembers(ctx context.Context) []topology.NodeName {
+func (j *job) rankMembers(ctx context.Context) (ranked []topology.NodeName, sequencer topology.NodeName) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	// Without the write set this node ranks first, which at worst repeats work.
 	members, sequencer, _ := j.options.ReadWriteSet(ctx, j.shard)
-	ranked := j.options.Client.GetTable().Select(members).Filter(placement.IsWritable).Rank(j.id)
+	ranked = j.options.Client.GetTable().Select(members).Filter(placement.IsWritable).Rank(j.id)
 	if i := slices.Index(ranked, sequencer); i >= 0 {
 		ranked = append(slices.Delete(ranked, i, i+1), sequencer)
 	}
-	return append(ranked, j.options.Name)
+	return append(ranked, j.options.Name), sequencer
 }
 
 // chooseReservePolicy admits only the first copy of a shard's oldest pending segment to the
