@@ -16,3 +16,5 @@ with the same list.
 35 on 8 cores.
 
 **Test.** `TestImportedPrecertificateKeepsItsIndex`, `TestCheckLogComparesPrecertificateEncodings`.
+
+**Later.** That cost was a fifth of a receipt. A [test for canonical DER](request-pipeline.md#other-encodings) now avoids it.

@@ -45,7 +45,6 @@ func Serve(ctx context.Context, options Options) error {
 	}
 	options.FS = descriptors.WaitingFS{FS: options.FS}
 	go limitMemory(ctx)
-	go paceCollections(ctx)
 	earliestRestart := time.After(minRestartInterval)
 
 	n, err := loadNode(options)

@@ -49,10 +49,19 @@ func (r *Replica) Head() protocol.Head { return r.getState().head }
 // keeps up with the checkpoints, which a member with a stalled disk does not. Heartbeats of
 // a later epoch than its head's do not suffice: a clone may have acknowledged that epoch's entries.
 func (r *Replica) IsFollowing() bool {
+	_, isFollowing := r.GetFollowedSettings()
+	return isFollowing
+}
+
+// GetFollowedSettings returns the settings of the accepted head, and the result of IsFollowing.
+// Every submission calls it, so it does not copy the state.
+func (r *Replica) GetFollowedSettings() (_ protocol.Settings, isFollowing bool) {
 	const maxLagMilliseconds = 3000
-	current, now := r.getState(), r.options.MonotonicClock()
-	return current.isReadable() && now.Sub(current.lastHeartbeat) < time.Second && now.Sub(current.lastHeadEpochContact) < time.Second &&
-		current.checkpoint.Timestamp < current.head.Timestamp+maxLagMilliseconds
+	r.stateMutex.Lock()
+	defer r.stateMutex.Unlock()
+	current, now := &r.state, r.options.MonotonicClock()
+	return current.head.Settings, current.isReadable() && now.Sub(current.lastHeartbeat) < time.Second &&
+		now.Sub(current.lastHeadEpochContact) < time.Second && current.checkpoint.Timestamp < current.head.Timestamp+maxLagMilliseconds
 }
 
 // WaitForEntry returns once the entry at index is published, or ctx ends.

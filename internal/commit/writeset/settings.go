@@ -19,8 +19,10 @@ func (c *Client) GetSettings(ctx context.Context, name ct.ShardName) (protocol.S
 	if err != nil {
 		return protocol.Settings{}, err
 	}
-	if s.local != nil && s.local.IsFollowing() {
-		return s.local.Head().Settings, nil
+	if s.local != nil {
+		if settings, isFollowing := s.local.GetFollowedSettings(); isFollowing {
+			return settings, nil
+		}
 	}
 	lifetime := min(max(minSettingsLifetime, settingsLifetimePerNode*time.Duration(len(s.Nodes()))), maxSettingsLifetime)
 	last := s.getLastResult()
