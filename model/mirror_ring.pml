@@ -42,6 +42,13 @@
 #define IS_REPLACEABLE(number) (NUMBER(SLOT(number)) <= (number))
 #endif
 
+/* The last number whose tiles some writer may upload. */
+#ifdef TILE_ONLY_SIGNED
+#define MAX_TILED_NUMBER NUMBER(signed_object)
+#else
+#define MAX_TILED_NUMBER NUMBER(found_object)
+#endif
+
 mtype = { UNUSED, SEARCHING, WRITING };
 
 byte slot[SLOTS], tiled_number = SLOTS - 1;
@@ -53,6 +60,8 @@ byte claim_parent[WRITERS + 1], clock_offset[WRITERS + 1], tag[SLOTS * WRITERS];
 byte confirmed[WRITERS + 1], sent[WRITERS + 1], acknowledged[WRITERS + 1];
 /* The object of the largest tree that was signed. */
 byte signed_object = OBJECT(SLOTS - 1, 0);
+/* The last object that a writer has confirmed, or has reached by following children. */
+byte found_object = OBJECT(SLOTS - 1, 0);
 /* These are zero between steps. */
 byte writer, number, object, i;
 
@@ -78,16 +87,20 @@ inline sign(signed, timestamp) {
   fi
 }
 
+inline record_found_object(found) {
+  found_object = (NUMBER(found) > NUMBER(found_object) -> found : found_object)
+}
+
 inline list_tags() {
   for (i : 0 .. SLOTS - 1) { TAG(i) = slot[i] }
 }
 
-/* The search begins at any object that some writer has confirmed. */
+/* The search begins at any object that some writer has confirmed or found. */
 inline start_search() {
-  choose(number, SLOTS - 1, NUMBER(signed_object));
+  choose(number, SLOTS - 1, NUMBER(found_object));
   d_step {
     list_tags();
-    find_ancestor(signed_object, number);
+    find_ancestor(found_object, number);
 #ifdef TRUST_HIGHEST_NUMBER
     for (i : 0 .. SLOTS - 1) { object = (slot[i] > object -> slot[i] : object) }
 #endif
@@ -99,7 +112,7 @@ inline start_search() {
 inline read_next_slot() {
   number = CLAIM_NUMBER;
   if
-  :: HAS_CHILD(claim_parent[writer]) -> claim_parent[writer] = SLOT(number)
+  :: HAS_CHILD(claim_parent[writer]) -> claim_parent[writer] = SLOT(number); record_found_object(SLOT(number))
   :: !HAS_CHILD(claim_parent[writer]) && IS_REPLACEABLE(number) && IS_REUSABLE(number) && number <= LAST_NUMBER ->
 #ifdef REACH_ORPHAN_REPLACEMENT
     CHECK(UNREACHABLE, NUMBER(SLOT(number)) != number);
@@ -152,6 +165,7 @@ inline confirm_next_object() {
   confirmed[writer]++;
   acknowledged[writer] = acknowledged[writer] >> 1;
   TAG(confirmed[writer]) = OBJECT(confirmed[writer], writer);
+  record_found_object(TAG(confirmed[writer]));
   sign(OBJECT(confirmed[writer], writer), TIMESTAMP(OBJECT(confirmed[writer], writer)));
 #ifdef LIST_AFTER_CLAIM
   if
@@ -166,12 +180,18 @@ inline confirm_next_object() {
 
 /* The tiles and the chain hold all that was signed, and a new writer that runs alone can append. */
 inline check_bucket() {
-  find_ancestor(signed_object, tiled_number);
+  find_ancestor(found_object, tiled_number);
   do
   :: HAS_CHILD(object) -> object = SLOT(NUMBER(object) + 1)
   :: else -> break
   od;
   CHECK(CAN_RESUME, !is_halted && (IS_REPLACEABLE(NUMBER(object) + 1) || NUMBER(object) < NUMBER(signed_object)));
+#ifdef TILE_ONLY_SIGNED
+  CHECK(CAN_RESUME, NUMBER(object) + 1 <= MAX_TILED_NUMBER + SLOTS);
+#else
+  /* A new writer reaches object, and may then upload its tiles. */
+  CHECK(CAN_RESUME, NUMBER(object) >= NUMBER(found_object));
+#endif
   number = object;
   find_ancestor(number, NUMBER(signed_object));
   CHECK(NO_LOST_RECEIPT, object == signed_object)
@@ -198,7 +218,7 @@ active proctype writers() {
         :: else
         fi
       :: acknowledged[writer] & 1 -> d_step { confirm_next_object() }
-      :: writer == 1 && tiled_number < NUMBER(signed_object) -> tiled_number++
+      :: writer == 1 && tiled_number < MAX_TILED_NUMBER -> tiled_number++
 #ifdef SIGN_OUT_OF_ORDER
       :: acknowledged[writer] & 2 -> sign(OBJECT(sent[writer], writer), TIMESTAMP(OBJECT(sent[writer], writer)))
 #endif

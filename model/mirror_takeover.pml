@@ -11,9 +11,12 @@
  * Bounds: NODES, HEADS after the first, EPOCHS after the first, TERMS at a time (at most 2), and the write sets SET_0 and
  * SET_1 as bit masks. With ONLY_COLD_STARTS, no member is trusted and each claim precedes its fence. These macros add behavior:
  *   MODES           entering and leaving; with START_ASYNCHRONOUS, the first head is asynchronous
+ *   EMPTY_HEADS     heads that add no entry, so that equal trees do not imply a common history
  *   TOTAL_LOSS      the loss of every disk, in any mode
  *   MEMORY          restores and clones with memory
  *   BUCKET_RESTORE  a restored or emptied bucket
+ *   MIXED_RESTORE   with BUCKET_RESTORE: keys from different times, so that a search may end at any object that was sent
+ *   FALSE_BEHIND    an intact ring that seems behind, as by rule T5.4; CAN_RESUME does not hold then
  *   OVERRIDE        continuing without the bucket, which stays reachable for other takeovers
  * A macro that begins with ALLOW_ admits one of the stated unsafe cases, and one that begins with REACH_
  * asserts that a state is unreachable. Each other macro that the model tests removes one rule.
@@ -63,6 +66,13 @@
 #define NEEDS_PUT(head) (mode[head] <= LEAVING)
 
 #define EXTENDS(head, earlier) ((earlier) == 0 || (ancestors[head] & BIT(earlier)) != 0)
+#ifdef EMPTY_HEADS
+#define EXTENDS_TREE(head, earlier) EXTENDS(head, last_entry[earlier])
+#else
+#define EXTENDS_TREE(head, earlier) EXTENDS(head, earlier)
+#endif
+/* A node can evaluate EXTENDS_TREE, COVERS and IS_AFTER, but not EXTENDS. */
+#define COVERS(head, earlier) ((head) >= (earlier) && EXTENDS_TREE(head, earlier))
 #define IS_AFTER(head, other) (epoch[head] > epoch[other] || epoch[head] == epoch[other] && (head) > (other))
 #ifdef RECORD_PLANNED_STOP
 #define IS_OPEN(head) ((head) != 0 && (mode[head] == SYNCHRONOUS || (head) == stop_head))
@@ -77,10 +87,17 @@
 #else
 #define IS_RESUMABLE(head) IS_OPEN(head)
 #endif
-#ifdef IGNORE_CLOSED_RING
+/* Rule T7. */
+#define HAS_HIGHER_EPOCH (epoch[TERM.head] > epoch[TERM.expected_head])
+#define EXTENDS_RING (COVERS(TERM.head, TERM.expected_head) && !IS_AFTER(TERM.expected_head, TERM.head))
+#if defined(IGNORE_CLOSED_RING)
 #define COVERS_RING true
+#elif defined(IGNORE_CLOSING_EPOCH)
+#define COVERS_RING (HAS_HIGHER_EPOCH || COVERS(TERM.head, TERM.expected_head))
+#elif defined(IGNORE_RING_IF_BEHIND)
+#define COVERS_RING (is_ring_behind || EXTENDS_RING)
 #else
-#define COVERS_RING (is_ring_behind || EXTENDS(TERM.head, TERM.expected_head))
+#define COVERS_RING (HAS_HIGHER_EPOCH || EXTENDS_RING)
 #endif
 
 #ifdef ALLOW_ASYNCHRONOUS_MEMORY
@@ -90,13 +107,18 @@
 #endif
 
 #define IS_PROTECTED (IS_OPEN(ring_head) && !is_restored && !is_abandoned)
+#ifdef ALLOW_BUCKET_AND_MEMORY
+#define HAS_RESTORED_MEMORY false
+#else
+#define HAS_RESTORED_MEMORY (with_memory != 0)
+#endif
 #ifdef ALLOW_MORE_STALE_DISKS
 #define IS_TOLERATED(mask) true
 #else
-#define IS_TOLERATED(mask) (COUNT((mask) | stale | excluded) <= F && with_memory == 0)
+#define IS_TOLERATED(mask) (COUNT((mask) | stale | excluded) <= F && !HAS_RESTORED_MEMORY)
 #endif
 
-/* The phases of a term. A takeover claims and fences in either order. */
+/* The phases of a term. A fence before the claim only shows whether the takeover needs the ring. */
 #define UNUSED 0
 #define CLAIMED 1
 #define FENCED 2
@@ -109,8 +131,6 @@ typedef term_state {
   /* The ring's head at the term's last PUT. The ring is unchanged if it has that head and the term's epoch. */
   byte expected_head;
   bool has_claim;
-  /* A later takeover has fenced the term only in the ring. The term cannot read this. */
-  bool is_fenced_by_ring;
   /* The members that have not been rolled back since the term learned their boot IDs. */
   byte bound;
   /* These are zero after the adoption. */
@@ -120,11 +140,17 @@ typedef term_state {
 #define TERM terms[term]
 /* More than f disks were stale at the fence, and the bucket has been restored since. */
 #define IS_PAST_BOTH_MODELS (is_restored && TERM.exceeds_f && TERM.head != 0)
-/* Such a term is assumed to have stopped, except that its last PUT may still arrive. */
-#define IS_UNFENCED (is_restored && TERM.is_fenced_by_ring)
 
 term_state terms[TERMS];
 byte ancestors[HEADS + 2], epoch[HEADS + 2], mode[HEADS + 2], membership[HEADS + 2], last_head = 1;
+#ifdef EMPTY_HEADS
+/* The head that added the last entry of each head's tree. */
+byte last_entry[HEADS + 2];
+#endif
+#ifdef MIXED_RESTORE
+/* A bit mask of the heads that have been durable. */
+byte durable_heads = BIT(1);
+#endif
 byte tail[NODES], promised[NODES];
 /* ring_epoch is the highest epoch that the ring has granted. */
 byte ring_head = 1, ring_epoch;
@@ -143,7 +169,7 @@ bool is_restored, is_abandoned, is_lost;
 
 /* These are zero between steps. */
 byte term, node, mask, admitting, max_reported_head, chosen, next_mode, i;
-bool is_ring_behind;
+bool is_ring_behind, is_next_empty;
 
 inline choose_subset(subset, set) {
   subset = set;
@@ -160,7 +186,7 @@ inline clear_reports() {
 
 inline end_term() {
   TERM.phase = UNUSED; TERM.term_epoch = 0; TERM.head = 0; TERM.expected_head = 0; TERM.bound = 0;
-  TERM.has_claim = false; TERM.is_fenced_by_ring = false;
+  TERM.has_claim = false;
   clear_reports()
 }
 
@@ -215,7 +241,7 @@ inline fence_members() {
       }
       TERM.phase = FENCED; TERM.head = chosen;
       TERM.answering_sets = MAJORITY_BITS(mask); TERM.complete_sets = COMPLETE_BITS(mask);
-      TERM.has_stale_answer = (mask & stale) != 0; TERM.exceeds_f = COUNT(stale) > F || with_memory != 0;
+      TERM.has_stale_answer = (mask & stale) != 0; TERM.exceeds_f = COUNT(stale) > F || HAS_RESTORED_MEMORY;
       chosen = 0
     }
     if
@@ -227,13 +253,6 @@ inline fence_members() {
 }
 
 inline adopt_head(adopted) {
-#if defined(BUCKET_RESTORE) && !defined(ALLOW_PAUSED_SEQUENCER)
-  /* The members fence no other term if the answers are outside their fault model, or if they did not fence this one. */
-  for (i : 0 .. TERMS - 1) {
-    terms[i].is_fenced_by_ring = terms[i].is_fenced_by_ring || terms[i].phase != UNUSED && (i != term || ring_epoch > TERM.term_epoch) &&
-      (TERM.is_fenced_by_ring || TERM.has_stale_answer && (!HAS_DISK_QUORUM || TERM.exceeds_f))
-  }
-#endif
   TERM.head = adopted; TERM.phase = ADOPTED;
   clear_reports()
 }
@@ -241,13 +260,13 @@ inline adopt_head(adopted) {
 /* Rule T5. chosen is the newest committed head that the lock, a member, a standby or a witness reports. */
 inline compare_with_ring() {
 #ifndef IGNORE_COMMITTED_STATE
-  is_ring_behind = !EXTENDS(TERM.expected_head, chosen);
+  is_ring_behind = is_ring_behind || !COVERS(TERM.expected_head, chosen);
 #endif
 #ifndef IGNORE_LATER_MODE
   is_ring_behind = is_ring_behind || IS_AFTER(TERM.head, TERM.expected_head) && !NEEDS_PUT(TERM.head);
 #endif
 #ifndef IGNORE_DIVERGENT_EPOCH
-  is_ring_behind = is_ring_behind || epoch[TERM.head] > epoch[TERM.expected_head] && !EXTENDS(TERM.head, TERM.expected_head);
+  is_ring_behind = is_ring_behind || HAS_HIGHER_EPOCH && !COVERS(TERM.head, TERM.expected_head);
 #endif
 }
 
@@ -257,9 +276,9 @@ inline adopt_with_ring() {
 #elif defined(ADOPT_ANY_TAIL)
   chosen = (IS_AFTER(TERM.head, TERM.expected_head) -> TERM.head : TERM.expected_head);
 #elif defined(ADOPT_ONLY_CLAIMED_EPOCH)
-  chosen = (epoch[TERM.head] >= replaced_epoch && EXTENDS(TERM.head, TERM.expected_head) -> TERM.head : TERM.expected_head);
+  chosen = (epoch[TERM.head] >= replaced_epoch && COVERS(TERM.head, TERM.expected_head) -> TERM.head : TERM.expected_head);
 #else
-  chosen = (IS_AFTER(TERM.head, TERM.expected_head) && EXTENDS(TERM.head, TERM.expected_head) -> TERM.head : TERM.expected_head);
+  chosen = (IS_AFTER(TERM.head, TERM.expected_head) && COVERS(TERM.head, TERM.expected_head) -> TERM.head : TERM.expected_head);
 #endif
   if
   :: !HAS_ANSWERS(chosen) ->
@@ -281,7 +300,7 @@ inline adopt_with_ring() {
 
 inline adopt_with_disks() {
   if
-  :: HAS_DISK_QUORUM && EXTENDS(TERM.head, chosen) && COVERS_RING -> adopt_head(TERM.head)
+  :: HAS_DISK_QUORUM && COVERS(TERM.head, chosen) && COVERS_RING -> adopt_head(TERM.head)
   :: else ->
     /* With an open and intact ring, a takeover is refused only if a later one has claimed. */
     CHECK(CAN_RESUME, !IS_PROTECTED || ring_epoch != TERM.term_epoch);
@@ -293,7 +312,7 @@ inline adopt_with_disks() {
 }
 
 inline decide_takeover() {
-#ifdef BUCKET_RESTORE
+#if defined(BUCKET_RESTORE) || defined(EMPTY_HEADS)
   choose(chosen, 0, swapped_head);
   chosen = (EXTENDS(swapped_head, chosen) -> chosen : 0);
 #else
@@ -302,18 +321,29 @@ inline decide_takeover() {
   :: skip /* The lock was rolled back. */
   fi;
 #endif
+#ifdef FALSE_BEHIND
+  choose(is_ring_behind, 0, 1);
+#endif
   d_step {
     compare_with_ring();
     if
     :: IS_PAST_BOTH_MODELS -> end_term()
     :: !IS_PAST_BOTH_MODELS && !is_ring_behind && IS_RESUMABLE(TERM.expected_head) ->
 #ifdef IGNORE_COMMITTED_STATE
-      is_ring_behind = !EXTENDS(TERM.expected_head, chosen); /* The case is then not among the stated ones. */
+      is_ring_behind = !COVERS(TERM.expected_head, chosen); /* The case is then not among the stated ones. */
 #endif
       adopt_with_ring()
     :: else -> adopt_with_disks()
     fi
   }
+}
+
+inline create_head(parent, head_epoch, is_empty) {
+  last_head++;
+  ancestors[last_head] = ancestors[parent] | BIT(last_head); epoch[last_head] = head_epoch;
+#ifdef EMPTY_HEADS
+  last_entry[last_head] = (is_empty -> last_entry[parent] : last_head);
+#endif
 }
 
 /* Sends a child of TERM.head to any members. The term ends unless it becomes durable. Members ignore the epoch's nonce, which is the worst case. */
@@ -323,6 +353,9 @@ inline append_head() {
   :: SET_0 != SET_1 && membership[TERM.head] != NEW && TERM.phase == COMMITTED && mode[TERM.head] != DETACHING -> chosen = 1
   :: chosen = 0
   fi;
+#ifdef EMPTY_HEADS
+  choose(is_next_empty, 0, 1);
+#endif
   d_step {
     membership[last_head + 1] = membership[TERM.head] + chosen;
     mask = mask & MEMBERS(last_head + 1);
@@ -337,14 +370,14 @@ inline append_head() {
     if
     :: mask == 0 -> membership[last_head + 1] = 0; end_term()
     :: else ->
-      last_head++;
-      ancestors[last_head] = ancestors[TERM.head] | BIT(last_head); epoch[last_head] = TERM.term_epoch; mode[last_head] = next_mode;
+      create_head(TERM.head, TERM.term_epoch, is_next_empty);
+      mode[last_head] = next_mode;
       for (i : 0 .. NODES - 1) {
         tail[i] = (mask & BIT(i) -> last_head : tail[i]);
         promised[i] = (mask & BIT(i) -> TERM.term_epoch : promised[i])
       }
       /* A member with restored memory can accept heads of a superseded term, and then stays stale. */
-      stale = stale & ~(mask & (TERM.term_epoch >= ring_epoch && EXTENDS(last_head, signed_head) -> ALL_NODES : ~with_memory));
+      stale = stale & ~(mask & (TERM.term_epoch >= ring_epoch && EXTENDS_TREE(last_head, signed_head) -> ALL_NODES : ~with_memory));
       with_memory = with_memory & stale;
       excluded = excluded & ~(NEEDS_PUT(last_head) -> 0 : mask);
       TERM.head = last_head; TERM.phase = DURABLE;
@@ -354,6 +387,9 @@ inline append_head() {
       :: next_mode == DETACHING && (MEMBERS(last_head) & ~mask & ~excluded) != 0 -> end_term()
 #endif
       :: else ->
+#ifdef MIXED_RESTORE
+        durable_heads = durable_heads | BIT(last_head);
+#endif
 #ifdef SWAP_BEFORE_PUT
         swapped_head = last_head
 #else
@@ -390,8 +426,9 @@ inline select_mode() {
 }
 
 inline sign_head() {
-  CHECK(NO_FORK, EXTENDS(TERM.head, signed_head) || EXTENDS(signed_head, TERM.head));
-  signed_head = (EXTENDS(TERM.head, signed_head) -> TERM.head : signed_head);
+  CHECK(NO_FORK, EXTENDS_TREE(TERM.head, signed_head) || EXTENDS_TREE(signed_head, TERM.head));
+  CHECK(TIMESTAMPS_INCREASE, COVERS(TERM.head, signed_head) || COVERS(signed_head, TERM.head));
+  signed_head = (COVERS(TERM.head, signed_head) -> TERM.head : signed_head);
   swapped_head = signed_head;
   TERM.phase = COMMITTED;
 #if defined(REACH_REBUILD)
@@ -405,13 +442,24 @@ inline sign_head() {
 #endif
 }
 
+/*
+ * Rule C4. Sets mask to the members that would confirm the term's epoch. One that confirms it later would do so now,
+ * unless its memory is restored, so this is part of the PUT's step. An intact ring must be safe without the rule.
+ */
+inline confirm_epoch() {
+  mask = ALL_NODES;
+#ifndef SKIP_EPOCH_CONFIRMATION
+  for (i : 0 .. NODES - 1) { mask = (is_restored && (promised[i] > TERM.term_epoch || !(TERM.bound & BIT(i))) -> mask & ~BIT(i) : mask) }
+#endif
+}
+
 inline put_head() {
   if
   /* A restored key can match the tag of any term. */
   :: (is_restored || ring_head == TERM.expected_head && ring_epoch <= TERM.term_epoch) && (mode[TERM.head] == SYNCHRONOUS || IS_TOLERATED(0)) ->
-    ring_head = TERM.head; ring_epoch = TERM.term_epoch; TERM.expected_head = TERM.head;
+    d_step { confirm_epoch(); ring_head = TERM.head; ring_epoch = TERM.term_epoch; TERM.expected_head = TERM.head }
     if
-    :: !IS_UNFENCED -> d_step { sign_head() }
+    :: HAS_MAJORITY(TERM.head, mask) -> d_step { sign_head() }
     :: d_step { end_term() } /* The response is lost, or the swap fails. */
     fi
   :: else
@@ -422,8 +470,14 @@ inline fence_copy() {
   choose(chosen, 1, ring_head);
   if
   :: IS_OPEN(chosen) && EXTENDS(ring_head, chosen) ->
-    TERM.phase = FENCED; TERM.head = chosen;
-    TERM.answering_sets = 3; TERM.trusted_sets = 3; TERM.complete_sets = 3; TERM.exceeds_f = true
+#ifdef EMPTY_HEADS
+    if
+    :: last_head < HEADS -> create_head(chosen, epoch[chosen], true); chosen = last_head /* The copy's sequencer has appended it. */
+    :: skip
+    fi;
+#endif
+    TERM.head = chosen; TERM.answering_sets = 3; TERM.trusted_sets = 3; TERM.complete_sets = 3; TERM.exceeds_f = true;
+    chosen = 0; claim_epoch(); decide_takeover()
   :: else -> end_term()
   fi
 }
@@ -450,7 +504,7 @@ inline start_term() {
   :: else -> end_term()
 #ifdef MODES
   /* A copy of every machine, from before the ring was closed. */
-  :: mode[ring_head] == LEAVING && !is_restored -> fence_copy()
+  :: mode[ring_head] == LEAVING && !is_restored && TERM.term_epoch > ring_epoch -> fence_copy()
 #endif
 #ifdef OVERRIDE
   :: fence_members(); continue_without_bucket()
@@ -460,7 +514,9 @@ inline start_term() {
 
 inline continue_fenced_term() {
   if
+#ifdef FENCE_BEFORE_CLAIM
   :: TERM.term_epoch > ring_epoch -> claim_epoch(); decide_takeover()
+#endif
   /* An asynchronous failover does not ask the bucket, and neither does an old release. */
   :: IS_FAILOVER && !NEEDS_PUT(TERM.head) -> adopt_head(TERM.head)
 #ifdef TRUST_LEAVING_HEAD
@@ -485,11 +541,19 @@ inline lose_all_disks() {
   is_lost = true; with_memory = 0
 }
 
+#ifdef MIXED_RESTORE
+#define MAX_RESTORED_HEAD last_head
+#define IS_RESTORABLE(head) ((head) == 0 || (durable_heads & BIT(head)) != 0)
+#else
+#define MAX_RESTORED_HEAD ring_head
+#define IS_RESTORABLE(head) EXTENDS(ring_head, head)
+#endif
+
 /* The ring returns to any head that has needed a PUT, or to none. */
 inline restore_bucket() {
-  choose(chosen, 0, ring_head);
+  choose(chosen, 0, MAX_RESTORED_HEAD);
   if
-  :: EXTENDS(ring_head, chosen) && (NEEDS_PUT(chosen) || chosen == 1) -> ring_head = chosen; ring_epoch = epoch[chosen]; is_restored = true
+  :: IS_RESTORABLE(chosen) && (NEEDS_PUT(chosen) || chosen == 1) -> ring_head = chosen; ring_epoch = epoch[chosen]; is_restored = true
   :: else
   fi
 }
@@ -524,6 +588,9 @@ inline sort_nodes() {
 active proctype cluster() {
   d_step {
     ancestors[1] = BIT(1);
+#ifdef EMPTY_HEADS
+    last_entry[1] = 1;
+#endif
 #ifdef START_ASYNCHRONOUS
     mode[1] = ASYNCHRONOUS;
 #endif
@@ -538,14 +605,14 @@ active proctype cluster() {
         if
         :: TERM.phase == UNUSED && last_head <= HEADS && (term == 0 || terms[0].phase != UNUSED) -> start_term()
         :: TERM.phase != UNUSED -> d_step { end_term() }
-        :: TERM.phase == CLAIMED && !IS_UNFENCED ->
+        :: TERM.phase == CLAIMED ->
           fence_members();
           if
           :: TERM.phase == FENCED -> decide_takeover()
           :: else
           fi
-        :: TERM.phase == FENCED && !IS_UNFENCED -> continue_fenced_term()
-        :: (TERM.phase == ADOPTED || TERM.phase == COMMITTED) && !IS_UNFENCED && last_head <= HEADS -> select_mode(); append_head()
+        :: TERM.phase == FENCED -> continue_fenced_term()
+        :: (TERM.phase == ADOPTED || TERM.phase == COMMITTED) && last_head <= HEADS -> select_mode(); append_head()
         :: TERM.phase == DURABLE && NEEDS_PUT(TERM.head) -> put_head()
         :: TERM.phase == DURABLE && !NEEDS_PUT(TERM.head) -> d_step { sign_head() }
 #ifdef RECORD_PLANNED_STOP
@@ -553,7 +620,7 @@ active proctype cluster() {
 #endif
 #ifdef PUT_BEFORE_FSYNC
         :: TERM.phase == COMMITTED && last_head <= HEADS ->
-          last_head++; ancestors[last_head] = ancestors[TERM.head] | BIT(last_head); epoch[last_head] = TERM.term_epoch;
+          create_head(TERM.head, TERM.term_epoch, false);
           TERM.head = last_head; TERM.phase = DURABLE
 #endif
 #if defined(MEMORY) && TERMS > 1
@@ -582,7 +649,8 @@ active proctype cluster() {
       fi;
       d_step {
         sort_nodes();
-        term = 0; node = 0; mask = 0; admitting = 0; max_reported_head = 0; chosen = 0; next_mode = 0; i = 0; is_ring_behind = false
+        term = 0; node = 0; mask = 0; admitting = 0; max_reported_head = 0; chosen = 0; next_mode = 0; i = 0;
+        is_ring_behind = false; is_next_empty = false
       }
     }
   od

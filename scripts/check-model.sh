@@ -57,7 +57,7 @@ if "$is_large"; then
   check_model mirror_takeover 0 "${bounds[@]}" OVERRIDE
   check_model mirror_takeover 0 "${bounds[@]}" MODES
   check_model mirror_takeover 0 "${bounds[@]}" MODES START_ASYNCHRONOUS
-  check_model mirror_takeover 0 "${bounds[@]}" ONLY_COLD_STARTS BUCKET_RESTORE
+  check_model mirror_takeover 0 "${bounds[@]}" BUCKET_RESTORE MIXED_RESTORE
   check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=1 TERMS=2 MEMORY
   check_model mirror_takeover 0 NODES=3 HEADS=4 EPOCHS=3 TERMS=1 MODES
   check_model mirror_takeover 0 NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE
@@ -65,9 +65,17 @@ if "$is_large"; then
   check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=3 SET_1=7 BUCKET_RESTORE
   check_model mirror_takeover 0 NODES=4 HEADS=4 EPOCHS=1 TERMS=1 SET_0=7 SET_1=14 MODES
   check_model mirror_takeover 0 NODES=5 HEADS=3 EPOCHS=1 TERMS=1 MODES OVERRIDE
+  check_model mirror_takeover 0 NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES EMPTY_HEADS
+  check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE EMPTY_HEADS
+  check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE MIXED_RESTORE
+  check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 BUCKET_RESTORE EMPTY_HEADS
+  check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=1 TERMS=2 BUCKET_RESTORE EMPTY_HEADS
+  check_model mirror_takeover 0 NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY EMPTY_HEADS
   check_model mirror_ring 0 WRITERS=3 SLOTS=4 DEPTH=3 OBJECTS=6
-  check_violation mirror_takeover NO_FORK "${bounds[@]}" OVERRIDE IGNORE_LATE_REPORT
+  check_violation mirror_takeover NO_FORK "${bounds[@]}" OVERRIDE IGNORE_LATE_REPORT FENCE_BEFORE_CLAIM
   check_violation mirror_takeover NO_FORK "${bounds[@]}" OVERRIDE RESUME_DETACHING
+  check_violation mirror_takeover NO_FORK NODES=3 HEADS=2 EPOCHS=2 TERMS=2 BUCKET_RESTORE FENCE_BEFORE_CLAIM
+  check_violation mirror_takeover NO_FORK NODES=3 HEADS=5 EPOCHS=2 TERMS=1 MODES EMPTY_HEADS IGNORE_RING_IF_BEHIND
   report_failures
   exit
 fi
@@ -120,6 +128,7 @@ check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" SIGN_WITHOUT_PUT
 check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" IGNORE_PARENT_TIMESTAMP
 check_violation mirror_ring CAN_RESUME "${ring[@]}" HALT_ON_COLLISION
 check_violation mirror_ring CAN_RESUME "${ring[@]}" KEEP_ORPHANS
+check_violation mirror_ring CAN_RESUME "${ring[@]}" TILE_ONLY_SIGNED
 check_violation mirror_ring UNREACHABLE "${ring[@]}" REACH_LAST_OBJECT
 check_violation mirror_ring UNREACHABLE "${ring[@]}" REACH_ORPHAN_REPLACEMENT
 
@@ -138,6 +147,7 @@ check_model mirror_takeover 0 NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY
 check_model mirror_takeover 0 "${one_term[@]}" TOTAL_LOSS REQUIRE_HOST_MAJORITY
 check_model mirror_takeover 0 "${one_term[@]}" TOTAL_LOSS BUCKET_RESTORE
 check_model mirror_takeover 0 "${one_term[@]}" MODES MEMORY
+check_model mirror_takeover 0 "${one_term[@]}" MODES MEMORY FALSE_BEHIND PROPERTY=NO_FORK
 check_model mirror_takeover 0 "${one_term[@]}" "${entering[@]}" MEMORY
 check_model mirror_takeover 0 "${one_term[@]}" MODES BUCKET_RESTORE OVERRIDE
 check_model mirror_takeover 0 "${one_term[@]}" "${pair[@]}" BUCKET_RESTORE
@@ -164,10 +174,13 @@ check_violation mirror_takeover NO_FORK NODES=3 HEADS=4 EPOCHS=2 TERMS=1 OVERRID
 check_violation mirror_takeover NO_FORK "${one_term[@]}" OVERRIDE DETACH_ON_MAJORITY
 check_violation mirror_takeover NO_FORK "${two_terms[@]}" ONLY_COLD_STARTS MEMORY ADOPT_ANY_TAIL
 check_violation mirror_takeover NO_FORK NODES=3 HEADS=3 EPOCHS=2 TERMS=2 ONLY_COLD_STARTS BUCKET_RESTORE IGNORE_DIVERGENT_EPOCH
+check_violation mirror_takeover NO_FORK "${two_terms[@]}" BUCKET_RESTORE SKIP_EPOCH_CONFIRMATION
+check_violation mirror_takeover NO_FORK NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES EMPTY_HEADS IGNORE_CLOSING_EPOCH
+check_violation mirror_takeover NO_FORK "${one_term[@]}" FALSE_BEHIND IGNORE_RING_IF_BEHIND
 
 # Each stated unsafe case does fork.
 check_violation mirror_takeover NO_FORK "${one_term[@]}" BUCKET_RESTORE ALLOW_BUCKET_AND_DISK
-check_violation mirror_takeover NO_FORK "${two_terms[@]}" BUCKET_RESTORE ALLOW_PAUSED_SEQUENCER
+check_violation mirror_takeover NO_FORK "${one_term[@]}" BUCKET_RESTORE MEMORY ALLOW_BUCKET_AND_MEMORY
 check_violation mirror_takeover NO_FORK "${one_term[@]}" OVERRIDE ALLOW_MORE_STALE_DISKS
 check_violation mirror_takeover NO_FORK "${one_term[@]}" "${entering[@]}" MEMORY ALLOW_ASYNCHRONOUS_MEMORY
 
