@@ -120,3 +120,11 @@ Nothing that has a timeout runs beside another step, so only the other steps wer
 
 Not done: starting the longest end-to-end tests first. Six of them wait 60 to 70 s for the product's own timers, so a late start adds up to a minute, but `go test` gives no control over the order of parallel tests.
 Running two end-to-end packages on disjoint cores would save about two minutes by estimate, but the tests with time limits would then share a disk with imports of 10 million entries.
+
+On 4 cores, with six clusters at once, the three end-to-end packages take 14 minutes: about 590 s for `e2e`, 145 s for `deploy` and 95 s for `manual`. The longest test, `TestReadyAfterRollingCorruption`, takes 170 to 185 s there.
+The whole of `.ci/run` was not timed on 32 cores for this entry.
+
+## Two tests searched the WAL for a certificate
+
+Since the WAL stores compressed blocks, `TestFsckNamesMemberWithDamagedWAL` and `TestUncommittedEntriesStayUnreadableAfterAPowerCut` failed: neither found its certificate's bytes.
+They now search for 16 bytes of its signature, which are random and so remain literal. The first test therefore damages the signature instead of the certificate's 101st byte. Their assertions are unchanged.
