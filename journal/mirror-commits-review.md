@@ -121,6 +121,6 @@ One gap has no rule. If more than f disks are restored while a `leaving` head's 
 | A takeover that fails between the steps of M2 | Reasoned: the ring is still closed, so today's rules complete the generation. |
 | Members that refuse the ring's head because it rewrites committed entries (`checkHead`) | Reasoned: by C1, no committed size passes an intact ring. |
 | A set of five that shrinks, as the pair does | `SelectWriteSet` shrinks only a set of three. |
-| Write set changes with f = 2 | **Not settled.** A replacement among six nodes and a growth from three to five members were both stopped unfinished, without a violation. |
+| Write set changes with f = 2 | **Not settled.** A replacement among six nodes was stopped after 145,000 states. A growth from three members to five, with one stale disk and before finding 2's rule, had no violation in all 1.6 million states. |
 
 The composition of the two models, `generation.json`, halts and the progress of competing takeovers are still only reasoned.

@@ -195,40 +195,47 @@ They omit:
 
 Every search below was exhaustive within its bounds, without hash compaction, and found no violation. The takeover model stores one state for all permutations of interchangeable nodes.
 The bounds are small: at most four heads and three epochs after the first, and two terms at a time. Counterexamples 9 and 10 show that one step more can matter.
-`scripts/check-model.sh` also requires a violation of a named property in 47 runs, two of them under `--large`. Eight of those show that states such as a rebuild or a completed mode change are reachable.
+`scripts/check-model.sh` also requires a violation of a named property in 53 runs, 4 of them under `--large`. Eight of those show that states such as a rebuild or a completed mode change are reachable.
 
 | Model | Run | Configuration | States |
 |---|---|---|---|
-| ring | CI | `WRITERS=2 SLOTS=5 DEPTH=4 OBJECTS=7` | 409,423 |
-| ring | CI | `WRITERS=3 SLOTS=2 DEPTH=1 OBJECTS=7` | 228,712 |
-| ring | CI | `WRITERS=3 SLOTS=3 DEPTH=2 OBJECTS=5` | 408,418 |
-| ring | `--large` | `WRITERS=3 SLOTS=4 DEPTH=3 OBJECTS=6` | 4,971,962 |
-| takeover | CI | `NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY` | 703,813 |
-| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 BUCKET_RESTORE` | 1,641,147 |
-| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 MODES` | 712,907 |
-| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 MODES START_ASYNCHRONOUS` | 156,619 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 BUCKET_RESTORE` | 418,941 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 OVERRIDE` | 113,824 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 SET_0=7 SET_1=3` | 718,723 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE` | 338,181 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES MEMORY` | 186,270 |
-| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES START_ASYNCHRONOUS MEMORY` | 58,141 |
+| ring | CI | `WRITERS=2 SLOTS=5 DEPTH=4 OBJECTS=7` | 462,125 |
+| ring | CI | `WRITERS=3 SLOTS=2 DEPTH=1 OBJECTS=7` | 254,370 |
+| ring | CI | `WRITERS=3 SLOTS=3 DEPTH=2 OBJECTS=5` | 480,358 |
+| ring | `--large` | `WRITERS=3 SLOTS=4 DEPTH=3 OBJECTS=6` | 5,907,770 |
+| takeover | CI | `NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY` | 700,930 |
+| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 BUCKET_RESTORE` | 1,269,128 |
+| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 MODES` | 676,418 |
+| takeover | CI | `NODES=3 HEADS=2 EPOCHS=2 TERMS=2 MODES START_ASYNCHRONOUS` | 156,199 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 BUCKET_RESTORE` | 377,091 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 OVERRIDE` | 113,757 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 SET_0=7 SET_1=3` | 718,401 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE` | 319,455 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES MEMORY` | 182,760 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES MEMORY FALSE_BEHIND PROPERTY=NO_FORK` | 182,760 |
+| takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES START_ASYNCHRONOUS MEMORY` | 58,039 |
 | takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 BUCKET_RESTORE` | 430,337 |
 | takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 TOTAL_LOSS BUCKET_RESTORE` | 119,403 |
 | takeover | CI | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 TOTAL_LOSS REQUIRE_HOST_MAJORITY` | 33,896 |
 | takeover | CI | `NODES=4 HEADS=3 EPOCHS=1 TERMS=1 SET_0=7 SET_1=14 BUCKET_RESTORE` | 785,290 |
 | takeover | CI | `NODES=5 HEADS=2 EPOCHS=2 TERMS=1 BUCKET_RESTORE` | 114,598 |
-| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 MEMORY` | 4,748,204 |
+| takeover | `--large` | `NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY EMPTY_HEADS` | 1,733,261 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 BUCKET_RESTORE EMPTY_HEADS` | 1,850,077 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=1 TERMS=2 MEMORY` | 4,730,451 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE EMPTY_HEADS` | 1,539,093 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE MIXED_RESTORE` | 578,785 |
 | takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=3 SET_1=7 BUCKET_RESTORE` | 360,111 |
-| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 MODES` | 4,832,263 |
-| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 MODES START_ASYNCHRONOUS` | 1,039,931 |
-| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 ONLY_COLD_STARTS BUCKET_RESTORE` | 2,073,842 |
-| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 OVERRIDE` | 3,056,806 |
-| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE` | 1,211,068 |
-| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 MODES` | 827,169 |
-| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=3 TERMS=1 MODES` | 1,121,798 |
-| takeover | `--large` | `NODES=4 HEADS=4 EPOCHS=1 TERMS=1 SET_0=7 SET_1=14 MODES` | 1,177,434 |
-| takeover | `--large` | `NODES=5 HEADS=3 EPOCHS=1 TERMS=1 MODES OVERRIDE` | 31,255 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 BUCKET_RESTORE EMPTY_HEADS` | 1,841,176 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 BUCKET_RESTORE MIXED_RESTORE` | 16,500,420 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 MODES` | 4,364,020 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 MODES START_ASYNCHRONOUS` | 1,030,036 |
+| takeover | `--large` | `NODES=3 HEADS=3 EPOCHS=2 TERMS=2 OVERRIDE` | 3,023,959 |
+| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE` | 1,108,382 |
+| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES EMPTY_HEADS` | 998,586 |
+| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 MODES` | 735,027 |
+| takeover | `--large` | `NODES=3 HEADS=4 EPOCHS=3 TERMS=1 MODES` | 933,500 |
+| takeover | `--large` | `NODES=4 HEADS=4 EPOCHS=1 TERMS=1 SET_0=7 SET_1=14 MODES` | 1,147,592 |
+| takeover | `--large` | `NODES=5 HEADS=3 EPOCHS=1 TERMS=1 MODES OVERRIDE` | 30,449 |
 
 Three epochs with two terms and three heads were not searched exhaustively. The first version of the takeover model stored each stale disk's tail, and had not finished two heads after 25 s.
 Choosing that tail when a fence reads it, sorting the nodes and keeping only the quorum's verdict made it feasible.
