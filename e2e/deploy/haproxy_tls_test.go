@@ -30,13 +30,14 @@ func TestHAProxySendsGetRootsOverHTTP1(t *testing.T) {
 	require.Equal(t, "HTTP/1.1", fetchText(t, http.MethodGet, url+"/shard/ct/v1/get-roots", ""))
 }
 
-// A slow machine cannot fail this test, since it asserts only a least duration.
+// A slow machine cannot fail this test, since it asserts only a least duration. With several threads, HAProxy
+// can lose the timer that ends a pause, and then waits until a connection closes. See journal/intermittent-failures.md.
 func TestHAProxyLimitsTheRateOfHandshakes(t *testing.T) {
 	t.Parallel()
 	const handshakeRate = 5
 	certificateFile := filepath.Join(t.TempDir(), "loopback.pem")
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: harness.RecoveryTimeout}, Config: testutil.Must(harness.WriteLoopbackCertificate(certificateFile))}
-	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 1000", fmt.Sprint("maxsslrate ", handshakeRate), "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
+	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 1000", fmt.Sprint("nbthread 1\n    maxsslrate ", handshakeRate), "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
 	startTime := time.Now()
 	for range 4 * handshakeRate {
 		connection, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://"))
