@@ -13,6 +13,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/metadata"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -48,6 +49,7 @@ func TestNoReceiptWhileTheMonitoredMirrorExceedsTheMergeDelay(t *testing.T) {
 
 	isMirrorDown.Store(true)
 	time.Sleep(time.Duration(announced.MergeDelaySeconds+2) * time.Second)
-	response := cluster.submitUntil(cluster.Nodes[0], cluster.issueChain(), 20*time.Second)
+	response := cluster.submitUntil(cluster.Nodes[0], cluster.issueChain(), harness.RecoveryTimeout)
+	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, response.StatusCode)
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusServiceUnavailable, response.StatusCode) })
 }

@@ -9,4 +9,4 @@ the checkpoint was not replaced for up to 9.9 s.
 
 **Why it is open.** [Commits that wait for the mirror](mirror-commits.md) replace the order of uploads, and give the sequencer the state that a refusal needs.
 
-**Tests.** `TestNoReceiptWhileTheMonitoredMirrorExceedsTheMergeDelay` and `TestCheckpointsReachTheMirrorAtLeastASecondApart` are expected failures.
+**Tests.** `TestNoReceiptWhileTheMonitoredMirrorExceedsTheMergeDelay` and `TestCheckpointsReachTheMirrorAtLeastASecondApart` are expected failures. The second replaces the whole mirror, so it would not notice a fix inside that package.

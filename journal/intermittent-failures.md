@@ -134,5 +134,5 @@ They now search for 16 bytes of its signature, which are random and so remain li
 `TestHAProxyLimitsTheRateOfHandshakes` waited 30 s for a handshake in one CI run. At `maxsslrate`, HAProxy 2.6 pauses its listener and schedules a task. By its source, that task resumes the listeners and then clears its own
 deadline, so another thread can pause the listener in between, and lose the new deadline. A closing connection also resumes the listener, but the test has only one at a time.
 
-With 80 copies at once, at least 3 of 160 runs failed with the default threads, and none of 160 with `nbthread 1`, which the test now sets. Its limit and assertions are unchanged. A balancer that makes 1,000 handshakes a second
+With 80 copies at once, at least 3 of 160 runs failed with the default threads, and none of 160 with `nbthread 1`, which the test now sets. That alone is weak evidence, but a review of the source agreed. Its limit and assertions are unchanged, but it no longer covers the shipped number of threads, so the known issues list the stall. A balancer that makes 1,000 handshakes a second
 should soon close a connection, so the shipped configuration is unchanged; that was not measured.

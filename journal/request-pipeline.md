@@ -56,9 +56,32 @@ the TBSCertificates that both re-encoders preserve, which are all that conformin
 
 `TestReceiptAllocationsAreBounded` would have caught the regression, whose 482 allocations are three times its limit.
 
+## Result
+
+Alternating runs on the idle machine, with 4 cores per node and verified receipts, at 877010b. The host withheld up to 6% in the runs of f6fdc95, and up to 3% in the others.
+
+| | f6fdc95 | Now | Ratio of the medians | Goal |
+|---|---|---|---|---|
+| µs per receipt, default issuers | 411, 418, 416 | 163, 158, 164 | 0.39 | A third: **missed** |
+| P-384 issuers | 451, 433, 432 | 160, 142, 177 | 0.37 | A quarter: **missed** |
+| Default issuers, without AVX-512 | The same | 195, 179, 173 | 0.43 | Half: met |
+| P-384 issuers, without AVX-512 | The same | 208, 203, 190 | 0.47 | Half: met |
+| Bytes written per entry and member, generated entries | 3,248, 3,283, 3,257 | 1,942, 1,888, 1,924 | 0.59 | Half: **missed** |
+| The same with real entries, not verified | 2,567, 2,566, 2,569 | 1,155, 1,145, 1,158 | 0.45 | Half: met |
+| Thousand entries/s of the commit path, saturated, not verified | 105, 104, 99 | 291, 264, 262 | 2.5 | 200: met, but the third run ended with 13 unsealed segments |
+| Cores of the reference workload | 3.48, 3.22, 3.42 | 2.91, 2.75, 3.46 | 0.85 | Half: **missed** |
+| Its p99, ms | 28.3, 27.7, 28.3 | 27.2, 26.6, 30.0 | 0.96 | No higher: met in two runs |
+| Five nodes: thousand receipts/s, and p99 in ms | 25: 70; 30: 2,399 | 45: 52; 45: 50 | | |
+
+On a machine that has no AVX-512, an earlier commit (7816e24) took 245, 239 and 211 µs against 478, 451 and 435, which **just misses** half. Its reference workload had a ratio of 0.74.
+
+With P-384 issuers, f6fdc95 costs this processor only 4% more than with the default ones, and verification is now a twentieth of a receipt, so a quarter would need the same cuts as below, and more.
+A generated entry compresses to about 750 bytes, which the WAL and the segment each hold once; the hashes, keys and the index add the rest.
+In the reference workload, a profile gave the request path 32%. Rounds, the lock, the scheduler and stack growth took over half, and only longer rounds, which raise the p99, would reduce them.
+
 ## Where the CPU time goes
 
-Three saturated nodes on 3 cores each, 176 µs per receipt; f6fdc95 took 432 in the preceding run. Shares are from `perf record`, kernel included.
+Three saturated nodes on 3 cores each of the busy machine, 176 µs per receipt; f6fdc95 took 432 in the preceding run. Shares are from `perf record`, kernel included.
 
 | | % | µs | Limit, µs |
 |---|---|---|---|
@@ -75,7 +98,7 @@ Three saturated nodes on 3 cores each, 176 µs per receipt; f6fdc95 took 432 in 
 ## What stands in the way of a third
 
 The profile is flat: no function has more than 3.4%. The request's goroutine takes 43%, and its steps are about three times slower than in a loop, which suggests cache misses; the machine has no performance counters.
-With 1,500 requests in flight, a connection's stack, buffers and timers are probably cold each time that it wakes. The bounds above add up to about 22%, which would just reach a third, and each gives up a timeout or adds a server.
+With 1,500 requests in flight, a connection's stack, buffers and timers are probably cold each time that it wakes. A third needs 15% less. Huge pages, no timers and a third server are bounded at 6, 7 and 9%, which overlap, and each gives up a timeout, risks a stall or repeats logic.
 Signing cannot go below 19 µs while its secret arithmetic stays in libraries. The next real step would be an event loop that owns many connections, which Go's TLS does not permit.
 
 ## Other traffic
