@@ -30,6 +30,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.Binary, "binary", "", "`path` of any version of tilelog")
 	flag.StringVar(&o.CPUs, "cpus", "", "taskset(1) `list` of cores for the nodes")
+	flag.StringVar(&o.Directory, "directory", "", "`directory` in which the log is kept, as for readbench (default: a temporary one)")
 	flag.IntVar(&o.NodeCount, "nodes", 3, "number of nodes")
 	flag.IntVar(&o.BasePort, "base-port", 0, "first port of the nodes (default: any free range)")
 	flag.StringVar(&o.tileDirectory, "tiles", "../shared/testdata/navigli2025h2/tile/data", "`directory` of uncompressed data tiles, whose entries are the templates")
@@ -59,10 +60,12 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
 		return err
 	}
-	if o.Directory, err = os.MkdirTemp("", "commitbench"); err != nil {
-		return err
+	if o.Directory == "" {
+		if o.Directory, err = os.MkdirTemp("", "commitbench"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(o.Directory)
 	}
-	defer os.RemoveAll(o.Directory)
 	o.Arguments = []string{"--shards", strconv.Itoa(o.shardCount)}
 	cluster, err := harness.NewDev(o.DevOptions)
 	if err != nil {
