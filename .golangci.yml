@@ -65,6 +65,9 @@ linters:
             - pkg: navarretrust.example/tilelog/internal/storage
             - pkg: navarretrust.example/tilelog/internal/frontend/tiles
             - pkg: navarretrust.example/tilelog/internal/commit/writeset
+        lower-layers-import-no-frontend:
+          files: ["**/internal/{base,format,commit/writeset}/**", "!$test"]
+          deny: [pkg: navarretrust.example/tilelog/internal/frontend]
         protocol-is-deterministic:
           files: ["**/internal/commit/{protocol,sequencer/machine}/*.go", "!$test"]
           deny: [pkg: context, pkg: crypto/rand, pkg: math/rand, pkg: net, pkg: os, pkg: sync]

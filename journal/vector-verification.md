@@ -12,7 +12,7 @@ include parsing and inversion. Runs alternate, and a cell is the median, with th
 Zipf-distributed (1.1) over the keys. Nothing was measured on an Intel processor, or in a node whose other work evicts the tables from the caches.
 
 ```sh
-go test ./internal/frontend/sigverify -run '^$' -bench VerifyBatch   # GODEBUG=cpu.avx512f=off for ADX
+go test ./internal/base/sigverify -run '^$' -bench VerifyBatch   # GODEBUG=cpu.avx512f=off for ADX
 ```
 
 ## Result

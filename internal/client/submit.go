@@ -12,8 +12,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // Submission is a chain with the entry that a log must make of it.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 const issuerCacheBytes = 16 << 20

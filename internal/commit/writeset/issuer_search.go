@@ -13,8 +13,8 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 const (

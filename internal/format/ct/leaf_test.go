@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

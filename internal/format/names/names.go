@@ -14,8 +14,8 @@ import (
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // ContentType is the media type of a names tile.

@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
+	"navarretrust.example/tilelog/internal/base/sigverify"
 )
 
 // minBatchLength is the number of signatures from which the shared inversion is cheaper than one for each.

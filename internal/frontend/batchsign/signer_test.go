@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
+	"navarretrust.example/tilelog/internal/base/sigverify"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

@@ -1,8 +1,8 @@
 package chain
 
 import (
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // VerifyBatch verifies the signatures of submissions, and returns the error of each. The leaves'

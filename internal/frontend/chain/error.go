@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 

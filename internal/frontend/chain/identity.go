@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // ListPossibleEntries returns each entry as which a log may hold the leaf of chain. It applies

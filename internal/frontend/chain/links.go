@@ -3,7 +3,7 @@ package chain
 import (
 	"bytes"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 )
 

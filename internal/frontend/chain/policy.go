@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 )
 
 // Policy holds one shard's requirements for leaf certificates.

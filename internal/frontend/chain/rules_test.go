@@ -23,8 +23,8 @@ import (
 
 	ctx509 "github.com/google/certificate-transparency-go/x509"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 	"navarretrust.example/tilelog/internal/frontend/roots"
 	"navarretrust.example/tilelog/internal/testkit/testutil"

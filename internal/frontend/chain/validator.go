@@ -17,10 +17,10 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/sigverify"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 	"navarretrust.example/tilelog/internal/frontend/roots"
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"regexp"
 	"strings"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/pemfile"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 const labelPublicKey = "PUBLIC KEY"

@@ -6,8 +6,8 @@ import (
 	"os"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/pemfile"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
 )
 
 // Files lists the paths of PEM files. Descriptive text between blocks is ignored.

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 )
 
 const (

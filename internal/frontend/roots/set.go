@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 )
 
 // maxKeysPerSubject bounds the verifications needed to find an omitted root.

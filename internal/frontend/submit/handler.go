@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"navarretrust.example/tilelog/internal/base/sigverify"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -21,7 +22,6 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/storage/dedup"

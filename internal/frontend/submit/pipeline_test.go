@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/sigverify"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -20,7 +21,6 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
 	"navarretrust.example/tilelog/internal/frontend/roots"
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
 	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )

@@ -3,9 +3,9 @@ package submit
 import (
 	"fmt"
 
+	"navarretrust.example/tilelog/internal/base/sigverify"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/batchsign"
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
 )
 
 // receiptSigner signs the receipts of one shard.

@@ -15,8 +15,8 @@ import (
 	"github.com/c2sp/wycheproof"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/ecbatch"
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/ecbatch"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

@@ -5,7 +5,7 @@
 // Its running time depends on its inputs, so it must handle public values only.
 package ecbatch
 
-import "navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+import "navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 
 // MaxBatchSize is the number of signatures that share one inversion.
 const MaxBatchSize = 32

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 )
 
 // generateTBS draws each field from its canonical form and its variants.

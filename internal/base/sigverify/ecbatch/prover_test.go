@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

@@ -17,9 +17,9 @@ import (
 	ctx509 "github.com/google/certificate-transparency-go/x509"
 	"pgregory.net/rapid"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/base/sigverify"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/frontend/chain/chaintest"
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"sync"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/ecbatch"
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/ecbatch"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 )
 
 // ECDSAKey is an ECDSA public key on any curve.

@@ -10,7 +10,7 @@ import (
 
 	"filippo.io/bigmod"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 )
 
 const (

@@ -1,4 +1,4 @@
-module navarretrust.example/tilelog/internal/frontend/sigverify/montgomery/generator
+module navarretrust.example/tilelog/internal/base/sigverify/montgomery/generator
 
 go 1.26.8
 

@@ -1,6 +1,6 @@
 package ecbatch
 
-import "navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+import "navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 
 // point has one curve point (x/zz, y/zzz) per lane, with zz³ = zzz².
 //

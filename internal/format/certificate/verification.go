@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
+	"navarretrust.example/tilelog/internal/base/sigverify"
 )
 
 // Verification pairs a signature with the key that is said to have made it.

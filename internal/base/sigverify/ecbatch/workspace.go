@@ -1,6 +1,6 @@
 package ecbatch
 
-import "navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+import "navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 
 // workspace has the variables of one call of Prove.
 type workspace struct {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/chain/certificate"
+	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 

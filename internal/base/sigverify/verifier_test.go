@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 )
 
 func TestConcurrentBatchesOfMixedAlgorithms(t *testing.T) {

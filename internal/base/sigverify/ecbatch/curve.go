@@ -7,7 +7,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+	"navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 )
 
 // tableShapes are a curve's tables. A compact table costs about as much to build as crypto/ecdsa takes for one

@@ -1,6 +1,6 @@
 package sigverify
 
-import "navarretrust.example/tilelog/internal/frontend/sigverify/montgomery"
+import "navarretrust.example/tilelog/internal/base/sigverify/montgomery"
 
 var hasAssembly = len(montgomery.ListBackends()) > 0
 

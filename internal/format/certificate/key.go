@@ -10,7 +10,7 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
 
-	"navarretrust.example/tilelog/internal/frontend/sigverify"
+	"navarretrust.example/tilelog/internal/base/sigverify"
 )
 
 const (
