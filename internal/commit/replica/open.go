@@ -42,7 +42,7 @@ func Open(options Options) (*Set, error) {
 	}
 	s := &Set{options: options, replicas: map[ct.ShardName]*Replica{}, storedLogs: map[ct.ShardName]ct.LogID{}, compactionRequests: make(chan struct{}, 1)}
 	s.journal = wal.NewJournal(files, wal.JournalOptions{
-		MaxFileBytes: options.MaxFileBytes, StartTask: options.StartTask, OnRotation: s.requestCompaction,
+		MaxFileBytes: options.MaxFileBytes, Clock: options.MonotonicClock, StartTask: options.StartTask, OnRotation: s.requestCompaction,
 		Fail: func(err error) { options.Fail(fmt.Errorf("WAL: %w", err)) },
 	})
 	for _, step := range []func() error{s.openReplicas, s.detachFormerShards, s.startJournal} {

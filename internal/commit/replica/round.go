@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -18,6 +19,8 @@ type round struct {
 	results []Result
 	// writes are the fences, appends and restrictions, whose results depend on the queued journal records.
 	writes []write
+	// The requests were applied between startTime and endTime.
+	startTime, endTime time.Time
 }
 
 type write struct {
@@ -55,7 +58,7 @@ func (s *Set) HandleRound(requests []*protocolpb.Request, respond func([]Result)
 }
 
 func (s *Set) applyRound(requests []*protocolpb.Request) round {
-	applied := round{results: make([]Result, len(requests))}
+	applied := round{results: make([]Result, len(requests)), startTime: s.options.MonotonicClock()}
 	for i, request := range requests {
 		response := &protocolpb.Response{BootId: uint64(s.options.BootID)}
 		switch err := s.dispatchRequest(request, response); {
@@ -81,7 +84,13 @@ func (s *Set) applyRound(requests []*protocolpb.Request) round {
 			applied.writes = append(applied.writes, write{&applied.results[i], s.Get(ct.ShardName(request.Shard)), isFence})
 		}
 	}
+	applied.endTime = s.options.MonotonicClock()
 	return applied
+}
+
+// computeServiceTime returns the time since the start of applied, without any wait in the journal's backlog.
+func (s *Set) computeServiceTime(applied round) time.Duration {
+	return applied.endTime.Sub(applied.startTime) + min(s.options.MonotonicClock().Sub(applied.endTime), s.journal.GetSyncLatency())
 }
 
 // finishRound adds what the responses say about the durable state and the clock.
@@ -94,6 +103,7 @@ func (s *Set) finishRound(applied round, syncErr error) []Result {
 			response.Reports, response.Content = []*protocolpb.Report{current.encodeReport(s.options.MonotonicClock())}, current.tail.end.Encode()
 		default:
 			response.Reports = []*protocolpb.Report{current.encodeProgress(s.options.MonotonicClock())}
+			response.ServiceNanoseconds = new(int64(s.computeServiceTime(applied)))
 		}
 	}
 	clock := uint64(ct.NewTimestamp(s.options.WallClock()))

@@ -25,12 +25,19 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-type (
-	// Result answers one Submission.
-	Result = machine.Result
-	// Outcome says what the caller may do with a Result.
-	Outcome = machine.Outcome
-)
+// Outcome says what the caller may do with a Result.
+type Outcome = machine.Outcome
+
+// Result answers one Submission. Index and Timestamp are set for Committed and Unverified.
+type Result struct {
+	Outcome   Outcome
+	Index     ct.LeafIndex
+	Timestamp ct.Timestamp
+	// QueueDelay is the time for which the entry waited because of other work: on the link to the sequencer, there
+	// beyond the first round that could have taken it, and toward the member that completed the majority. It excludes
+	// distance, fsyncs, the lock and takeovers. It is zero if the sequencer's release does not report it.
+	QueueDelay time.Duration
+}
 
 // The outcomes; see package machine.
 const (
@@ -105,6 +112,7 @@ type Client struct {
 	failures    map[ct.ShardName]probeFailures
 	// acceptsBlocks has the nodes whose last response said so. A node that runs a release with WAL format 2 does not.
 	acceptsBlocks map[topology.NodeName]bool
+	transitTimes  map[topology.NodeName]*transitTimes
 }
 
 // NewClient returns a client that knows no sequencer yet.
@@ -113,7 +121,7 @@ func NewClient(options ClientOptions) *Client {
 		options: options, successorConnections: rate.Sometimes{Interval: time.Second}, countRefresh: rate.Sometimes{Interval: time.Second},
 		sequencers:  map[ct.ShardName]topology.NodeName{},
 		answerTimes: map[ct.ShardName]time.Time{}, failures: map[ct.ShardName]probeFailures{},
-		acceptsBlocks: map[topology.NodeName]bool{},
+		acceptsBlocks: map[topology.NodeName]bool{}, transitTimes: map[topology.NodeName]*transitTimes{},
 	}
 }
 
@@ -235,9 +243,11 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 	if err != nil {
 		return nil, err
 	}
+	sendTime := time.Now()
 	response, err := c.sendSubmissions(ctx, target, request)
 	if response.GetNeedsIssuers() {
 		request.Issuers = listIssuers(submissions)
+		sendTime = time.Now()
 		response, err = c.sendSubmissions(ctx, target, request)
 	}
 	if response.GetAcceptsBlocks() != acceptsBlocks {
@@ -258,9 +268,12 @@ func (c *Client) submitTo(ctx context.Context, target topology.NodeName, shard c
 		delete(c.failures, shard)
 	}
 	c.mutex.Unlock()
-	results := make([]Result, len(submissions))
+	results, queueDelay := make([]Result, len(submissions)), c.measureQueueDelay(target, sendTime, response)
 	for i := range results {
-		results[i] = Result{Outcome: Outcome(response.Outcomes[i]), Index: ct.LeafIndex(response.Indexes[i]), Timestamp: ct.Timestamp(response.Timestamps[i])}
+		results[i] = Result{
+			Outcome: Outcome(response.Outcomes[i]), Index: ct.LeafIndex(response.Indexes[i]), Timestamp: ct.Timestamp(response.Timestamps[i]),
+			QueueDelay: queueDelay,
+		}
 	}
 	return results, nil
 }

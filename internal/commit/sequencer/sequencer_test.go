@@ -66,6 +66,7 @@ func TestDuplicatesAreRemovedFromBlocks(t *testing.T) {
 		})
 		for i, result := range results {
 			require.Contains(t, []sequencer.Outcome{sequencer.Committed, sequencer.Unverified}, result.Outcome)
+			result.QueueDelay = 0
 			if result.Outcome = sequencer.Committed; logged[serials[i]] == (sequencer.Result{}) {
 				require.EqualValues(t, 1+len(logged), result.Index)
 				submissions[i].Leaf.Assign(result.Index, result.Timestamp)
@@ -92,7 +93,7 @@ func TestSubmissionsMayExceedOneMessage(t *testing.T) {
 	var results []sequencer.Result
 	testutil.WaitUntil(t, sequencertest.Timeout, "all submissions have results", func() bool {
 		results, _ = client.Sequencer.Submit(t.Context(), shard, submissions)
-		return len(results) > 0 && !slices.Contains(results, sequencer.Result{Outcome: sequencer.Retry})
+		return len(results) > 0 && !slices.ContainsFunc(results, func(result sequencer.Result) bool { return result.Outcome == sequencer.Retry })
 	})
 	require.EqualValues(t, len(submissions), client.DescribeShard().Checkpoint.Size)
 	for serial, result := range results {

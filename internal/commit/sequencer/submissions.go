@@ -92,7 +92,7 @@ func parseSubmissions(request *sequencerpb.SubmitRequest) (machine.Submissions, 
 // sendAnswers needs one write for each link.
 func (s *Service) sendAnswers(calls []*submitCall) {
 	for _, call := range calls {
-		call.respond(encodeAnswer(call.entryCount, call.answer, call.err))
+		call.respond(call.encodeAnswer())
 	}
 	for _, call := range calls {
 		if call.flush != nil {
@@ -102,10 +102,12 @@ func (s *Service) sendAnswers(calls []*submitCall) {
 	s.metrics.phases.observeCalls(calls)
 }
 
-func encodeAnswer(count int, answer machine.Answer, err error) (*sequencerpb.SubmitResponse, error) {
+func (call *submitCall) encodeAnswer() (*sequencerpb.SubmitResponse, error) {
+	count, answer, err := call.entryCount, call.answer, call.err
+	mutexDelay := call.queueTime.Sub(call.parseTime)
 	response := &sequencerpb.SubmitResponse{
 		Outcomes: make([]byte, count), Indexes: make([]uint64, count), Timestamps: make([]uint64, count), Publication: answer.Publication,
-		AcceptsBlocks: true,
+		AcceptsBlocks: true, ResidenceNanoseconds: new(int64(time.Since(call.receiveTime))), QueueDelayNanoseconds: int64(mutexDelay + answer.QueueDelay),
 	}
 	switch retry, isRetry := errors.AsType[*machine.RetryError](err); {
 	case isRetry:
@@ -113,7 +115,7 @@ func encodeAnswer(count int, answer machine.Answer, err error) (*sequencerpb.Sub
 	case errors.Is(err, machine.ErrUnknownIssuer):
 		response.NeedsIssuers = true
 	case errors.Is(err, machine.ErrOverloaded):
-		answer.Results = slices.Repeat([]Result{{Outcome: Overloaded}}, count)
+		answer.Results = slices.Repeat([]machine.Result{{Outcome: Overloaded}}, count)
 	case err != nil:
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -33,6 +34,7 @@ func (n FileNumber) IsJournal() bool { return n >= firstJournalFile }
 // JournalOptions configures a Journal.
 type JournalOptions struct {
 	MaxFileBytes int64
+	Clock        func() time.Time
 	// StartTask runs a function that waits for the disk.
 	StartTask func(func())
 	// OnRotation is called after the first write to a new file. No write starts until it returns.
@@ -60,6 +62,9 @@ type Journal struct {
 	isWriting             bool
 	queuedEnd, durableEnd Position
 	err                   error
+	// writeStartTime is when the disk became free for the first batch. writeDurations are those of the last two.
+	writeStartTime time.Time
+	writeDurations [2]time.Duration
 }
 
 type batch struct {
@@ -150,6 +155,13 @@ func (j *Journal) GetDurableEnd() Position {
 	return j.durableEnd
 }
 
+// GetSyncLatency returns the duration of the last two writes. A Sync that takes longer has waited in a backlog.
+func (j *Journal) GetSyncLatency() time.Duration {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.writeDurations[0] + j.writeDurations[1]
+}
+
 // CheckCapacity must succeed before a caller queues anything, which bounds the queue.
 func (j *Journal) CheckCapacity() error {
 	j.mutex.Lock()
@@ -223,6 +235,9 @@ func (j *Journal) queueCallback(done func(error), isDue bool) (isWriter bool) {
 	if isDue {
 		j.dueCount, isWriter, j.isWriting = len(j.queue), !j.isWriting, true
 	}
+	if isWriter {
+		j.writeStartTime = j.options.Clock()
+	}
 	return isWriter
 }
 
@@ -260,6 +275,7 @@ func (j *Journal) writeFirstBatch() {
 			j.options.Fail(err)
 		}
 	}
+	j.recordWriteDuration()
 	for callbacks := j.takeCallbacks(b, err); callbacks != nil; callbacks = j.takeCallbacks(b, err) {
 		for _, done := range callbacks {
 			done(err)
@@ -269,6 +285,15 @@ func (j *Journal) writeFirstBatch() {
 		j.options.OnRotation(b.start.File)
 	}
 	batches.Put(b)
+	j.mutex.Lock()
+	j.writeStartTime = j.options.Clock()
+	j.mutex.Unlock()
+}
+
+func (j *Journal) recordWriteDuration() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.writeDurations = [2]time.Duration{j.writeDurations[1], j.options.Clock().Sub(j.writeStartTime)}
 }
 
 // takeCallbacks returns the remaining callbacks of the written batch b. If there is none, it dequeues b.

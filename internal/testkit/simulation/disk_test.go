@@ -79,7 +79,7 @@ func (w *world) drawSyncDelays() {
 // startJournalWrite runs write after the disk's latency. The journal starts one write at a time.
 func (p *process) startJournalWrite(write func()) {
 	p.journalWrite = write
-	p.After(minSyncLatency+p.world.drawDuration(p.maxSyncDelay), p.finishJournalWrite)
+	p.After(minSyncLatency+p.syncDelay+p.world.drawDuration(p.maxSyncDelay), p.finishJournalWrite)
 }
 
 func (p *process) finishJournalWrite() {

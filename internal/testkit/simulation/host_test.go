@@ -51,8 +51,8 @@ type host struct {
 	writesUntilFault int
 	// onDiskFault, if not nil, replaces the delayed restart after the next disk fault.
 	onDiskFault func()
-	// maxSyncDelay bounds the random part of the journal's fsync latency.
-	maxSyncDelay time.Duration
+	// syncDelay is the constant part of the journal's fsync latency, and maxSyncDelay bounds the random part.
+	syncDelay, maxSyncDelay time.Duration
 	// usesClones directs this host's requests to a node's clone, if it has one.
 	usesClones bool
 	// refusesConnections drops the other hosts' requests, but not their responses.

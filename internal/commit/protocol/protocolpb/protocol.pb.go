@@ -1757,6 +1757,8 @@ type Response struct {
 	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	// For poll: this boot accepts Chunk.blocks.
 	AcceptsBlocks bool `protobuf:"varint,9,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
+	// For append: the time to verify its round, and to await the fsync in progress and the next one.
+	ServiceNanoseconds *int64 `protobuf:"varint,10,opt,name=service_nanoseconds,json=serviceNanoseconds,proto3,oneof" json:"service_nanoseconds,omitempty"`
 	// For watch_promises.
 	Promises      *Promises `protobuf:"bytes,20,opt,name=promises,proto3" json:"promises,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1861,6 +1863,13 @@ func (x *Response) GetAcceptsBlocks() bool {
 		return x.AcceptsBlocks
 	}
 	return false
+}
+
+func (x *Response) GetServiceNanoseconds() int64 {
+	if x != nil && x.ServiceNanoseconds != nil {
+		return *x.ServiceNanoseconds
+	}
+	return 0
 }
 
 func (x *Response) GetPromises() *Promises {
@@ -2222,7 +2231,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
 	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\x12#\n" +
 	"\rmin_timestamp\x18\x06 \x01(\x04R\fminTimestamp\x12\x1b\n" +
-	"\tmin_count\x18\a \x01(\rR\bminCount\"\xd7\x03\n" +
+	"\tmin_count\x18\a \x01(\rR\bminCount\"\xa5\x04\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -2233,8 +2242,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x12%\n" +
-	"\x0eaccepts_blocks\x18\t \x01(\bR\racceptsBlocks\x129\n" +
-	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromises\"\xe9\x04\n" +
+	"\x0eaccepts_blocks\x18\t \x01(\bR\racceptsBlocks\x124\n" +
+	"\x13service_nanoseconds\x18\n" +
+	" \x01(\x03H\x00R\x12serviceNanoseconds\x88\x01\x01\x129\n" +
+	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromisesB\x16\n" +
+	"\x14_service_nanoseconds\"\xe9\x04\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -2372,6 +2384,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_ReadSealed)(nil),
 		(*Request_WatchPromises)(nil),
 	}
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

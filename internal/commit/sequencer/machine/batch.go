@@ -26,6 +26,8 @@ type batch struct {
 	// length is its cost, with the issuers and the overhead.
 	length int
 	times  BatchTimes
+	// appendDelay is the queue delay toward the member that made it durable.
+	appendDelay time.Duration
 }
 
 // BatchTimes has the time at which a batch completed each step of its commit.
@@ -36,7 +38,7 @@ type BatchTimes struct {
 // answerRequests requires that every checkpoint read covers b.
 func (b *batch) answerRequests() {
 	for _, r := range b.requests {
-		r.done(Answer{Results: r.results, Times: b.times}, nil)
+		r.done(b.newAnswer(r, nil), nil)
 	}
 	b.requests = nil
 }
@@ -69,6 +71,7 @@ func (c *committer) cutBatch() {
 
 // dequeueRequests moves as many requests to b as fit in one append to every follower, but at least one.
 func (c *committer) dequeueRequests(b *batch) {
+	c.firstDequeueTime = cmp.Or(c.firstDequeueTime, c.env.Now())
 	var size entrySize
 	for issuersLength := 0; len(c.queue) > 0; {
 		r := c.queue[0]
@@ -78,6 +81,7 @@ func (c *committer) dequeueRequests(b *batch) {
 		}
 		b.requests, size = append(b.requests, c.dequeue()), size.add(r.submissions.size)
 		c.lifecycle = max(c.lifecycle, r.lifecycle)
+		r.roundDelay = c.computeRoundDelay(r)
 	}
 	b.blocks = make([]byte, 0, size.compressed)
 }

@@ -32,6 +32,8 @@ type committer struct {
 	// retainedBytes is the length of the published batches, and unpublishedBytes that of the rest.
 	retainedBytes, unpublishedBytes int
 	lastBatchTime                   time.Time
+	// firstDequeueTime is that of the term's first batch that could have entries, or zero.
+	firstDequeueTime time.Time
 	// mayCutBatch is set during a round.
 	mayCutBatch bool
 	// isFlushing prevents further batches before a renewal.
@@ -76,11 +78,6 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (c *committer) commitDurableBatches() {
-	for _, b := range c.batches[c.publishedCount:] {
-		if b.times.Durable.IsZero() && c.replicator.isDurable(b.head) {
-			b.times.Durable = c.env.Now()
-		}
-	}
 	if c.isCommitWithheld || len(c.swaps) >= c.machine.getPipelineDepth() || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
 		return
 	}
@@ -182,7 +179,7 @@ func (c *committer) delegatePublications() {
 				!b.head.Membership.HasMajority(func(name topology.NodeName) bool { return name == f.name || isHolder(name) }) {
 				return false
 			}
-			r.done(Answer{Results: r.results, Publication: c.newPublication(f), Times: b.times}, nil)
+			r.done(b.newAnswer(r, c.newPublication(f)), nil)
 			return true
 		})
 	}

@@ -63,6 +63,8 @@ type Answer struct {
 	Publication *protocolpb.Request
 	// Times are those of the batch. They are zero for a probe.
 	Times BatchTimes
+	// QueueDelay is the part of the time since the call that was spent waiting for other work.
+	QueueDelay time.Duration
 }
 
 // request is one call of Submit. It is sequenced whole, in one batch.
@@ -73,7 +75,10 @@ type request struct {
 	// length is the cost of the submissions.
 	length, issuersLength int
 	deadline              time.Time
-	results               []Result
+	// roundTime is the earliest time of a round that could take it. roundDelay is its queue delay until the round that did.
+	roundTime  time.Time
+	roundDelay time.Duration
+	results    []Result
 	// member is the node of the caller, or empty if the caller cannot publish.
 	member topology.NodeName
 	done   func(Answer, error)
@@ -105,6 +110,7 @@ func (m *Machine) Submit(name ct.ShardName, member topology.NodeName, submission
 
 func (s *shard) enqueue(r *request) {
 	r.deadline = s.env.Now().Add(queueTimeout)
+	r.roundTime = s.machine.getNextRoundTime()
 	s.queue, s.queueBytes = append(s.queue, r), s.queueBytes+r.length
 	s.queuedIssuerBytes += r.issuersLength
 }

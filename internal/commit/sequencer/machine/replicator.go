@@ -211,6 +211,7 @@ func (r *replicator) sendAppend(f *follower, chunk *protocolpb.Chunk, head proto
 			f.pendingTime = time.Time{}
 			delete(r.stalls, f.name)
 			onSuccess()
+			r.committer.recordAppendDelay(f, response)
 			return
 		}
 		// The pipeline drains, and restarts from the accepted head. A pipelined append

@@ -50,6 +50,11 @@ func (m *Machine) getPipelineDepth() int {
 	return policy.ComputePipelineDepth(m.distance, m.Limits.BatchInterval)
 }
 
+func (m *Machine) getNextRoundTime() time.Time {
+	now := m.Environment.Now()
+	return now.Add(max(0, m.nextRoundTime.Sub(now)))
+}
+
 func (m *Machine) scheduleRound() {
 	if m.isRoundScheduled {
 		return

@@ -122,8 +122,11 @@ type SubmitResponse struct {
 	// If set, the outcomes hold only once the caller's member has accepted this request.
 	Publication   *protocolpb.Request `protobuf:"bytes,6,opt,name=publication,proto3" json:"publication,omitempty"`
 	AcceptsBlocks bool                `protobuf:"varint,7,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The request's time on the sequencer's node, and the part of it that it waited for other work.
+	ResidenceNanoseconds  *int64 `protobuf:"varint,8,opt,name=residence_nanoseconds,json=residenceNanoseconds,proto3,oneof" json:"residence_nanoseconds,omitempty"`
+	QueueDelayNanoseconds int64  `protobuf:"varint,9,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
@@ -203,6 +206,20 @@ func (x *SubmitResponse) GetAcceptsBlocks() bool {
 		return x.AcceptsBlocks
 	}
 	return false
+}
+
+func (x *SubmitResponse) GetResidenceNanoseconds() int64 {
+	if x != nil && x.ResidenceNanoseconds != nil {
+		return *x.ResidenceNanoseconds
+	}
+	return 0
+}
+
+func (x *SubmitResponse) GetQueueDelayNanoseconds() int64 {
+	if x != nil {
+		return x.QueueDelayNanoseconds
+	}
+	return 0
 }
 
 type Command struct {
@@ -942,7 +959,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"watermarks\x18\x03 \x03(\x04R\n" +
 	"watermarks\x12\x18\n" +
 	"\aissuers\x18\x04 \x03(\fR\aissuers\x12\x16\n" +
-	"\x06member\x18\x05 \x01(\tR\x06member\"\xa3\x02\n" +
+	"\x06member\x18\x05 \x01(\tR\x06member\"\xaf\x03\n" +
 	"\x0eSubmitResponse\x12\x1a\n" +
 	"\boutcomes\x18\x01 \x01(\fR\boutcomes\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1e\n" +
@@ -952,9 +969,12 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\rneeds_issuers\x18\x04 \x01(\bR\fneedsIssuers\x12!\n" +
 	"\tsequencer\x18\x05 \x01(\tH\x00R\tsequencer\x88\x01\x01\x12>\n" +
 	"\vpublication\x18\x06 \x01(\v2\x1c.tilelog.protocol.v1.RequestR\vpublication\x12%\n" +
-	"\x0eaccepts_blocks\x18\a \x01(\bR\racceptsBlocksB\f\n" +
+	"\x0eaccepts_blocks\x18\a \x01(\bR\racceptsBlocks\x128\n" +
+	"\x15residence_nanoseconds\x18\b \x01(\x03H\x01R\x14residenceNanoseconds\x88\x01\x01\x126\n" +
+	"\x17queue_delay_nanoseconds\x18\t \x01(\x03R\x15queueDelayNanosecondsB\f\n" +
 	"\n" +
-	"_sequencer\"\x81\x06\n" +
+	"_sequencerB\x18\n" +
+	"\x16_residence_nanoseconds\"\x81\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +

@@ -155,7 +155,7 @@ func NewSubmission(content string) sequencer.Submission {
 	return sequencer.Submission{Leaf: testutil.Must(entry.Encode()), Issuers: []ct.Issuer{Issuer}}
 }
 
-// SubmitEntry repeats NewSubmission(content) until it has a result.
+// SubmitEntry repeats NewSubmission(content) until it has a result. It omits the queue delay, so that results are comparable.
 func (c *Client) SubmitEntry(content string) sequencer.Result {
 	c.t.Helper()
 	var results []sequencer.Result
@@ -164,6 +164,7 @@ func (c *Client) SubmitEntry(content string) sequencer.Result {
 		results, err = c.Sequencer.Submit(c.newAttemptContext(), Shard, []sequencer.Submission{NewSubmission(content)})
 		return err == nil && results[0].Outcome != sequencer.Retry
 	})
+	results[0].QueueDelay = 0
 	return results[0]
 }
 
