@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -65,6 +66,7 @@ type components struct {
 	roots       *roots.Manager
 	submissions *submit.Handler
 
+	scheduler      *scheduler.Scheduler
 	congestion     admission.Congestion
 	refusals       *refusal.Writer
 	publicServer   *public.Server
@@ -110,7 +112,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	}
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
-		n.startPublicServer,
+		n.startPublicServer, n.openScheduler,
 		n.checkTombstones, n.openLock, n.openReplicas, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {

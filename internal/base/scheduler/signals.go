@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// growthWindow exceeds the time in which a node learns the size of a growing shard.
+	growthWindow = 2 * time.Second
+	// An fsync explains up to baselineFactor times the minimum of the current and the previous baselineWindow.
+	baselineFactor = 2
+	baselineWindow = time.Minute
+	// wakeupsPerReceipt is about the number of goroutines that a receipt waits for in sequence.
+	wakeupsPerReceipt = 10
+)
+
+// meanDelay is safe for concurrent use.
+type meanDelay struct {
+	mutex       sync.Mutex
+	sum         time.Duration
+	sampleCount int64
+}
+
+func (m *meanDelay) addSample(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sum += delay
+	m.sampleCount++
+}
+
+// takeMean returns the mean of the samples since its previous call.
+func (m *meanDelay) takeMean() (mean time.Duration, hasSamples bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.sampleCount == 0 {
+		return 0, false
+	}
+	mean = m.sum / time.Duration(m.sampleCount)
+	m.sum, m.sampleCount = 0, 0
+	return mean, true
+}
+
+// baseline separates a device's queue from its own latency. It is safe for concurrent use.
+type baseline struct {
+	mutex                           sync.Mutex
+	currentMinimum, previousMinimum time.Duration
+	windowStart                     time.Time
+}
+
+func (b *baseline) computeExcess(latency time.Duration, now time.Time) time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now.Sub(b.windowStart) > baselineWindow {
+		b.previousMinimum = cmp.Or(b.currentMinimum, latency)
+		b.currentMinimum = latency
+		b.windowStart = now
+	}
+	b.currentMinimum = min(b.currentMinimum, latency)
+	return max(0, latency-baselineFactor*min(b.currentMinimum, b.previousMinimum))
+}
+
+// growthMeter estimates the log's growth. The rate rises within a window, and falls at its end.
+type growthMeter struct {
+	// rate is in entries per second.
+	rate        float64
+	entryCount  uint64
+	windowStart time.Time
+}
+
+func (g *growthMeter) addSample(newEntryCount uint64, now time.Time) {
+	g.entryCount += newEntryCount
+	elapsed := now.Sub(g.windowStart)
+	if elapsed < growthWindow {
+		g.rate = max(g.rate, float64(g.entryCount)/growthWindow.Seconds())
+		return
+	}
+	g.rate = float64(g.entryCount) / elapsed.Seconds()
+	g.entryCount = 0
+	g.windowStart = now
+}
+
+// NewProcessorMeter returns a value for Options.MeasureProcessorDelay, from the time that this
+// process's goroutines were runnable before they ran.
+func NewProcessorMeter() func() time.Duration {
+	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	var previousSeconds, previousCount float64
+	return func() time.Duration {
+		metrics.Read(samples)
+		histogram := samples[0].Value.Float64Histogram()
+		var seconds, count float64
+		for i, bucketCount := range histogram.Counts {
+			seconds += float64(bucketCount) * math.Max(0, histogram.Buckets[i])
+			count += float64(bucketCount)
+		}
+		meanSeconds := (seconds - previousSeconds) / max(1, count-previousCount)
+		previousSeconds, previousCount = seconds, count
+		return time.Duration(wakeupsPerReceipt * meanSeconds * float64(time.Second))
+	}
+}

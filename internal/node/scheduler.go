@@ -1,0 +1,54 @@
+package node
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/wal"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// openScheduler precedes the components that use the scheduler. They call it only once they run, when c.writeSets is set.
+func (n *node) openScheduler(c *components) error {
+	treeSizes := map[ct.ShardName]ct.TreeSize{}
+	c.scheduler = scheduler.New(scheduler.Options{
+		MeasureProcessorDelay: scheduler.NewProcessorMeter(),
+		CountNewEntries: func() (entryCount uint64) {
+			for _, log := range n.keys.Logs {
+				checkpoint := c.writeSets.LatestCheckpoint(log.Name)
+				if checkpoint.Timestamp == 0 {
+					continue
+				}
+				previousSize, isKnown := treeSizes[log.Name]
+				treeSizes[log.Name] = max(previousSize, checkpoint.Size)
+				if isKnown {
+					entryCount += uint64(treeSizes[log.Name] - previousSize)
+				}
+			}
+			return entryCount
+		},
+		CountReadNodes: func() (nodeCount int) {
+			for _, node := range c.registry.Nodes() {
+				if node.HasRole(topology.RoleRead) && node.State != topology.StateDown {
+					nodeCount++
+				}
+			}
+			return nodeCount
+		},
+	})
+	c.scheduler.RegisterMetrics(n.metrics)
+	return nil
+}
+
+// newWALFileSystem reports the WAL's fsyncs to the scheduler.
+func (n *node) newWALFileSystem(c *components) vfs.FS {
+	seesReceipts := n.config.HasRole(topology.RoleSubmit)
+	return wal.MeasureSyncs(n.options.FS, n.metrics, func(latency time.Duration) {
+		c.scheduler.RecordSyncLatency(latency)
+		if !seesReceipts {
+			c.congestion.RecordLatency("", latency) // All shards share the journal.
+		}
+	})
+}
