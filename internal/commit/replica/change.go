@@ -15,6 +15,8 @@ type change struct {
 	// acceptsHead means that the record replaces the entries from start on.
 	acceptsHead bool
 	start       ct.TreeSize
+	// rootPages are those that the record refers to.
+	rootPages []rootPage
 }
 
 // getQueuedState returns the state after all pending changes. The caller holds writeMutex.

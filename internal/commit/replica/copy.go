@@ -61,7 +61,7 @@ func (r *Replica) hasRoom(chunk *protocolpb.Chunk, attached *issuerList) bool {
 
 var pages = sync.Pool{New: func() any { return new([]byte) }}
 
-// fillIssuerPage adds the issuers after cursor, and with the last of them the base of
+// fillIssuerPage adds the issuers after cursor, and with the last of them a page of the base of
 // t. The receiver skips the sealed entries, so it needs their issuers first.
 func (r *Replica) fillIssuerPage(chunk *protocolpb.Chunk, t *tail, cursor *protocolpb.IssuerCursor) error {
 	bootID := uint64(r.options.BootID)
@@ -74,7 +74,7 @@ func (r *Replica) fillIssuerPage(chunk *protocolpb.Chunk, t *tail, cursor *proto
 	}
 	chunk.Issuers, chunk.IssuerCursor = issuers, &protocolpb.IssuerCursor{BootId: bootID, Offset: offset}
 	if isLast {
-		chunk.Base, chunk.Start = t.encodeBase(), uint64(t.base.Size())
+		return r.fillBasePage(chunk, t)
 	}
 	return nil
 }

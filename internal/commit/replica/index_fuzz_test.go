@@ -29,7 +29,7 @@ func FuzzSnapshotRows(f *testing.F) {
 		if proto.Unmarshal(metadata, record) != nil || record.Snapshot == nil {
 			t.Skip()
 		}
-		parsed, err := testutil.Must(newTail(1, nil)).extendFromSnapshot(record, wal.Record{Payload: payload})
+		parsed, err := newTail(rootTree{tileHeight: 1}, 0).extendFromSnapshot(record, wal.Record{Payload: payload})
 		if err != nil {
 			require.ErrorIs(t, err, wal.ErrCorrupt)
 			return

@@ -31,7 +31,7 @@ func TestCopiedBaseReplacesAnUncommittedTailAfterARestart(t *testing.T) {
 	source.runTasks()
 	require.NoError(t, source.Get(log.signer.Name).Trim(ct.MaxTreeSize))
 	request := log.buildAppend(0, 3, true)
-	request.GetAppend().Chunk.Base = source.Get(log.signer.Name).getState().tail.encodeBase()
+	request.GetAppend().Chunk.Base = source.Get(log.signer.Name).getState().tail.encodeLastBasePage()
 	m.sendRound(fence, request)
 	writeSnapshot()
 

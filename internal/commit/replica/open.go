@@ -169,5 +169,5 @@ func (r *Replica) closeFiles() error {
 	if r.issuers == nil {
 		return r.wal.Close()
 	}
-	return errors.Join(r.wal.Close(), r.issuers.Close())
+	return errors.Join(r.wal.Close(), r.issuers.Close(), r.rootFile.close())
 }

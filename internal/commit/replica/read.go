@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/format/tree"
 )
 
 var (
@@ -198,34 +196,4 @@ func (r *Replica) readHashTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, e
 		return ct.EncodeHashes(t.leafHashes.slicePage(tileOffset, tile.Width)), nil
 	}
 	return ct.EncodeHashes(t.tileRoots[tileOffset:][:tile.Width]), nil
-}
-
-func (r *Replica) readUpperTile(tile ct.Tile, committed []ct.TreeHead) ([]byte, error) {
-	t, err := r.getCommittedTail(tile.End(), committed)
-	if err != nil {
-		return nil, err
-	}
-	return t.encodeUpperTile(tile), nil
-}
-
-// readSealed answers protocolpb.ReadSealed.
-func (r *Replica) readSealed(tilePath string) (content []byte, sealedSize uint64, _ error) {
-	t := r.getState().tail
-	if tilePath != "" {
-		tile, err := ct.ParseTilePath(tilePath)
-		if err != nil || tile.Kind != ct.HashTile || tile.Level < ct.SegmentLevel || tile.End() > t.base.Size() {
-			return nil, 0, cmp.Or(err, ErrUnpublished)
-		}
-		content = t.encodeUpperTile(tile)
-	}
-	return content, uint64(t.base.Size()), nil
-}
-
-func (t *tail) encodeUpperTile(tile ct.Tile) []byte {
-	var hashes []ct.Hash
-	roots := t.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
-	for group := range slices.Chunk(roots, 1<<(ct.TileHeight*(tile.Level-ct.SegmentLevel))) {
-		hashes = append(hashes, tree.ComputeRoot(group))
-	}
-	return ct.EncodeHashes(hashes)
 }

@@ -33,8 +33,9 @@ func (s *Set) openReplica(log *ct.Log, suspect bool) (r *Replica, err error) {
 		set: s, options: options, log: log, suspicions: map[suspicion]time.Time{}, unsynced: relocationPlan{},
 		publication: make(chan struct{}),
 	}
-	r.state.tail, _ = newTail(options.TileHeight, nil) // An empty base is valid.
+	r.state.tail = newTail(rootTree{tileHeight: options.TileHeight}, 0)
 	directory := r.joinPath("")
+	r.rootFile = rootFile{fileSystem: options.FS, directory: directory, path: r.joinPath(rootFileName)}
 	if r.wal, err = wal.Open(options.FS, directory); err != nil {
 		return nil, err
 	}
@@ -154,6 +155,9 @@ func (r *Replica) replayRecord(record *protocolpb.WALRecord, stored wal.Record) 
 			return errInvalidIndex
 		}
 		r.state.tail = r.state.tail.trim(size)
+	}
+	if err := r.replayEarlierRoots(record); err != nil {
+		return err
 	}
 	if r.staged, err = r.beginChunk(record.Chunk.Base, ct.TreeSize(record.Chunk.Start)); err != nil {
 		return err

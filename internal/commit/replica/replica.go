@@ -31,10 +31,11 @@ var (
 
 // Replica is one node's copy of one shard's tail.
 type Replica struct {
-	set     *Set
-	options *Options
-	log     *ct.Log
-	issuers *issuerstore.Store
+	set      *Set
+	options  *Options
+	log      *ct.Log
+	issuers  *issuerstore.Store
+	rootFile rootFile
 	// proposedRevision, if not nil, overrides the revision in options.Settings.
 	proposedRevision atomic.Pointer[protocol.Revision]
 
@@ -209,6 +210,9 @@ func (r *Replica) append(request *protocolpb.Append) error {
 func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head, queued *change) error {
 	start := ct.TreeSize(chunk.GetStart())
 	next, err := r.beginChunk(chunk.GetBase(), start)
+	if err == nil && chunk.GetBase() != nil {
+		err = r.storeEarlierRoots(next, queued.storedState)
+	}
 	if err != nil {
 		return err
 	}
@@ -228,6 +232,7 @@ func (r *Replica) storeChunk(chunk *protocolpb.Chunk, head protocol.Head, queued
 			return err
 		}
 		record.Chunk, record.Extents = &protocolpb.Chunk{Base: next.newBase, Start: uint64(next.start)}, encodeExtents(next.listExtents(next.start, start))
+		record.RootPages, queued.rootPages = encodeRootPages(next.rootPages), next.rootPages
 		if queued.head, queued.tail, queued.suspect, queued.acceptsHead = head, next.tail, false, true; next.newBase == nil {
 			queued.start = next.start
 		}

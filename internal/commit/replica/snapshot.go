@@ -37,12 +37,14 @@ func (r *Replica) captureState() (captured storedState, unchangedSize ct.TreeSiz
 	defer r.writeMutex.Unlock()
 	if usage = (fileUsage{}); r.staged != nil {
 		usage.addEntries(r.staged.tail, r.staged.start)
+		usage.addRootPages(r.staged.rootPages)
 	}
 	r.stateMutex.Lock()
 	defer r.stateMutex.Unlock()
 	for _, queued := range r.pending {
 		if queued.acceptsHead {
 			usage.addEntries(queued.tail, queued.start)
+			usage.addRootPages(queued.rootPages)
 		}
 	}
 	captured, unchangedSize, r.unchangedSize = r.state.storedState, r.unchangedSize, r.state.tail.end.Size()
@@ -104,7 +106,11 @@ func (r *Replica) storeSnapshot(record *protocolpb.WALRecord, t *tail, unchanged
 		}
 	}
 	record.Snapshot.TrimmedSize = 0
-	whole, err := encodeRecord(t.encodeBase(), t.base.Size())
+	base, err := r.storeBase(t, record.Snapshot)
+	if err != nil {
+		return err
+	}
+	whole, err := encodeRecord(base, t.base.Size())
 	if err == nil {
 		_, err = r.wal.StartFile(whole)
 	}

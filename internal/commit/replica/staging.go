@@ -15,6 +15,8 @@ type staging struct {
 	// start is where it leaves the accepted tail, or the size of newBase if that is set.
 	start   ct.TreeSize
 	newBase *protocolpb.Base
+	// rootPages precede newBase, which is the last page.
+	rootPages []rootPage
 	// committedSize bounds the prefix that its sources knew to be committed.
 	committedSize ct.TreeSize
 }
@@ -42,9 +44,7 @@ func (r *Replica) beginChunk(base *protocolpb.Base, start ct.TreeSize) (*staging
 	accepted := r.getQueuedState().tail
 	switch {
 	case base != nil:
-		if created, err := newTail(r.options.TileHeight, base); err == nil && created.end.Size() == start {
-			return &staging{tail: created, start: start, newBase: base}, nil
-		}
+		return r.beginBase(base, start)
 	case accepted.contains(start) && (r.staged == nil || r.staged.end.Size() != start):
 		return &staging{tail: accepted.truncate(start), start: start}, nil
 	default:

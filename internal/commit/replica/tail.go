@@ -33,27 +33,44 @@ type tail struct {
 	baseChecksum protocol.Checksum
 	end          tree.Frontier
 	// entries, leafHashes and tileRoots start at base; segmentRoots starts at 0. A page is a tile.
-	entries                 pagedList[entry]
-	leafHashes              pagedList[ct.Hash]
-	tileRoots, segmentRoots []ct.Hash
+	entries      pagedList[entry]
+	leafHashes   pagedList[ct.Hash]
+	tileRoots    []ct.Hash
+	segmentRoots rootTree
 }
 
-func newTail(tileHeight int, base *protocolpb.Base) (*tail, error) {
-	roots, err := ct.ParseHashes(base.GetSegmentRoots())
+// newTail returns an empty tail whose base is the end of segmentRoots.
+func newTail(segmentRoots rootTree, baseChecksum protocol.Checksum) *tail {
+	created := &tail{tileHeight: segmentRoots.tileHeight, baseChecksum: baseChecksum, segmentRoots: segmentRoots}
+	created.entries.pageLength, created.leafHashes.pageLength = 1<<created.tileHeight, 1<<created.tileHeight
+	created.base = segmentRoots.computeFrontier()
+	created.end = created.base
+	return created
+}
+
+// replaceBase returns an empty tail whose base has the segment roots of t that precede page, and those of page.
+func (t *tail) replaceBase(page *protocolpb.Base) (*tail, error) {
+	roots, err := ct.ParseHashes(page.SegmentRoots)
 	if err != nil {
 		return nil, err
 	}
-	created := &tail{tileHeight: tileHeight, baseChecksum: protocol.Checksum(base.GetChecksum()), segmentRoots: roots}
-	created.entries.pageLength, created.leafHashes.pageLength = 1<<tileHeight, 1<<tileHeight
-	created.base.Append(2*tileHeight, roots...)
-	created.end = created.base
-	return created, nil
+	if first, count := page.FirstSegment, uint64(t.segmentRoots.countRoots()); first > count || first%(1<<t.tileHeight) != 0 ||
+		first+uint64(len(roots)) >= ct.MaxTreeSize>>(2*t.tileHeight) {
+		return nil, fmt.Errorf("%d roots from segment %d do not extend whole tiles of the %d known ones", len(roots), first, count)
+	}
+	return newTail(t.segmentRoots.truncate(int(page.FirstSegment)).extend(roots...), protocol.Checksum(page.Checksum)), nil
 }
 
-func (t *tail) encodeBase() *protocolpb.Base {
-	roots := t.segmentRoots[:t.base.Size()>>(2*t.tileHeight)]
-	return &protocolpb.Base{SegmentRoots: ct.EncodeHashes(roots), Checksum: uint32(t.baseChecksum)}
+// encodeLastBasePage returns the base's partial tile of segment roots, which is always in memory.
+func (t *tail) encodeLastBasePage() *protocolpb.Base {
+	count := t.countSegments(t.base.Size())
+	first := count >> t.tileHeight << t.tileHeight
+	roots := t.segmentRoots.getTile(0, first>>t.tileHeight, count-first)
+	return &protocolpb.Base{FirstSegment: uint64(first), SegmentRoots: ct.EncodeHashes(roots), Checksum: uint32(t.baseChecksum)}
 }
+
+// countSegments returns the number of full segments below size.
+func (t *tail) countSegments(size ct.TreeSize) int { return int(size >> (2 * t.tileHeight)) }
 
 func (t *tail) contains(size ct.TreeSize) bool { return t.base.Size() <= size && size <= t.end.Size() }
 
@@ -98,7 +115,7 @@ func (t *tail) truncate(size ct.TreeSize) *tail {
 	prefix.end = *t.computeFrontier(size)
 	prefix.entries, prefix.leafHashes = t.entries.truncate(count), t.leafHashes.truncate(count)
 	prefix.tileRoots = slices.Clip(t.tileRoots[:count>>t.tileHeight])
-	prefix.segmentRoots = slices.Clip(t.segmentRoots[:size>>(2*t.tileHeight)])
+	prefix.segmentRoots = t.segmentRoots.truncate(t.countSegments(size))
 	return &prefix
 }
 
@@ -146,7 +163,7 @@ func (t *tail) appendEntry(added entry, hash ct.Hash) {
 	if t.leafHashes.length%tileWidth == 0 {
 		t.tileRoots = append(t.tileRoots, t.end.ComputeSubtreeRoot(t.tileHeight, hash))
 		if len(t.tileRoots)%tileWidth == 0 {
-			t.segmentRoots = append(t.segmentRoots, tree.ComputeRoot(t.tileRoots[len(t.tileRoots)-tileWidth:]))
+			t.segmentRoots = t.segmentRoots.extend(tree.ComputeRoot(t.tileRoots[len(t.tileRoots)-tileWidth:]))
 		}
 	}
 	t.end.Append(0, hash)

@@ -72,6 +72,9 @@ func (r *Replica) verifyFiles(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.verifyRootFile(ctx.Err); err != nil {
+		return err
+	}
 	return r.issuers.Verify(ctx.Err)
 }
 

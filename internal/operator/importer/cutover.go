@@ -9,7 +9,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/client/staticlog/clustersource"
-	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/importer/fence"
@@ -144,6 +143,9 @@ func (m *Importer) prepareCutover(ctx context.Context, cutover Cutover) (*tail, 
 		return unsealed.copyIssuers(ctx, m.Source, m.WorkerCount, fingerprints)
 	})
 	if err == nil {
+		err = unsealed.copySegmentRoots(ctx, tree, m.WorkerCount)
+	}
+	if err == nil {
 		err = m.extendTail(ctx, unsealed, tree)
 	}
 	if err != nil {
@@ -199,9 +201,7 @@ func (m *Importer) completeCutover(ctx context.Context, final fence.FinalTree, u
 			imported.SignedNote = m.state.checkpoint.Note
 		}
 		imported.Head.Timestamp = max(final.Timestamp, m.state.checkpoint.Timestamp, unsealed.lastTimestamp)
-		imported.WriteChunks = func(send func(*protocolpb.Chunk) error) error {
-			return unsealed.writeChunks(ctx, tree, send)
-		}
+		imported.WriteChunks = unsealed.writeChunks
 		if err := m.createShard(ctx, imported, cutover); err != nil {
 			return outcome, fmt.Errorf("create the shard: %w", err)
 		}

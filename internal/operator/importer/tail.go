@@ -21,7 +21,7 @@ const (
 	maxTailEntryBytes = peer.MaxMessageBytes - 2*chunkBytes
 )
 
-// tail holds the verified entries after the copied segments, and the issuers of all entries, in a temporary file.
+// tail holds the roots of the copied segments, the verified entries after them, and the issuers of all entries, in a temporary file.
 type tail struct {
 	base, size ct.TreeSize
 
@@ -54,7 +54,8 @@ func newTail(base ct.TreeSize) (*tail, error) {
 		return nil, err
 	}
 	file, err := createTemporaryFile()
-	return &tail{base: base, size: base, file: file, extents: map[uint64]extent{}, issuerExtents: issuerExtents}, err
+	rootBytes := int64(base/ct.SegmentSize) * ct.HashSize
+	return &tail{base: base, size: base, file: file, fileSize: rootBytes, extents: map[uint64]extent{}, issuerExtents: issuerExtents}, err
 }
 
 func (t *tail) close() {
@@ -68,7 +69,7 @@ func (t *tail) close() {
 func (t *tail) appendBytes(content []byte) (extent, error) {
 	location := extent{offset: t.fileSize, length: len(content)}
 	t.fileSize += int64(len(content))
-	_, err := t.file.Write(content)
+	_, err := t.file.WriteAt(content, location.offset)
 	return location, err
 }
 
@@ -135,17 +136,40 @@ func (m *Importer) checkTailEntries(ctx context.Context, tile ct.Tile, leaves []
 	return m.precertificates.CheckLeaves(ctx, tile, leaves...)
 }
 
-// writeChunks sends the base, then issuers, then the entries.
-func (t *tail) writeChunks(ctx context.Context, tree *staticlog.Tree, send func(*protocolpb.Chunk) error) error {
-	chunk := &protocolpb.Chunk{Base: &protocolpb.Base{}, Start: uint64(t.base)}
-	for index := range uint64(t.base / ct.SegmentSize) {
-		root, err := tree.ReadHash(ctx, ct.SegmentLevel, index)
+// copySegmentRoots reads the roots of the segments below t.base, so that the fence need not wait for them.
+func (t *tail) copySegmentRoots(ctx context.Context, tree *staticlog.Tree, workerCount int) error {
+	return parallel.VisitRange(ctx, workerCount, 0, ct.CountTiles(t.base, ct.SegmentLevel), func(ctx context.Context, index uint64) error {
+		roots, err := tree.ReadHashes(ctx, ct.SegmentLevel, index)
+		if err == nil {
+			_, err = t.file.WriteAt(ct.EncodeHashes(roots[:ct.GetTile(t.base, ct.SegmentLevel, index).Width]), int64(index)*ct.TileWidth*ct.HashSize)
+		}
+		return err
+	})
+}
+
+// writeBase sends the segment roots, one page in each chunk.
+func (t *tail) writeBase(send func(*protocolpb.Chunk) error) error {
+	const pageLength = chunkBytes / ct.HashSize
+	segmentCount := ct.LeafIndex(t.base).Segment()
+	for first := ct.SegmentIndex(0); first == 0 || first < segmentCount; first += pageLength {
+		end := min(first+pageLength, segmentCount)
+		roots, err := t.readExtent(extent{offset: int64(first) * ct.HashSize, length: int(end-first) * ct.HashSize})
+		if err == nil {
+			err = send(&protocolpb.Chunk{Base: &protocolpb.Base{FirstSegment: uint64(first), SegmentRoots: roots}, Start: uint64(end.Start())})
+		}
 		if err != nil {
 			return err
 		}
-		chunk.Base.SegmentRoots = append(chunk.Base.SegmentRoots, root[:]...)
 	}
-	length := len(chunk.Base.SegmentRoots)
+	return nil
+}
+
+// writeChunks sends the base, then issuers, then the entries.
+func (t *tail) writeChunks(send func(*protocolpb.Chunk) error) error {
+	if err := t.writeBase(send); err != nil {
+		return err
+	}
+	chunk, length := &protocolpb.Chunk{Start: uint64(t.base)}, 0
 	// reserveBytes first sends the chunk if it is full, and starts the next at nextIndex.
 	reserveBytes := func(byteCount int, nextIndex ct.LeafIndex) (err error) {
 		if length >= chunkBytes {

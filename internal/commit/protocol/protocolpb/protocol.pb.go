@@ -739,11 +739,15 @@ func (x *Checkpoint) GetNote() []byte {
 	return nil
 }
 
-// Base summarizes the sealed entries that precede a tail.
+// Base is a page of the summary of the sealed entries that precede a tail.
 type Base struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SegmentRoots  []byte                 `protobuf:"bytes,1,opt,name=segment_roots,json=segmentRoots,proto3" json:"segment_roots,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The roots from first_segment on. The receiver has the earlier ones.
+	SegmentRoots []byte `protobuf:"bytes,1,opt,name=segment_roots,json=segmentRoots,proto3" json:"segment_roots,omitempty"`
+	// That of all sealed entries, including those of later pages.
+	Checksum uint32 `protobuf:"fixed32,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// A multiple of the tile width.
+	FirstSegment  uint64 `protobuf:"varint,3,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +792,13 @@ func (x *Base) GetSegmentRoots() []byte {
 func (x *Base) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Base) GetFirstSegment() uint64 {
+	if x != nil {
+		return x.FirstSegment
 	}
 	return 0
 }
@@ -1490,7 +1501,7 @@ func (x *Append) GetHead() []byte {
 }
 
 // ReadTail asks for a prefix of the entries [start, end), committed or not. If
-// start is trimmed, it yields all issuers, page by page, and then the base.
+// start is trimmed, it yields all issuers and then the base, page by page.
 type ReadTail struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Start        uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -2158,10 +2169,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\fR\x04note\"G\n" +
+	"\x04note\x18\x04 \x01(\fR\x04note\"l\n" +
 	"\x04Base\x12#\n" +
 	"\rsegment_roots\x18\x01 \x01(\fR\fsegmentRoots\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"\xb3\x02\n" +
+	"\bchecksum\x18\x02 \x01(\aR\bchecksum\x12#\n" +
+	"\rfirst_segment\x18\x03 \x01(\x04R\ffirstSegment\"\xb3\x02\n" +
 	"\x05Chunk\x12-\n" +
 	"\x04base\x18\x01 \x01(\v2\x19.tilelog.protocol.v1.BaseR\x04base\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x18\n" +

@@ -43,7 +43,9 @@ type WALRecord struct {
 	// An encoded Restriction, which replaces any earlier one.
 	Restriction []byte `protobuf:"bytes,9,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	// The chunk's entries are in blocks of package block. From format 3 on.
-	HasBlocks     bool `protobuf:"varint,10,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
+	HasBlocks bool `protobuf:"varint,10,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
+	// Pages of segment roots in earlier records, which precede the chunk's base. From format 3 on.
+	RootPages     []*RootPage `protobuf:"bytes,20,rep,name=root_pages,json=rootPages,proto3" json:"root_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,65 @@ func (x *WALRecord) GetHasBlocks() bool {
 	return false
 }
 
+func (x *WALRecord) GetRootPages() []*RootPage {
+	if x != nil {
+		return x.RootPages
+	}
+	return nil
+}
+
+type RootPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSegment  uint64                 `protobuf:"varint,1,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
+	Extent        *Extent                `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RootPage) Reset() {
+	*x = RootPage{}
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RootPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RootPage) ProtoMessage() {}
+
+func (x *RootPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RootPage.ProtoReflect.Descriptor instead.
+func (*RootPage) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RootPage) GetFirstSegment() uint64 {
+	if x != nil {
+		return x.FirstSegment
+	}
+	return 0
+}
+
+func (x *RootPage) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
 // Extent locates consecutive entries of length bytes.
 type Extent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -164,7 +225,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[1]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +237,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[1]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +250,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{1}
+	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Extent) GetFile() uint64 {
@@ -246,14 +307,16 @@ type Snapshot struct {
 	HasRows     bool          `protobuf:"varint,10,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
 	Relocations []*Relocation `protobuf:"bytes,11,rep,name=relocations,proto3" json:"relocations,omitempty"`
 	// If not zero, the previous snapshot's tail is first trimmed to this base. From format 3 on.
-	TrimmedSize   uint64 `protobuf:"varint,12,opt,name=trimmed_size,json=trimmedSize,proto3" json:"trimmed_size,omitempty"`
+	TrimmedSize uint64 `protobuf:"varint,12,opt,name=trimmed_size,json=trimmedSize,proto3" json:"trimmed_size,omitempty"`
+	// The root of each tile in the file of segment roots, which precede the chunk's base. From format 3 on.
+	RootTileRoots []byte `protobuf:"bytes,20,opt,name=root_tile_roots,json=rootTileRoots,proto3" json:"root_tile_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +328,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[2]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +341,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{2}
+	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Snapshot) GetLogId() []byte {
@@ -365,6 +428,13 @@ func (x *Snapshot) GetTrimmedSize() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetRootTileRoots() []byte {
+	if x != nil {
+		return x.RootTileRoots
+	}
+	return nil
+}
+
 // Relocation is a range of entries that a snapshot has copied from other files.
 type Relocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +446,7 @@ type Relocation struct {
 
 func (x *Relocation) Reset() {
 	*x = Relocation{}
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +458,7 @@ func (x *Relocation) String() string {
 func (*Relocation) ProtoMessage() {}
 
 func (x *Relocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_wal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +471,7 @@ func (x *Relocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relocation.ProtoReflect.Descriptor instead.
 func (*Relocation) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{3}
+	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relocation) GetStart() uint64 {
@@ -422,7 +492,7 @@ var File_internal_commit_protocol_protocolpb_wal_proto protoreflect.FileDescript
 
 const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\n" +
-	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xa4\x03\n" +
+	"-internal/commit/protocol/protocolpb/wal.proto\x12\x13tilelog.protocol.v1\x1a2internal/commit/protocol/protocolpb/protocol.proto\"\xe2\x03\n" +
 	"\tWALRecord\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12%\n" +
@@ -435,13 +505,18 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\vrestriction\x18\t \x01(\fR\vrestriction\x12\x1d\n" +
 	"\n" +
 	"has_blocks\x18\n" +
-	" \x01(\bR\thasBlocks\"\x96\x01\n" +
+	" \x01(\bR\thasBlocks\x12<\n" +
+	"\n" +
+	"root_pages\x18\x14 \x03(\v2\x1d.tilelog.protocol.v1.RootPageR\trootPages\"d\n" +
+	"\bRootPage\x12#\n" +
+	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x123\n" +
+	"\x06extent\x18\x02 \x01(\v2\x1b.tilelog.protocol.v1.ExtentR\x06extent\"\x96\x01\n" +
 	"\x06Extent\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12!\n" +
 	"\fblock_length\x18\x04 \x01(\rR\vblockLength\x12%\n" +
-	"\x0eskipped_length\x18\x05 \x01(\rR\rskippedLength\"\xbe\x03\n" +
+	"\x0eskipped_length\x18\x05 \x01(\rR\rskippedLength\"\xe6\x03\n" +
 	"\bSnapshot\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x18\n" +
@@ -456,7 +531,8 @@ const file_internal_commit_protocol_protocolpb_wal_proto_rawDesc = "" +
 	"\bhas_rows\x18\n" +
 	" \x01(\bR\ahasRows\x12A\n" +
 	"\vrelocations\x18\v \x03(\v2\x1f.tilelog.protocol.v1.RelocationR\vrelocations\x12!\n" +
-	"\ftrimmed_size\x18\f \x01(\x04R\vtrimmedSize\"4\n" +
+	"\ftrimmed_size\x18\f \x01(\x04R\vtrimmedSize\x12&\n" +
+	"\x0froot_tile_roots\x18\x14 \x01(\fR\rrootTileRoots\"4\n" +
 	"\n" +
 	"Relocation\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
@@ -474,27 +550,30 @@ func file_internal_commit_protocol_protocolpb_wal_proto_rawDescGZIP() []byte {
 	return file_internal_commit_protocol_protocolpb_wal_proto_rawDescData
 }
 
-var file_internal_commit_protocol_protocolpb_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_commit_protocol_protocolpb_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_commit_protocol_protocolpb_wal_proto_goTypes = []any{
 	(*WALRecord)(nil),  // 0: tilelog.protocol.v1.WALRecord
-	(*Extent)(nil),     // 1: tilelog.protocol.v1.Extent
-	(*Snapshot)(nil),   // 2: tilelog.protocol.v1.Snapshot
-	(*Relocation)(nil), // 3: tilelog.protocol.v1.Relocation
-	(*Epoch)(nil),      // 4: tilelog.protocol.v1.Epoch
-	(*Chunk)(nil),      // 5: tilelog.protocol.v1.Chunk
+	(*RootPage)(nil),   // 1: tilelog.protocol.v1.RootPage
+	(*Extent)(nil),     // 2: tilelog.protocol.v1.Extent
+	(*Snapshot)(nil),   // 3: tilelog.protocol.v1.Snapshot
+	(*Relocation)(nil), // 4: tilelog.protocol.v1.Relocation
+	(*Epoch)(nil),      // 5: tilelog.protocol.v1.Epoch
+	(*Chunk)(nil),      // 6: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_protocol_protocolpb_wal_proto_depIdxs = []int32{
-	4, // 0: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
-	5, // 1: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2, // 2: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
-	1, // 3: tilelog.protocol.v1.WALRecord.extents:type_name -> tilelog.protocol.v1.Extent
-	1, // 4: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Extent
-	3, // 5: tilelog.protocol.v1.Snapshot.relocations:type_name -> tilelog.protocol.v1.Relocation
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: tilelog.protocol.v1.WALRecord.promised:type_name -> tilelog.protocol.v1.Epoch
+	6, // 1: tilelog.protocol.v1.WALRecord.chunk:type_name -> tilelog.protocol.v1.Chunk
+	3, // 2: tilelog.protocol.v1.WALRecord.snapshot:type_name -> tilelog.protocol.v1.Snapshot
+	2, // 3: tilelog.protocol.v1.WALRecord.extents:type_name -> tilelog.protocol.v1.Extent
+	1, // 4: tilelog.protocol.v1.WALRecord.root_pages:type_name -> tilelog.protocol.v1.RootPage
+	2, // 5: tilelog.protocol.v1.RootPage.extent:type_name -> tilelog.protocol.v1.Extent
+	2, // 6: tilelog.protocol.v1.Snapshot.extents:type_name -> tilelog.protocol.v1.Extent
+	4, // 7: tilelog.protocol.v1.Snapshot.relocations:type_name -> tilelog.protocol.v1.Relocation
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_wal_proto_init() }
@@ -509,7 +588,7 @@ func file_internal_commit_protocol_protocolpb_wal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_wal_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_wal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,7 +51,7 @@ type ImportedTree struct {
 	// IsPinned makes SignedNote, which must be of Head, the shard's only checkpoint. It implies IsFrozen.
 	IsPinned bool
 	// ReadChunk calls back with the next chunk, or with nil after the last. The
-	// first has the base, whose segments must be durable, and together they carry
+	// first ones have the pages of the base, whose segments must be durable, and together they carry
 	// every issuer of the tree.
 	ReadChunk func(callback func(*protocolpb.Chunk, error))
 
@@ -302,11 +302,14 @@ func (t *takeover) extendFrontier(chunk *protocolpb.Chunk, visitSize func()) err
 	if err := errors.Join(rootsErr, leavesErr); err != nil {
 		return err
 	}
-	if len(roots) > 0 && t.committer.frontier.Size() == 0 && chunk.Start < ct.MaxTreeSize {
+	if first := chunk.Base.GetFirstSegment(); len(roots) > 0 && max(first, chunk.Start) < ct.MaxTreeSize {
 		// Members refuse a start that implies another segment size than theirs.
 		height := 0
-		for uint64(len(roots))<<height < chunk.Start {
+		for (first+uint64(len(roots)))<<height < chunk.Start {
 			height++
+		}
+		if ct.TreeSize(first<<height) != t.committer.frontier.Size() {
+			return fmt.Errorf("segment roots start at %d, expected %d", first<<height, t.committer.frontier.Size())
 		}
 		t.committer.frontier.Append(height, roots...)
 	}
