@@ -51,6 +51,7 @@ func RestrictWrite(writer *x509.Certificate, key string, value []byte, readStore
 	}
 	if reported.Suspected = next.Suspected; next.State == topology.StateDown {
 		reported.State = topology.StateDown
+		reported.DownSince = next.DownSince
 	}
 	return json.Marshal(reported)
 }

@@ -157,6 +157,7 @@ func (r *Registry) observePeer(ctx context.Context, target record, observed *obs
 	}
 	if target.Suspected {
 		target.State = topology.StateDown
+		target.DownSince = time.Now().UTC()
 	}
 	target.Suspected = !target.Suspected
 	isSwapped, err := r.swapRecord(ctx, target)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -38,6 +39,8 @@ type record struct {
 	BootID BootID `json:"boot_id,omitempty"`
 	// Suspected is set by a peer that gets no answer, and cleared by the node itself.
 	Suspected bool `json:"suspected,omitempty"`
+	// DownSince is when a peer set the state to down, by its clock.
+	DownSince time.Time `json:"down_since,omitzero"`
 	// Removed marks a tombstone, which hides a node that seed lists still name.
 	Removed bool `json:"removed,omitempty"`
 	// RemovalCount is how often the name has been removed. It orders the records that caches restore.

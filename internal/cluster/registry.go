@@ -78,6 +78,8 @@ type Registry struct {
 	isFollowing        atomic.Bool // the last attempt to read the lock succeeded
 	isQueued           atomic.Bool // a relay can read the lock, but serves other nodes first
 	isPublishScheduled atomic.Bool
+	// isExpiryScheduled means that a timer will end Node.IsRebooting when it is due.
+	isExpiryScheduled atomic.Bool
 
 	relay relay
 
@@ -241,6 +243,12 @@ func (r *Registry) publishSnapshot() {
 	own := r.table[r.self.Name]
 	r.self.Draining = own.Draining
 	nodes := r.table.listNodes(r.self, time.Now())
+	if slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.IsRebooting }) && !r.isExpiryScheduled.Swap(true) {
+		time.AfterFunc(r.options.DownAfter, func() {
+			r.isExpiryScheduled.Store(false)
+			r.publishSnapshot()
+		})
+	}
 	isNewlyRegistered := own.BootID == r.bootID && !r.Synced()
 	if !isNewlyRegistered && slices.EqualFunc(nodes, r.Nodes(), equalNodes) {
 		return

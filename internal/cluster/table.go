@@ -41,6 +41,9 @@ func (r row) resolve(now time.Time) (topology.Node, BootID) {
 		}
 	}
 	if r.announced.bootID == r.BootID || !now.Before(r.announced.expiry) {
+		// A time in the future shows a wrong clock, which must not defer the repair for long.
+		isRecent := now.Sub(r.DownSince).Abs() < topology.RebootAllowance
+		node.IsRebooting = node.State == topology.StateDown && isRecent && !node.Draining && node.Fault == ""
 		return node, r.BootID
 	}
 	node.Address, node.State = r.announced.address, topology.StateRecovering
@@ -106,5 +109,5 @@ func (t table) listNodes(self topology.Node, now time.Time) []topology.Node {
 func equalNodes(a, b topology.Node) bool {
 	return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && slices.Equal(a.Roles, b.Roles) &&
 		a.Address == b.Address && a.State == b.State && a.Draining == b.Draining && a.FreeBytes == b.FreeBytes && a.Fault == b.Fault &&
-		slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
+		a.IsRebooting == b.IsRebooting && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -57,10 +58,11 @@ const (
 
 // Options configures a Service.
 type Options struct {
-	Name    topology.NodeName
-	Sources config.OutsideEvidence
-	Signers []*ct.Signer
-	Tiles   *tiles.Reader
+	Name      topology.NodeName
+	Sources   config.OutsideEvidence
+	Signers   []*ct.Signer
+	Tiles     *tiles.Reader
+	Scheduler *scheduler.Scheduler
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
 	// BuildMetadata returns the shard's metadata.LogPath as of a head whose lifecycle is committed.
@@ -150,6 +152,7 @@ func (s *Service) addMirror(configured config.Mirror) error {
 	if err != nil {
 		return err
 	}
+	bucket.Scheduler = s.options.Scheduler
 	for _, state := range s.shards {
 		target := bucket.OpenShard(state.signer.Signer, s.options.Tiles)
 		state.mirror = target

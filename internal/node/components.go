@@ -231,7 +231,7 @@ func (n *node) openSegments(c *components) (err error) {
 		Server:             c.peerServer,
 		Etcd:               c.lock.Etcd(),
 		WriteSet:           c.writeSets,
-		Congestion:         &c.congestion,
+		Scheduler:          c.scheduler,
 		LockNeverRollsBack: len(n.config.ExternalLock.Endpoints) == 0,
 		WriteSetSize:       n.config.WriteSetSize,
 		GetReplica:         func(shard ct.ShardName) storage.Replica { return c.replicas.Get(shard) },
@@ -335,7 +335,7 @@ func (n *node) openPublicAPI(c *components) error {
 			Clients:            clients,
 			Refusals:           c.refusals,
 			Registerer:         n.metrics,
-			Congestion:         &c.congestion,
+			Scheduler:          c.scheduler,
 			ClientLimit:        traffic.Limit{RequestsPerSecond: n.config.ClientLimits.ReadsPerSecond, Exempt: n.config.ClientLimits.Exempt},
 			BulkBytesPerSecond: n.config.BulkReadBytesPerSecond,
 		})

@@ -19,10 +19,11 @@ func (n *node) openEvidence(c *components) (err error) {
 		return nil
 	}
 	c.evidence, err = evidence.NewService(evidence.Options{
-		Name:    n.config.Name,
-		Sources: n.config.OutsideEvidence,
-		Signers: n.keys.Signers,
-		Tiles:   c.tiles,
+		Name:      n.config.Name,
+		Sources:   n.config.OutsideEvidence,
+		Signers:   n.keys.Signers,
+		Tiles:     c.tiles,
+		Scheduler: c.scheduler,
 		GetServedHead: func(shard ct.ShardName) (protocol.Head, bool) {
 			for _, status := range c.sequencer.Status() {
 				if status.Name == shard {

@@ -150,7 +150,6 @@ func BenchmarkRestart(b *testing.B) {
 }
 
 // BenchmarkRepair measures the time to replace the 24 copies of a destroyed node.
-// The rate limit is low, so that it and not the shared CPU is the bottleneck.
 func BenchmarkRepair(b *testing.B) {
 	const segmentCount = 24
 	for _, survivorCount := range []int{3, 6, 12, 24} {
@@ -158,7 +157,6 @@ func BenchmarkRepair(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				cluster := newTestCluster(b, survivorCount)
-				cluster.configure = func(options *storage.Options) { options.RepairBytesPerSecond = 8 << 20 }
 				for i := range segmentCount {
 					writeCopies(ct.SegmentIndex(i), cluster.nodes[i%survivorCount], cluster.nodes[(i+1)%survivorCount])
 				}

@@ -25,10 +25,10 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/holder"
@@ -42,7 +42,6 @@ import (
 )
 
 const (
-	defaultRepairBytesPerSecond = 64 << 20
 	defaultRepairDelay          = 10 * time.Second
 	defaultSilentPeerTimeout    = 10 * time.Second
 	defaultFirstTransferTimeout = 15 * time.Second
@@ -99,10 +98,7 @@ type Options struct {
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 
-	// RepairBytesPerSecond limits repair traffic in each direction; default 64 MiB.
-	RepairBytesPerSecond int
-	// Congestion, if not nil, slows repair and scrubbing while new entries are delayed.
-	Congestion *admission.Congestion
+	Scheduler *scheduler.Scheduler
 	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
 	RepairDelay time.Duration
 	// SilentPeerTimeout is that of recovery.Options; default 10 s.
@@ -157,12 +153,12 @@ func Open(options Options) (*Store, error) {
 	publisher := catalog.NewPublisher(options.Etcd, options.Name, logIDs, s.disk)
 	s.sealer = sealing.New(sealing.Options{
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
-		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Logger: logger,
+		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Scheduler: options.Scheduler, Logger: logger,
 		FirstTransferTimeout: cmp.Or(options.FirstTransferTimeout, defaultFirstTransferTimeout),
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
-		RepairBytesPerSecond: cmp.Or(options.RepairBytesPerSecond, defaultRepairBytesPerSecond), Congestion: options.Congestion,
+		Scheduler: options.Scheduler,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,

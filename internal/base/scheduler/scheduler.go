@@ -70,28 +70,30 @@ func (s *Scheduler) RecordSyncLatency(latency time.Duration) {
 // WaitForTurn returns once class may process entryCount entries, or with the error of ctx.
 // Work should call it for each few milliseconds, and hold nothing that a receipt needs.
 func (s *Scheduler) WaitForTurn(ctx context.Context, class Class, entryCount int) error {
-	return s.WaitForClientTurn(ctx, class, nil, entryCount)
+	s.WaitForClientTurn(ctx, class, nil, entryCount, math.MaxInt64)
+	return ctx.Err()
 }
 
-// WaitForClientTurn is like WaitForTurn, and divides the class's rate equally among the
-// values of client, which must be comparable.
-func (s *Scheduler) WaitForClientTurn(ctx context.Context, class Class, client any, entryCount int) error {
-	if s == nil || ctx.Err() != nil {
-		return ctx.Err()
+// WaitForClientTurn is like WaitForTurn, and divides the class's rate equally among the values
+// of client, which must be comparable. It returns false if ctx ends or timeout passes first.
+func (s *Scheduler) WaitForClientTurn(ctx context.Context, class Class, client any, entryCount int, timeout time.Duration) (isGranted bool) {
+	if s == nil {
+		return true
 	}
 	queued := s.enqueueWaiter(class, client, float64(entryCount))
 	if queued == nil {
-		return nil
+		return true
 	}
 	select {
 	case <-queued.granted:
-		return nil
+		return true
 	case <-ctx.Done():
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.queues[class].removeWaiter(queued)
-		return ctx.Err()
+	case <-time.After(timeout):
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queues[class].removeWaiter(queued)
+	return false
 }
 
 // enqueueWaiter returns nil if the work may start at once.

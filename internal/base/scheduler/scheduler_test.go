@@ -79,7 +79,7 @@ func (m *model) startClient(class Class, connectionCount int, cost time.Duration
 	entryCount = new(atomic.Int64)
 	for range connectionCount {
 		m.group.Go(func() {
-			for m.WaitForClientTurn(m.ctx, class, entryCount, tileEntries) == nil {
+			for m.WaitForClientTurn(m.ctx, class, entryCount, tileEntries, time.Hour) && m.ctx.Err() == nil {
 				time.Sleep(m.addWork(cost) + cost)
 				entryCount.Add(tileEntries)
 			}
@@ -175,13 +175,9 @@ func TestTimeoutsCostAClientNoTurns(t *testing.T) {
 		m.startPeriodic(func() { m.RecordQueueDelay(time.Second) })
 		m.startClient(Reads, 10, negligibleCost)
 		for range 1000 {
-			ctx, cancel := context.WithTimeout(m.ctx, time.Microsecond)
-			_ = m.WaitForClientTurn(ctx, Reads, "client", tileEntries)
-			cancel()
+			m.WaitForClientTurn(m.ctx, Reads, "client", tileEntries, time.Microsecond)
 		}
-		startTime := time.Now()
-		require.NoError(t, m.WaitForClientTurn(m.ctx, Reads, "client", tileEntries))
-		require.Less(t, time.Since(startTime), 100*time.Millisecond)
+		require.True(t, m.WaitForClientTurn(m.ctx, Reads, "client", tileEntries, 100*time.Millisecond))
 	})
 }
 

@@ -72,6 +72,9 @@ type growthMeter struct {
 }
 
 func (g *growthMeter) addSample(newEntryCount uint64, now time.Time) {
+	if g.windowStart.IsZero() {
+		g.windowStart = now.Add(-growthWindow)
+	}
 	g.entryCount += newEntryCount
 	elapsed := now.Sub(g.windowStart)
 	if elapsed < growthWindow {

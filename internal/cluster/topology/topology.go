@@ -5,6 +5,7 @@ package topology
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 )
 
 // NodeName identifies a node across restarts and address changes.
@@ -50,12 +51,24 @@ type Node struct {
 	State   State  `json:"state"`
 	// Draining nodes hand over their data and roles and receive no new ones.
 	Draining bool `json:"draining,omitempty"`
+	// IsRebooting is set for RebootAllowance after a node went down, unless it is draining or has a fault.
+	// Each registry derives it. Use KeepsCopy to decide whether the node's data is replaced.
+	IsRebooting bool `json:"-"`
 	// FreeBytes is the approximate free space of the data directory.
 	FreeBytes uint64 `json:"free_bytes,omitempty"`
 	// Fault is what a down node, whose process kept running, has reported that it waits for.
 	Fault string `json:"fault,omitempty"`
 	// LogIDPrefixes are the first 4 bytes of the log IDs in a storage node's file. They are unknown if empty.
 	LogIDPrefixes []uint32 `json:"log_id_prefixes,omitempty"`
+}
+
+// RebootAllowance is how long a node may be down before all of its copies are replaced.
+const RebootAllowance = 10 * time.Minute
+
+// KeepsCopy reports whether the node, which is down, still counts as a holder of a segment or an index
+// partition that otherCopyCount other hosts have, which are neither down nor draining.
+func (n Node) KeepsCopy(otherCopyCount int) bool {
+	return n.IsRebooting && otherCopyCount >= CopyCount-1
 }
 
 // GetLogIDPrefix returns the element of Node.LogIDPrefixes for a log.

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -45,6 +46,9 @@ var (
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
+	// Scheduler paces the uploads of tiles. It may be set before the first use.
+	Scheduler *scheduler.Scheduler
+
 	client, unquotingClient *minio.Client
 	name, prefix            string
 	tileMemory              *semaphore.Weighted

@@ -6,22 +6,17 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 const (
 	// workerCount lets one second's tiles at 3,000 entries/s take one round trip.
 	workerCount = 32
-	// Tiles start up to tileInterval apart, all within pacingPeriod, because
-	// compressing and verifying them at once delays receipts.
-	tileInterval = 10 * time.Millisecond
-	pacingPeriod = 250 * time.Millisecond
 	// partialTileRetention, in milliseconds, lets readers of older checkpoints finish.
 	partialTileRetention ct.Timestamp = 60_000
 	// maxTrackedTiles is reached only while the checkpoint cannot be written.
@@ -60,13 +55,20 @@ func listPartialTiles(oldSize, newSize ct.TreeSize) (list []ct.Tile) {
 	return list
 }
 
+// countEntries returns the scheduler's cost of a tile.
+func countEntries(tile ct.Tile) int {
+	if tile.Kind == ct.DataTile {
+		return tile.Width
+	}
+	return scheduler.ConvertBytes(tile.Width * ct.HashSize)
+}
+
 // uploadTiles uploads the tiles and every issuer that they refer to.
 func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
 	var mutex sync.Mutex
 	newIssuers := map[ct.Fingerprint]bool{}
-	pacer := rate.NewLimiter(rate.Every(min(tileInterval, pacingPeriod/time.Duration(len(list)+1))), 1)
 	err := parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
-		if err := pacer.Wait(ctx); err != nil {
+		if err := s.bucket.Scheduler.WaitForTurn(ctx, scheduler.Mirror, countEntries(tile)); err != nil {
 			return err
 		}
 		return s.uploadTile(ctx, hashes, tile, func(fingerprint ct.Fingerprint) {

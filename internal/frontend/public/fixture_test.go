@@ -205,7 +205,7 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 	f.server = NewServer(refusals)
 	handlers := Handlers{
 		Submit: f.submit,
-		Read:   read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics, Congestion: congestion}),
+		Read:   read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics}),
 		Routes: routes,
 	}
 	var listenConfig net.ListenConfig

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -59,7 +58,7 @@ func TestReadLimitCoversRootsAndDocuments(t *testing.T) {
 	for _, path := range []string{getRootsPath, "/document"} {
 		f, handlers := newStartingFixture(t, plainHTTP1, map[string]http.Handler{"/document": http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})})
 		handlers.Read = read.NewHandler(read.Options{
-			Logs: []*ct.Log{f.Signer.Log}, Tiles: f.NewReader(), Congestion: new(admission.Congestion), ClientLimit: traffic.Limit{RequestsPerSecond: 1},
+			Logs: []*ct.Log{f.Signer.Log}, Tiles: f.NewReader(), ClientLimit: traffic.Limit{RequestsPerSecond: 1},
 		})
 		f.server.SetHandlers(handlers)
 		f.server.EndStartup()

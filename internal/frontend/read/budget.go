@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -18,16 +19,8 @@ const (
 	// Each class has its own slots, so that downloads of old tiles cannot delay reads of new ones.
 	recentSlots = 64
 	bulkSlots   = 16
-	// maxBulkPause guarantees bulkSlots/maxBulkPause = 1,333 tiles/s under CPU
-	// contention, less fetch time. 40 monitors at 4,500 entries/s need 703.
-	maxBulkPause       = 12 * time.Millisecond
-	maxConversionPause = 50 * time.Millisecond
-	// Late receipts may mean a full link. They slow bulk reads down to congestedBytesPerSecond,
-	// which is 400 data tiles of 200 KB, and leaves a third of 1 Gbit/s free.
-	congestedBytesPerSecond = 80_000_000
-	// pauseFactor converts the Go scheduler's delay into a slot's pause.
-	pauseFactor = 16
-	minPause    = time.Millisecond
+	// minEntryCount is the scheduler's cost of a response with few entries, or none.
+	minEntryCount = 32
 
 	// maxQueueDelay and admission.HoldTimeout add up to less than the shortest timeout of
 	// a known monitor, 10 s.
@@ -73,12 +66,15 @@ type budget struct {
 	memory *semaphore.Weighted
 	// memoryWaiterCount makes idle downloads release their memory.
 	memoryWaiterCount atomic.Int64
-	// maxPause is 0 for the class that is never slowed.
-	maxPause time.Duration
-	// pausePerByte gives a long response a limit above maxPause while receipts are late.
-	pausePerByte time.Duration
-	bandwidth    *rate.Limiter
-	congestion   *admission.Congestion
+	scheduler         *scheduler.Scheduler
+	// bandwidth is nil unless the operator has capped this class.
+	bandwidth *rate.Limiter
+}
+
+// flow is one of the scheduler's clients. Behind a shared address, downloads then cannot delay recent tiles.
+type flow struct {
+	client admission.Client
+	budget *budget
 }
 
 // budgets are separate, so that no class delays another.
@@ -88,30 +84,39 @@ type budgets struct {
 	recent, bulk, conversion, large *budget
 }
 
-func newBudgets(congestion *admission.Congestion, bulkBytesPerSecond int) budgets {
-	bandwidth := rate.NewLimiter(rate.Inf, bandwidthBurstBytes)
+func newBudgets(nodeScheduler *scheduler.Scheduler, bulkBytesPerSecond int) budgets {
+	var bulkBandwidth *rate.Limiter
 	if bulkBytesPerSecond > 0 {
-		bandwidth = rate.NewLimiter(rate.Limit(bulkBytesPerSecond), bandwidthBurstBytes)
+		bulkBandwidth = rate.NewLimiter(rate.Limit(bulkBytesPerSecond), bandwidthBurstBytes)
 	}
-	newBudget := func(slotCount int, maxPause time.Duration) *budget {
+	newBudget := func(slotCount int, bandwidth *rate.Limiter) *budget {
 		return &budget{
 			queue: admission.NewQueue(slotCount, maxDelays...), memory: semaphore.NewWeighted(budgetBytes),
-			maxPause: maxPause, bandwidth: bandwidth, congestion: congestion,
+			scheduler: nodeScheduler, bandwidth: bandwidth,
 		}
 	}
-	processorSlots := max(1, runtime.GOMAXPROCS(0)/4)
-	bulk := newBudget(bulkSlots, maxBulkPause)
-	bulk.pausePerByte = bulkSlots * time.Second / congestedBytesPerSecond
+	processorCount := runtime.GOMAXPROCS(0)
 	return budgets{
-		recent: newBudget(recentSlots, 0), bulk: bulk,
-		conversion: newBudget(processorSlots, maxConversionPause), large: newBudget(processorSlots, maxConversionPause),
+		recent: newBudget(recentSlots, nil), bulk: newBudget(bulkSlots, bulkBandwidth),
+		conversion: newBudget(processorCount, bulkBandwidth), large: newBudget(max(1, processorCount/4), bulkBandwidth),
 	}
 }
 
-// acquire takes a slot and byteCount bytes of memory, or neither.
-func (b *budget) acquire(q query, priority admission.Priority, byteCount int64) error {
+// waitForTurn returns once the scheduler permits a page of entryCount entries, or refuses after timeout.
+func (b *budget) waitForTurn(q query, entryCount int, timeout time.Duration) error {
+	if !b.scheduler.WaitForClientTurn(q.clientContext, scheduler.Reads, flow{q.client, b}, max(entryCount, minEntryCount), timeout) {
+		return admission.ErrQueueDelay
+	}
+	return nil
+}
+
+// acquire waits for the scheduler, and then takes a slot and byteCount bytes of memory, or neither.
+func (b *budget) acquire(q query, priority admission.Priority, entryCount int, byteCount int64) error {
 	deadline := time.Now().Add(maxDelays[priority])
-	if err := b.queue.Acquire(q.clientContext, priority, q.client); err != nil {
+	if err := b.waitForTurn(q, entryCount, maxDelays[priority]); err != nil {
+		return err
+	}
+	if err := b.acquireSlot(q, priority, deadline); err != nil {
 		return err
 	}
 	if byteCount == 0 || b.memory.TryAcquire(byteCount) {
@@ -128,26 +133,30 @@ func (b *budget) acquire(q query, priority admission.Priority, byteCount int64) 
 	return nil
 }
 
+// acquireSlot ends at deadline. The queue's own timeout suffices unless the scheduler has used part of the time.
+func (b *budget) acquireSlot(q query, priority admission.Priority, deadline time.Time) error {
+	ctx := q.clientContext
+	if time.Until(deadline) < maxDelays[priority]-time.Millisecond {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	return b.queue.Acquire(ctx, priority, q.client)
+}
+
 // releaseSlot follows the production of length bytes.
 func (b *budget) releaseSlot(length int) {
-	if pause := b.computePause(length); pause >= minPause {
+	if pause := b.computePause(length); pause > 0 {
 		time.AfterFunc(pause, b.queue.Release)
 	} else {
 		b.queue.Release()
 	}
 }
 
-// computePause returns how long a slot stays unused after a response of length
-// bytes. A yield returns at once while a processor is idle, so only CPU contention,
-// delayed receipts and the bandwidth cap cause pauses.
+// computePause returns the wait that the bandwidth cap requires after a page of length bytes.
 func (b *budget) computePause(length int) time.Duration {
-	if b.maxPause == 0 {
+	if b.bandwidth == nil {
 		return 0
 	}
-	start := time.Now()
-	bandwidthPause := b.bandwidth.ReserveN(start, min(length, bandwidthBurstBytes)).DelayFrom(start)
-	runtime.Gosched()
-	processorPause := min(b.maxPause, pauseFactor*time.Since(start))
-	congestionPause := min(max(b.maxPause, time.Duration(length)*b.pausePerByte), b.congestion.GetExcessLatency())
-	return max(bandwidthPause, processorPause, congestionPause)
+	return b.bandwidth.ReserveN(time.Now(), min(length, bandwidthBurstBytes)).Delay()
 }

@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,63 +10,60 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/scheduler/schedulertest"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// See journal/bug-monitors-fill-link.md.
-func TestBulkReadsLeaveAGigabitLinkFreeWhileReceiptsAreLate(t *testing.T) {
-	const linkBytesPerSecond, tileBytes, monitorCount = 125_000_000, 200_000, 40
-	countBytesInOneSecond := func(bulkBytesPerSecond int) int64 {
-		var byteCount atomic.Int64
-		synctest.Test(t, func(t *testing.T) {
-			congestion := new(admission.Congestion)
-			congestion.RecordLatency("shard", time.Millisecond)
-			time.Sleep(time.Second)
-			congestion.RecordLatency("shard", time.Second)
-			bulk := newBudgets(congestion, bulkBytesPerSecond).bulk
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second-time.Millisecond)
-			defer cancel()
-			var monitors sync.WaitGroup
-			for range monitorCount {
-				monitors.Go(func() {
-					for ctx.Err() == nil && bulk.acquire(query{clientContext: ctx}, newPriority, 0) == nil {
-						byteCount.Add(tileBytes)
-						bulk.releaseSlot(tileBytes)
-					}
-				})
+// countResponses returns the tiles of length bytes that readerCount readers get from class in
+// one second. Each takes productionTime.
+func countResponses(t *testing.T, class *budget, readerCount, length int, productionTime time.Duration) int {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second-time.Millisecond)
+	defer cancel()
+	var responseCount atomic.Int64
+	var readers sync.WaitGroup
+	for range readerCount {
+		readers.Go(func() {
+			for ctx.Err() == nil && class.acquire(query{clientContext: ctx}, newPriority, ct.TileWidth, 0) == nil {
+				time.Sleep(productionTime)
+				responseCount.Add(1)
+				class.releaseSlot(length)
 			}
-			monitors.Wait()
 		})
-		return byteCount.Load()
 	}
-	require.Less(t, countBytesInOneSecond(linkBytesPerSecond/2), int64(linkBytesPerSecond))
-	byteCount := countBytesInOneSecond(0)
-	require.Less(t, byteCount, int64(linkBytesPerSecond))
-	require.GreaterOrEqual(t, 2*byteCount/tileBytes, int64(monitorCount*4500/ct.TileWidth), "two nodes serve 4,500 entries/s to each monitor")
+	readers.Wait()
+	return int(responseCount.Load())
+}
+
+// See journal/bug-monitors-fill-link.md.
+func TestReadsLeaveAGigabitLinkFreeWhileReceiptsAreLate(t *testing.T) {
+	const linkBytesPerSecond, tileBytes, monitorCount, nodeCount = 125_000_000, 200_000, 40, 2
+	synctest.Test(t, func(t *testing.T) {
+		classes := newBudgets(schedulertest.NewCongested(3000, nodeCount), 0)
+		for _, class := range []*budget{classes.bulk, classes.recent} {
+			tileCount := countResponses(t, class, monitorCount, tileBytes, 0)
+			require.Less(t, tileCount*tileBytes, linkBytesPerSecond)
+			require.GreaterOrEqual(t, nodeCount*tileCount, monitorCount*4500/ct.TileWidth, "two nodes serve 4,500 entries/s to each monitor")
+		}
+	})
+}
+
+func TestBandwidthCapAppliesToAnIdleNode(t *testing.T) {
+	const bytesPerSecond, tileBytes = 60_000_000, 200_000
+	synctest.Test(t, func(t *testing.T) {
+		bulk := newBudgets(scheduler.New(scheduler.Options{}), bytesPerSecond).bulk
+		require.InEpsilon(t, bytesPerSecond, tileBytes*countResponses(t, bulk, 40, tileBytes, 0), 0.15)
+	})
 }
 
 // See journal/bug-get-entries-readers-fall-behind.md.
 func TestEntriesReadersKeepUpWhileReceiptsAreLate(t *testing.T) {
-	const nodeCount, readerCount, entriesPerSecond = 3, 12, 3000
-	responseCount := 0
-	synctest.Test(t, func(t *testing.T) {
-		congestion := new(admission.Congestion)
-		congestion.RecordLatency("shard", time.Millisecond)
-		time.Sleep(time.Second)
-		congestion.RecordLatency("shard", time.Second)
-		conversion := newBudgets(congestion, 0).conversion
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second-time.Millisecond)
-		defer cancel()
-		for ctx.Err() == nil && conversion.acquire(query{clientContext: ctx}, newPriority, 0) == nil {
-			responseCount++
-			conversion.releaseSlot(1 << 20)
-		}
-	})
-	responsesPerFourCores := responseCount / max(1, runtime.GOMAXPROCS(0)/4)
-	require.Positive(t, responsesPerFourCores)
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.GreaterOrEqual(t, nodeCount*responsesPerFourCores*ct.TileWidth/readerCount, entriesPerSecond*3/2)
-	})
+	const nodeCount, entriesPerSecond, conversionTime = 3, 3000, 2 * time.Millisecond
+	for _, readerCount := range []int{12, 40} {
+		synctest.Test(t, func(t *testing.T) {
+			conversion := newBudgets(schedulertest.NewCongested(entriesPerSecond, nodeCount), 0).conversion
+			responseCount := countResponses(t, conversion, readerCount, 1<<20, conversionTime)
+			require.GreaterOrEqual(t, nodeCount*responseCount*ct.TileWidth/readerCount, entriesPerSecond*3/2)
+		})
+	}
 }

@@ -26,6 +26,7 @@ func (h *Handler) describeConverted(key convertedKey, header http.Header, open f
 	result := resource{header: header, budget: h.conversion, workingBytes: conversionWorkingBytes, open: func() paged.Reader {
 		return paged.OpenCached(h.converted, key, func() paged.Reader { return h.tiles.CompressPages(open()) })
 	}}
+	result.entryCount = max(key.namesTile.Width, int(key.lastEntry-key.firstEntry+1))
 	if content, _ := h.converted.Peek(key); content != nil {
 		result.budget = h.bulk
 	}

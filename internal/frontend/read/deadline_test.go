@@ -54,7 +54,7 @@ func (silentPeers) ReadCachedTile(ct.ShardName, ct.Tile, []byte) segment.Extent 
 
 func newTestHandler(log *ct.Log, reader *tiles.Reader) *Handler {
 	metrics := prometheus.NewRegistry()
-	return NewHandler(Options{Logs: []*ct.Log{log}, Tiles: reader, Refusals: refusal.NewWriter(metrics), Registerer: metrics, Congestion: new(admission.Congestion)})
+	return NewHandler(Options{Logs: []*ct.Log{log}, Tiles: reader, Refusals: refusal.NewWriter(metrics), Registerer: metrics})
 }
 
 func measureRequest(t *testing.T, handler *Handler, target string, timeout time.Duration) (status int, duration time.Duration) {

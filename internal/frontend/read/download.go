@@ -77,7 +77,7 @@ func (p *position) computeConsumedPrefix() prefix {
 // loadFirstPage waits for the budget, and then for at most timeout. The wait for the budget
 // does not count: under overload, every request would get its slot too late to finish.
 func (d *download) loadFirstPage(priority admission.Priority, timeout time.Duration) error {
-	if err := d.budget.acquire(d.query, priority, d.workingBytes); err != nil {
+	if err := d.budget.acquire(d.query, priority, d.entryCount, d.workingBytes); err != nil {
 		return err
 	}
 	defer func() { d.budget.releaseSlot(len(d.page.Content)) }()
@@ -132,6 +132,9 @@ func (d *download) loadNextPage() error {
 	d.earlierPages, d.page, d.pageOffset = d.earlierPages.extend(d.page.Content), segment.Extent{}, 0
 	if !wait.Sleep(d.query.clientContext, pause) {
 		return d.query.clientContext.Err()
+	}
+	if err := d.budget.waitForTurn(d.query, d.entryCount, maxResumeDelay); err != nil {
+		return err
 	}
 	return d.loadPage(maxResumeDelay)
 }

@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/names"
@@ -31,8 +32,7 @@ type Options struct {
 	ClientLimit traffic.Limit
 	Refusals    *refusal.Writer
 	Registerer  prometheus.Registerer
-	// Congestion slows bulk reads while new entries are delayed.
-	Congestion *admission.Congestion
+	Scheduler   *scheduler.Scheduler
 	// BulkBytesPerSecond caps responses other than checkpoints, issuers and recent
 	// tiles, so that downloads cannot fill the link that commits use. It is 0 (no
 	// cap) by default because the link speed is unknown. Set it to about 70% of a
@@ -77,7 +77,7 @@ func NewHandler(options Options) *Handler {
 	h.suspensions = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tilelog_read_evicted_responses_total", Help: "Stalled responses whose memory was given to other requests. They resume if the client does.",
 	})
-	h.budgets = newBudgets(options.Congestion, options.BulkBytesPerSecond)
+	h.budgets = newBudgets(options.Scheduler, options.BulkBytesPerSecond)
 	for _, log := range options.Logs {
 		h.shards[log.Name] = log
 	}
@@ -137,6 +137,8 @@ type resource struct {
 	// open does no I/O, and each of its readers yields the same bytes.
 	open   func() paged.Reader
 	budget *budget
+	// entryCount is the scheduler's cost of each page.
+	entryCount int
 	// workingBytes is 0 for a response of at most chunkBytes.
 	workingBytes int64
 	// tile, unless zero, has the same bytes in a segment, and may be in the page cache.
@@ -277,6 +279,7 @@ func (h *Handler) getTile(ctx context.Context, q query) (resource, error) {
 	result := resource{header: hashTileHeader, budget: h.bulk, tile: tile, open: func() paged.Reader { return h.tiles.OpenTile(q.shard, tile) }}
 	if tile.Kind == ct.DataTile {
 		result.header, result.workingBytes = dataTileHeader, tileWorkingBytes
+		result.entryCount = tile.Width
 	}
 	switch {
 	case tile.Kind == ct.DataTile && h.tiles.IsKnownToBeLarge(q.shard, tile):

@@ -112,7 +112,7 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 	if acceptsGzip(q.acceptEncoding) {
 		return h.describeConverted(convertedKey{shard: q.shard, firstEntry: start, lastEntry: end}, gzipJSONHeader, open), nil
 	}
-	return resource{header: jsonHeader, budget: h.conversion, workingBytes: conversionWorkingBytes, open: open}, nil
+	return resource{header: jsonHeader, budget: h.conversion, entryCount: int(end - start + 1), workingBytes: conversionWorkingBytes, open: open}, nil
 }
 
 // limitRange lowers end to the last committed entry. Without a majority it uses the known size,

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -24,11 +25,11 @@ func (s *Server) Fetch(ctx context.Context, request *storagepb.TransferRequest) 
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.transfers.acquire(ctx, request.GetPriority())
-	if err != nil {
+	slots := s.transferSlots[classifyTransfer(request)]
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer release()
+	defer slots.Release(1)
 	verifiedHeaderHash, err, _ := s.fetches.Do(fmt.Sprintf("%x/%d", id.Log, id.Index), func() (any, error) { return s.fetchCopy(ctx, id, request) })
 	if err != nil {
 		return nil, convertError(err)
@@ -43,13 +44,9 @@ func (s *Server) Fetch(ctx context.Context, request *storagepb.TransferRequest) 
 // fetchCopy tries the sources in random order, unless the local copy is intact. It returns
 // the hash of the new copy's header if it has verified the entries.
 func (s *Server) fetchCopy(ctx context.Context, id segment.ID, request *storagepb.TransferRequest) (verifiedHeaderHash []byte, err error) {
-	if _, err = s.VerifyCopy(ctx, id, s.verifyLimiter); err == nil {
+	class := classifyTransfer(request)
+	if _, err = s.VerifyCopy(ctx, id, class, io.Discard); err == nil {
 		return nil, nil
-	}
-	waitForTile := func(content []byte) error { return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, len(content)) }
-	if priority := request.GetPriority(); priority == storagepb.Priority_PRIORITY_SEALING {
-		pacer := segment.Pacer{Slots: s.transfers.slots[priority]}
-		waitForTile = func(content []byte) error { return pacer.WaitForTile(ctx, content) }
 	}
 	verifyContent := func(reader *segment.Reader) error {
 		if bytes.Equal(reader.HashHeader(), request.GetVerifiedHeaderHash()) {
@@ -58,12 +55,12 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, request *storagep
 			return err
 		}
 		verifiedHeaderHash = reader.HashHeader()
-		return reader.VerifyEntries(waitForTile)
+		return s.verifyEntries(ctx, class, reader)
 	}
 	sources := storagepb.ParseNames(request.GetSources())
 	for _, i := range rand.Perm(len(sources)) {
 		download := func(output io.Writer) error {
-			return s.options.Client.Download(ctx, s.limitTransfer(ctx, output, s.receiveLimiter, request), sources[i], request)
+			return s.options.Client.Download(ctx, s.paceFile(ctx, class, output), sources[i], request)
 		}
 		if err = s.installCopy(ctx, id, download, verifyContent); err == nil {
 			return verifiedHeaderHash, nil
@@ -98,9 +95,7 @@ func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadReques
 		}
 		return err
 	}
-	verifyContent := func(reader *segment.Reader) error {
-		return reader.VerifyEntries(func([]byte) error { return ctx.Err() })
-	}
+	verifyContent := func(reader *segment.Reader) error { return s.verifyEntries(ctx, scheduler.Repair, reader) }
 	if err := s.installCopy(ctx, id, receive, verifyContent); err != nil {
 		return convertError(err)
 	}

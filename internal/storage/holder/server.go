@@ -12,27 +12,20 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
-)
-
-const (
-	// verifyRateFactor relates the rate of verification, which only reads the
-	// local disk, to the rate of transfers.
-	verifyRateFactor = 4
 )
 
 // Options configures a Server.
@@ -46,10 +39,7 @@ type Options struct {
 	IsSealing func(segment.ID) bool
 	// ReadWALRoot returns the root of a segment, or nil unless this node's WAL has all of its entries.
 	ReadWALRoot func(segment.ID) []byte
-	// RepairBytesPerSecond limits repair traffic in each direction.
-	RepairBytesPerSecond int
-	// Congestion, if not nil, slows repair and verification while new entries are delayed.
-	Congestion *admission.Congestion
+	Scheduler   *scheduler.Scheduler
 }
 
 // Server implements the Segments service.
@@ -58,10 +48,9 @@ type Server struct {
 	options Options
 	pages   segment.PageReader
 
-	sendLimiter, receiveLimiter, verifyLimiter *rate.Limiter
-	verifySlots                                *semaphore.Weighted
-	transfers                                  *transferQueue
-	fetches                                    singleflight.Group
+	verifySlots   *semaphore.Weighted
+	transferSlots map[scheduler.Class]*semaphore.Weighted
+	fetches       singleflight.Group
 	// removing has a key for each segment.ID with a Remove call in progress.
 	removing sync.Map
 }
@@ -69,13 +58,10 @@ type Server struct {
 // NewServer returns a server, which the caller registers.
 func NewServer(options Options) *Server {
 	return &Server{
-		options:        options,
-		pages:          segment.NewPageReader(),
-		sendLimiter:    NewLimiter(options.RepairBytesPerSecond),
-		receiveLimiter: NewLimiter(options.RepairBytesPerSecond),
-		verifyLimiter:  NewLimiter(verifyRateFactor * options.RepairBytesPerSecond),
-		verifySlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		transfers:      newTransferQueue(),
+		options:       options,
+		pages:         segment.NewPageReader(),
+		verifySlots:   semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
+		transferSlots: newTransferSlots(),
 	}
 }
 
@@ -127,7 +113,7 @@ func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream
 	if err != nil {
 		return err
 	}
-	output := s.limitTransfer(stream.Context(), newChunkWriter(stream), s.sendLimiter, request)
+	output := s.paceFile(stream.Context(), classifyTransfer(request), newChunkWriter(stream))
 	return convertError(s.options.Disk.WriteFile(id, output))
 }
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"io"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -42,18 +42,18 @@ func (s *Server) Verify(ctx context.Context, request *storagepb.VerifyRequest) (
 		return nil, err
 	}
 	defer s.verifySlots.Release(1)
-	report, err := s.VerifyCopy(ctx, id, s.verifyLimiter)
+	report, err := s.VerifyCopy(ctx, id, scheduler.Verification, io.Discard)
 	if err == nil && request.GetVerifyEntries() {
-		report, err = s.confirmCopy(id, func(reader *segment.Reader) error { return reader.VerifyEntries(nil) })
+		report, err = s.confirmCopy(id, func(reader *segment.Reader) error { return s.verifyEntries(ctx, scheduler.Verification, reader) })
 	}
 	return report, convertError(err)
 }
 
 // VerifyCopy verifies the checksums and the root of the local copy of segment
-// id, at the byte rate of limiter. A copy that fails is quarantined.
-func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Limiter) (*storagepb.CopyStatus, error) {
+// id, which it writes to output. A copy that fails is quarantined.
+func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, class scheduler.Class, output io.Writer) (*storagepb.CopyStatus, error) {
 	return s.confirmCopy(id, func(reader *segment.Reader) error {
-		if _, err := reader.WriteTo(limitRate(ctx, io.Discard, s.newPacer(limiter))); err != nil {
+		if _, err := reader.WriteTo(s.paceFile(ctx, class, output)); err != nil {
 			return err
 		}
 		verifyRoot, err := s.newRootVerifier(ctx, id)
@@ -64,9 +64,18 @@ func (s *Server) VerifyCopy(ctx context.Context, id segment.ID, limiter *rate.Li
 	})
 }
 
-// VerifyChecksums reads the local copy of segment id as fast as the disk allows, unless new entries are delayed.
+// VerifyChecksums reads the local copy of segment id from the device.
 func (s *Server) VerifyChecksums(ctx context.Context, id segment.ID) error {
-	return s.options.Disk.VerifyChecksums(id, func() error { return s.newPacer(s.verifyLimiter).WaitIfCongested(ctx, disk.ScanBytes) })
+	return s.options.Disk.VerifyChecksums(id, func() error {
+		return s.options.Scheduler.WaitForTurn(ctx, scheduler.Verification, scheduler.ConvertBytes(disk.ScanBytes))
+	})
+}
+
+// verifyEntries recomputes the hashes and keys of a copy.
+func (s *Server) verifyEntries(ctx context.Context, class scheduler.Class, reader *segment.Reader) error {
+	return reader.VerifyEntries(func(page []byte) error {
+		return s.options.Scheduler.WaitForTurn(ctx, class, segment.EstimatePageCost(page))
+	})
 }
 
 // confirmCopy reports on the local copy of segment id, if it passes check.

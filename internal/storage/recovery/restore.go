@@ -17,7 +17,6 @@ import (
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
-	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
 const (
@@ -85,7 +84,7 @@ func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 	}
 	retainedHolders, failures := client.Replicate(ctx, remote.Replication{
 		ID: id, Holders: holders, Candidates: client.GetTable().Filter(placement.IsWritable),
-		Priority: storagepb.Priority_PRIORITY_URGENT, Timeout: restoreTransferTimeout,
+		Timeout: restoreTransferTimeout,
 	})
 	hostCount := client.GetTable().Select(append(retainedHolders, holders...)).CountHosts()
 	if requiredCopies := s.options.GetRequiredCopies(); hostCount < requiredCopies {

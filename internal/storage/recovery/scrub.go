@@ -8,14 +8,16 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/holder"
 	"navarretrust.example/tilelog/internal/storage/segment"
+	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
 const (
+	// A scrub has no deadline, so it leaves even an idle disk most of its bandwidth.
 	scrubBytesPerSecond = 16 << 20
 	headersPerSecond    = 1000
 	// scrubInterval is the shortest time between the starts of two full passes.
@@ -62,7 +64,8 @@ func (s *shard) scrubHeaders(ctx context.Context, checked *roaring.Bitmap, limit
 
 // runScrubber reads every byte again, in passes that follow the one of verifyChecksums.
 func (r *Recovery) runScrubber(ctx context.Context) {
-	limiter := holder.NewLimiter(scrubBytesPerSecond)
+	limiter := rate.NewLimiter(scrubBytesPerSecond, storagepb.MaxChunkBytes)
+	output := storagepb.ChunkWriter(func(chunk []byte) error { return limiter.WaitN(ctx, len(chunk)) })
 	for nextPass := time.Now().Add(scrubInterval); wait.Sleep(ctx, time.Until(nextPass)); {
 		nextPass = time.Now().Add(scrubInterval)
 		for _, log := range r.options.Logs {
@@ -71,7 +74,7 @@ func (r *Recovery) runScrubber(ctx context.Context) {
 					return
 				}
 				// The disk logs damage, and marks the segment as lost.
-				_, _ = r.options.Holder.VerifyCopy(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}, limiter)
+				_, _ = r.options.Holder.VerifyCopy(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}, scheduler.Verification, output)
 			}
 		}
 	}

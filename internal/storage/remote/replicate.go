@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// TransferTimeout allows the largest segments to pass a busy rate limiter.
+	// TransferTimeout allows the largest segments to pass a busy scheduler.
 	TransferTimeout = 10 * time.Minute
 	// maxFailedTargets ends a replication whose sources are at fault before it
 	// has called every node.
@@ -32,8 +32,6 @@ type Replication struct {
 	Priority   storagepb.Priority
 	// Timeout applies to each target, which is then replaced by the next.
 	Timeout time.Duration
-	// BytesPerSecond raises the rate limit of each transfer with PRIORITY_SEALING.
-	BytesPerSecond uint64
 	// Verifier, if not nil, saves all targets but one the verification of the entries.
 	Verifier *VerifierPolicy
 }
@@ -98,7 +96,7 @@ func (c *Client) createCopies(ctx context.Context, replication Replication, sour
 func (c *Client) callFetch(ctx context.Context, replication Replication, sources, targets []topology.NodeName, verifiedHeaderHash []byte) []Copy {
 	request := &storagepb.TransferRequest{
 		Segment: storagepb.EncodeID(replication.ID), Priority: replication.Priority, Sources: storagepb.EncodeNames(sources),
-		BytesPerSecond: replication.BytesPerSecond, VerifiedHeaderHash: verifiedHeaderHash,
+		VerifiedHeaderHash: verifiedHeaderHash,
 	}
 	return callAll(ctx, c, targets, replication.Timeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
 		return node.Fetch(ctx, request)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/disk"
@@ -16,11 +17,9 @@ import (
 )
 
 const (
-	// transferSpeedup is the rate of each transfer as a multiple of the rate at which the log filled the segment.
-	transferSpeedup = 2
-	// slowTransferBytesPerSecond is a quarter of the lowest rate limit.
+	// slowTransferBytesPerSecond is a fifth of the scheduler's lowest rate for sealing.
 	slowTransferBytesPerSecond = 12 << 20
-	// The verifier has a third of its timeout before the other targets start. That covers its pacing, at most 4 s.
+	// The verifier has a third of its timeout before the other targets start.
 	hedgesPerTimeout = 3
 )
 
@@ -42,26 +41,21 @@ type attempt struct {
 	needsBuild, isRetry bool
 	reservePolicy       disk.ReservePolicy
 	// baseTimeout is that of a transfer of no bytes.
-	baseTimeout  time.Duration
-	fillDuration time.Duration
+	baseTimeout time.Duration
 }
 
 // run returns nil if f+1 hosts then have a copy.
 func (a *attempt) run(ctx context.Context) (err error) {
 	a.sealing.Store(a.id, struct{}{})
 	defer a.sealing.Delete(a.id)
-	// Once f+1 hosts have copies, the entries may leave the WAL.
-	if a.fillDuration, err = measureFillDuration(a.replica, a.id); err != nil {
-		return err
-	}
 	if !a.needsBuild {
 		return a.distributeCopies(ctx, false)
 	}
 
-	if err := a.buildSlots.Acquire(ctx); err != nil {
+	if err := a.buildSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	releaseSlot := sync.OnceFunc(a.buildSlots.Release)
+	releaseSlot := sync.OnceFunc(func() { a.buildSlots.Release(1) })
 	defer releaseSlot()
 	source := a.newSource(ctx)
 	// The builder keeps a copy only if placement chooses it; otherwise write set members would fill up first.
@@ -89,13 +83,13 @@ func (a *attempt) run(ctx context.Context) (err error) {
 
 // newSource returns a paced reader of the WAL.
 func (a *attempt) newSource(ctx context.Context) disk.Source {
-	pacer, entries := &segment.Pacer{Slots: a.buildSlots}, &walReader{replica: a.replica}
+	entries := &walReader{replica: a.replica}
 	return disk.Source{Root: a.root, Confirm: entries.verifyLastPage, ReadEntries: func(tile ct.Tile) ([]byte, error) {
 		content, err := entries.readEntries(tile)
 		if err != nil {
 			return nil, err
 		}
-		return content, pacer.WaitForTile(ctx, content)
+		return content, a.options.Scheduler.WaitForTurn(ctx, scheduler.Sealing, segment.EstimatePageCost(content))
 	}}
 }
 
@@ -112,8 +106,7 @@ func (a *attempt) distributeCopies(ctx context.Context, hasTransientCopy bool) e
 	replication := remote.Replication{
 		ID: a.id, Holders: sources, Candidates: writable.Select(writable.Choose(a.id, nil)),
 		Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: timeout,
-		BytesPerSecond: uint64(transferSpeedup * float64(a.fileSize) / a.fillDuration.Seconds()),
-		Verifier:       &remote.VerifierPolicy{BusyNodes: a.busyNodes, HedgeDelay: timeout / hedgesPerTimeout},
+		Verifier: &remote.VerifierPolicy{BusyNodes: a.busyNodes, HedgeDelay: timeout / hedgesPerTimeout},
 	}
 	retainedHolders, failures := a.options.Client.Replicate(ctx, replication)
 	if len(failures) > 0 {

@@ -13,6 +13,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -58,13 +61,14 @@ type Options struct {
 	FirstTransferTimeout time.Duration
 	Disk                 *disk.Disk
 	Client               *remote.Client
+	Scheduler            *scheduler.Scheduler
 	Logger               *slog.Logger
 }
 
 // Sealer seals the logs of one node.
 type Sealer struct {
 	options    Options
-	buildSlots *segment.Slots
+	buildSlots *semaphore.Weighted
 	// sealing has a key for each segment.ID that this node is building or distributing.
 	sealing sync.Map
 }
@@ -73,7 +77,7 @@ type Sealer struct {
 func New(options Options) *Sealer {
 	// A build takes a core and about 10 MB.
 	const minBuilds, maxBuilds = 2, 8
-	return &Sealer{options: options, buildSlots: segment.NewSlots(min(max(minBuilds, runtime.GOMAXPROCS(0)/2), maxBuilds))}
+	return &Sealer{options: options, buildSlots: semaphore.NewWeighted(int64(min(max(minBuilds, runtime.GOMAXPROCS(0)/2), maxBuilds)))}
 }
 
 // IsSealing reports whether this node is building or distributing segment id.

@@ -1,8 +1,6 @@
 package sealing
 
 import (
-	"time"
-
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -32,23 +30,4 @@ func (r *walReader) verifyLastPage() error {
 	}
 	start := r.tile.Start()
 	return r.replica.VerifyEntries(start+ct.LeafIndex(r.startOffset), ct.TreeSize(start)+ct.TreeSize(r.endOffset), r.page)
-}
-
-// measureFillDuration returns the time between the first entries of a segment's first and last tiles, and at least minFillDuration.
-func measureFillDuration(replica Replica, id segment.ID) (time.Duration, error) {
-	// The entries of one batch have one timestamp.
-	const minFillDuration = 100 * time.Millisecond
-	var times [2]time.Time
-	for i, position := range []int{0, ct.TileWidth - 1} {
-		content, _, err := replica.ReadDataPage(nil, id.GetDataTile(position), 0, 1)
-		if err != nil {
-			return 0, err
-		}
-		leaf, _, err := ct.CutLeaf(content)
-		if err != nil {
-			return 0, err
-		}
-		times[i] = leaf.Timestamp().Time()
-	}
-	return max(minFillDuration, times[1].Sub(times[0])), nil
 }

@@ -24,11 +24,11 @@ const (
 type Priority int32
 
 const (
-	// Rate-limited, and deferred while urgent transfers run.
+	// The scheduler's class for repair.
 	Priority_PRIORITY_BACKGROUND Priority = 0
-	// Rate-limited. For recovery, and for segments with fewer than f+1 copies.
+	// The same class. Only earlier releases send it.
 	Priority_PRIORITY_URGENT Priority = 1
-	// Never slowed by congestion, because it must keep up with writes.
+	// The scheduler's class for sealing.
 	Priority_PRIORITY_SEALING Priority = 2
 )
 
@@ -452,8 +452,6 @@ type TransferRequest struct {
 	Priority Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=tilelog.storage.v1.Priority" json:"priority,omitempty"`
 	// Node names. ReadFile ignores them.
 	Sources []string `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	// Raises the rate limit of a transfer with PRIORITY_SEALING.
-	BytesPerSecond uint64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// Another node's CopyStatus.verified_header_hash. In a file with that header, Fetch
 	// verifies only the checksums and the root.
 	VerifiedHeaderHash []byte `protobuf:"bytes,5,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
@@ -510,13 +508,6 @@ func (x *TransferRequest) GetSources() []string {
 		return x.Sources
 	}
 	return nil
-}
-
-func (x *TransferRequest) GetBytesPerSecond() uint64 {
-	if x != nil {
-		return x.BytesPerSecond
-	}
-	return 0
 }
 
 func (x *TransferRequest) GetVerifiedHeaderHash() []byte {
@@ -1010,13 +1001,12 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +
 	"\vlast_prefix\x18\x03 \x01(\rR\n" +
-	"lastPrefix\"\xfa\x01\n" +
+	"lastPrefix\"\xd6\x01\n" +
 	"\x0fTransferRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x128\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1c.tilelog.storage.v1.PriorityR\bpriority\x12\x18\n" +
-	"\asources\x18\x03 \x03(\tR\asources\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x120\n" +
-	"\x14verified_header_hash\x18\x05 \x01(\fR\x12verifiedHeaderHash\"o\n" +
+	"\asources\x18\x03 \x03(\tR\asources\x120\n" +
+	"\x14verified_header_hash\x18\x05 \x01(\fR\x12verifiedHeaderHashJ\x04\b\x04\x10\x05\"o\n" +
 	"\rVerifyRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12%\n" +
 	"\x0everify_entries\x18\x02 \x01(\bR\rverifyEntries\"b\n" +
