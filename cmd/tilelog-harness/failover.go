@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -30,38 +29,14 @@ func newFailoverCommand(space *workspace) *cobra.Command {
 	command := &cobra.Command{Use: "failover", Args: cobra.NoArgs, Short: "Kill and pause the sequencer under load; writes must resume within 3 s"}
 	count := command.Flags().Int("count", 10, "number of faults of each kind")
 	duration := command.Flags().Duration("duration", 5*time.Minute, "length of the run")
-	usePartitions := command.Flags().Bool("partition", false, "also cut the sequencer off silently; traffic between nodes then passes through proxies")
-	useHAProxy := command.Flags().Bool("haproxy", false, "send the load through haproxy from PATH, with deploy/haproxy.cfg")
-	useTLS := command.Flags().Bool("tls", false, "send the load over TLS, which HAProxy terminates; implies --haproxy")
-	useNodeTLS := command.Flags().Bool("node-tls", false, "use TLS between HAProxy and the nodes; implies --haproxy")
 	failLockLeader := command.Flags().Bool("lock-leader", true, "move the shard to the lock leader before each round, so that the failed node has both roles")
-	seriesFile := command.Flags().String("series", "", "CSV `file` for the latency and the faults of every 100 ms")
-	kinds := []scenario.Kind{scenario.Kill, scenario.Pause}
-	runFailovers := func(cluster *harness.Cluster) error {
-		if *useNodeTLS {
-			if err := cluster.EnablePublicTLS(command.Context()); err != nil {
-				return err
-			}
-		}
-		if *useHAProxy || *useTLS || *useNodeTLS {
-			if _, err := cluster.StartHAProxy(command.Context(), *useTLS); err != nil {
-				return err
-			}
-		}
-		options := space.newRoundOptions(command, cluster, scenario.PlanFailovers(*count, *duration, kinds...))
-		options.MoveToLockLeader = *failLockLeader
-		report, err := runScenario(command, cluster, options)
-		if report != nil && *seriesFile != "" {
-			err = errors.Join(err, report.WriteSeries(*seriesFile))
-		}
-		return err
-	}
 	command.RunE = func(*cobra.Command, []string) error {
-		if !*usePartitions {
-			return space.runOnDev(command, "", runFailovers)
-		}
-		kinds = append(kinds, scenario.Partition)
-		return space.newProxiedRunner(harness.Options{}, harness.Tilelog)(command, runFailovers)
+		return space.runOnDev(command, "", func(cluster *harness.Cluster) error {
+			options := space.newRoundOptions(command, cluster, scenario.PlanFailovers(*count, *duration, scenario.Kill, scenario.Pause))
+			options.MoveToLockLeader = *failLockLeader
+			_, err := runScenario(command, cluster, options)
+			return err
+		})
 	}
 	return command
 }

@@ -9,17 +9,6 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
 )
 
-func newSlowNodeCommand(space *workspace) *cobra.Command {
-	command := &cobra.Command{Use: "slow-node", Args: cobra.NoArgs, Short: "Measure latency while one node's disk or link is 100 times slower"}
-	runOnCluster := space.newProxiedRunner(harness.Options{NodeProgram: harness.FaultNode}, harness.Tilelog, harness.FaultNode)
-	command.RunE = func(*cobra.Command, []string) error {
-		return runOnCluster(command, func(cluster *harness.Cluster) error {
-			return scenario.RunSlowNodes(command.Context(), cluster, space.rate, command.OutOrStdout())
-		})
-	}
-	return command
-}
-
 func newSaturateCommand(space *workspace) *cobra.Command {
 	command := &cobra.Command{Use: "saturate", Args: cobra.NoArgs, Short: "Keep the nodes at full CPU load; no takeover or lock election may occur"}
 	var options scenario.SaturationOptions

@@ -11,6 +11,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/worstday"
 	"navarretrust.example/tilelog/internal/testkit/load"
 	"navarretrust.example/tilelog/internal/testkit/throughput"
 )
@@ -52,6 +53,7 @@ func addStepFlags(command *cobra.Command) *stepFlags {
 	options.Workload.AddLeafFlags(flags)
 	options.Workload.AddTrafficFlags(flags)
 	flags.BoolVar(&options.SkipVerification, "no-verify", false, "do not check the receipts")
+	flags.BoolVar(&options.SkipMetrics, "no-metrics", false, "do not read the nodes' metrics")
 	flags.StringVar(&options.ProfileDirectory, "profiles", "", "`directory` for a CPU profile of each node and step")
 	flags.StringVar(&steps.resultFile, "json", "", "also write this client's result to this `file`")
 	flags.BoolVar(&steps.isQuiet, "quiet", false, "show no progress")
@@ -124,11 +126,20 @@ func newThroughputPrepareCommand(space *workspace) *cobra.Command {
 	addLayoutFlags(command, &layout)
 	dataDirectory := command.Flags().String("data-directory", "/var/lib/tilelog", "absolute path of each node's data on its host")
 	basePort := command.Flags().Int("base-port", 8400, "public port of each node; the next is an admin port that is open on all interfaces")
+	zones := command.Flags().StringSlice("zones", nil, "zone of each host, such as a,a,b,b,c")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		directory := arguments[0]
+		if *zones == nil {
+			*zones = make([]string, len(arguments)-1)
+		}
+		if len(*zones) != len(arguments)-1 {
+			return fmt.Errorf("--zones has %d elements, expected one for each of the %d hosts", len(*zones), len(arguments)-1)
+		}
 		var machines []throughput.Machine
 		for index, host := range arguments[1:] {
-			machines = append(machines, throughput.Machine{Name: fmt.Sprint("n", index), Address: host, AdminAddress: "0.0.0.0", BasePort: *basePort, DataDirectory: *dataDirectory})
+			machines = append(machines, throughput.Machine{
+				Name: fmt.Sprint("n", index), Address: host, Zone: (*zones)[index], AdminAddress: "0.0.0.0", BasePort: *basePort, DataDirectory: *dataDirectory,
+			})
 		}
 		return space.runInDirectory(command, []harness.Program{harness.Tilelog}, func() error {
 			manifest, err := throughput.Prepare(command.Context(), space.binaries[harness.Tilelog], directory, layout, machines)
@@ -151,13 +162,19 @@ func newThroughputRunCommand(space *workspace, leastMicroseconds *float64) *cobr
 	flags.IntVar(&steps.options.ClientCount, "client-count", 1, "number of clients, which share the load equally")
 	flags.IntVar(&steps.options.ClientIndex, "client-index", 0, "index of this client; client 0 also reads the nodes' metrics")
 	startTime := flags.Int64("start-time", 0, "Unix `seconds` at which all clients start")
+	verificationTime := flags.Int64("verify-time", 0, "Unix `seconds` before which the check of the receipts does not start")
+	balancerURL := flags.String("balancer", "", "`URL` of a load balancer, which receives all traffic instead of the nodes")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		steps.options.VerificationTime = time.Unix(*verificationTime, 0)
 		if *startTime != 0 {
 			steps.options.StartTime = time.Unix(*startTime, 0)
 		}
 		cluster, err := throughput.OpenCluster(arguments[0])
 		if err != nil {
 			return err
+		}
+		if *balancerURL != "" {
+			cluster.UseBalancer(*balancerURL)
 		}
 		return steps.measure(command, space, nil, *leastMicroseconds, func(options throughput.Options) (*throughput.Result, error) {
 			return throughput.Run(command.Context(), cluster, options)
@@ -167,17 +184,31 @@ func newThroughputRunCommand(space *workspace, leastMicroseconds *float64) *cobr
 }
 
 func newThroughputReportCommand(leastMicroseconds *float64) *cobra.Command {
-	return &cobra.Command{
-		Use: "report RESULT_FILE...", Args: cobra.MinimumNArgs(1), Short: "Print the report from the --json files of all clients",
-		RunE: func(command *cobra.Command, paths []string) error {
-			results := make([]*throughput.Result, len(paths))
-			for i, path := range paths {
-				results[i] = new(throughput.Result)
-				if err := throughput.ReadJSON(path, results[i]); err != nil {
-					return err
-				}
+	command := &cobra.Command{Use: "report RESULT_FILE...", Args: cobra.MinimumNArgs(1), Short: "Print the report from the --json files of all clients"}
+	var report worstday.Report
+	flags := command.Flags()
+	events := flags.StringArray("event", nil, "report a fault instead, as worst-day does: `NAME=START[-END][:NODE,...]`, with Unix seconds and the nodes that it makes unusable")
+	flags.Float64Var(&report.Capacity, "capacity", 0, "receipts per second, for the goal of the event overload")
+	flags.BoolVar(&report.HasTimeline, "timeline", false, "also print each second of an event, and the phases of a receipt and a commit")
+	command.RunE = func(_ *cobra.Command, paths []string) error {
+		results := make([]*throughput.Result, len(paths))
+		for i, path := range paths {
+			results[i] = new(throughput.Result)
+			if err := throughput.ReadJSON(path, results[i]); err != nil {
+				return err
 			}
+		}
+		if len(*events) == 0 {
 			return throughput.WriteReport(command.OutOrStdout(), results, *leastMicroseconds)
-		},
+		}
+		for _, text := range *events {
+			period, err := worstday.ParsePeriod(text)
+			if err != nil {
+				return err
+			}
+			report.Periods = append(report.Periods, period)
+		}
+		return report.Write(command.OutOrStdout(), results)
 	}
+	return command
 }

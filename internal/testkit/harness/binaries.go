@@ -18,6 +18,8 @@ const (
 	FaultNode Program = "internal/testkit/harness/cmd/faultnode"
 	// Etcd is the external lock.
 	Etcd Program = "internal/testkit/harness/cmd/etcd"
+	// Harness is the command that runs the long scenarios.
+	Harness Program = "cmd/tilelog-harness"
 )
 
 // Program identifies a main package of this module.

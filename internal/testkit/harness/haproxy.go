@@ -23,7 +23,7 @@ var (
 	// serverLine captures the node number, the name's suffix and the options.
 	serverLine = regexp.MustCompile(`^ +server n(\d+)(\S*) \S+(.*)`)
 	// privilegedLine matches the settings that only root can apply.
-	privilegedLine = regexp.MustCompile(`^ +(user|group|chroot) `)
+	privilegedLine = regexp.MustCompile(`(?m)^ +(user|group|chroot) .*\n`)
 )
 
 // StartHAProxy runs haproxy from PATH with the shipped configuration, adds it to cluster.Balancers and
@@ -46,8 +46,7 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 	}
 	text := FormatHAProxyConfig(bind, cluster.Nodes)
 	if strings.HasPrefix(cluster.Nodes[0].URL, "https:") {
-		text = strings.ReplaceAll(text, "    default-server ", fmt.Sprintf("    default-server ssl ca-file %q ", certificateFile))
-		text = strings.ReplaceAll(text, "#tls ", "")
+		text = AddHAProxyNodeTLS(text, certificateFile)
 	}
 	balancer := cluster.addHost(&Node{Name: name, URL: url}, name)
 	balancer.Command = []string{"haproxy", "-db", "-dW", "-f", balancer.getPath(".cfg")}
@@ -68,6 +67,14 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 		return err
 	})
 }
+
+// AddHAProxyNodeTLS makes a configuration connect to the nodes with TLS.
+func AddHAProxyNodeTLS(text, certificateFile string) string {
+	return strings.NewReplacer("    default-server ", fmt.Sprintf("    default-server ssl ca-file %q ", certificateFile), "#tls ", "").Replace(text)
+}
+
+// RemoveHAProxyPrivileges omits the settings that only the machine's root can apply.
+func RemoveHAProxyPrivileges(text string) string { return privilegedLine.ReplaceAllString(text, "") }
 
 // preparePublicCertificate returns the file with the certificate and key that the cluster's clients trust.
 func (cluster *Cluster) preparePublicCertificate() (path string, err error) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"os"
 	"sync"
 	"time"
 
@@ -19,8 +20,9 @@ const maxDetailBytes = 200
 // client makes HTTP/1.1 requests, one per connection at a time, and never
 // retries or follows a redirect by itself.
 type client struct {
-	start   time.Time
-	newPool func(target *url.URL) *pool
+	start     time.Time
+	newPool   func(target *url.URL) *pool
+	onConnect func()
 	// pools maps an origin, and each prefix that has been used, to its *pool.
 	pools sync.Map
 }
@@ -31,6 +33,8 @@ type origin struct{ scheme, host string }
 type call struct {
 	prefix, path string
 	timeout      time.Duration
+	// abandonment, if positive, is the offset from the start of the run at which the request ends, even while it waits for a slot.
+	abandonment time.Duration
 	// instance selects the idle connections.
 	instance int
 	// completeRequest, if set, adds to a GET request without a body.
@@ -55,12 +59,20 @@ func (r *run) newClient(ctx context.Context, instanceCount int) *client {
 		idleLimit = min((idleConnectionsPerInstance+endpointCount-1)/endpointCount, slotCount/2/instanceCount)
 		slotCount -= (instanceCount - 1) * idleLimit
 	}
-	return &client{start: r.start, newPool: func(target *url.URL) *pool {
+	c := &client{start: r.start, onConnect: func() {}}
+	c.newPool = func(target *url.URL) *pool {
 		return &pool{
 			slots: make(chan struct{}, slotCount), idle: make([][]*connection, max(instanceCount, 1)), idleLimit: idleLimit,
-			dial: func(deadline time.Time) (*connection, error) { return r.dialConnection(ctx, target, deadline) },
+			dial: func(deadline time.Time) (*connection, error) {
+				opened, err := r.dialConnection(ctx, target, deadline)
+				if err == nil {
+					c.onConnect()
+				}
+				return opened, err
+			},
 		}
-	}}
+	}
+	return c
 }
 
 func (c *client) getPool(prefix string) *pool {
@@ -79,7 +91,13 @@ func (c *client) roundTrip(event *history.Event, request call, response *fasthtt
 	connections := c.getPool(request.prefix)
 	connections.slots <- struct{}{}
 	event.Start = time.Since(c.start)
-	err := sendRequest(connections, request, response)
+	if request.abandonment > 0 {
+		request.timeout = min(request.timeout, request.abandonment-event.Start)
+	}
+	err := os.ErrDeadlineExceeded
+	if request.timeout > 0 {
+		err = sendRequest(connections, request, response)
+	}
 	event.End = time.Since(c.start)
 	<-connections.slots
 	if err != nil {

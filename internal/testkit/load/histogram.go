@@ -1,7 +1,6 @@
 package load
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -37,32 +36,4 @@ func (h *histogram) getLatency() Latency {
 		return math.Round(min(microseconds, h.maximum)) / 1000
 	}
 	return Latency{P50: getQuantile(0.5), P90: getQuantile(0.9), P99: getQuantile(0.99), P999: getQuantile(0.999), Max: h.maximum / 1000}
-}
-
-// EncodeLatencies returns, for CombineLatencies, the latencies of the submissions scheduled from firstSecond on.
-// The report must come from Run.
-func (report *Report) EncodeLatencies(firstSecond int) (encoded []byte) {
-	total := newSketch()
-	for _, second := range report.secondLatencies[min(firstSecond, len(report.secondLatencies)):] {
-		if second.sketch != nil {
-			_ = total.MergeWith(second.sketch) // fails only for different accuracies
-		}
-	}
-	total.Encode(&encoded, false)
-	return encoded
-}
-
-// CombineLatencies returns the quantiles over several results of EncodeLatencies.
-func CombineLatencies(encoded [][]byte) (Latency, error) {
-	total := histogram{sketch: newSketch()}
-	for i, part := range encoded {
-		if err := total.sketch.DecodeAndMergeWith(part); err != nil {
-			return Latency{}, fmt.Errorf("decode latencies %d: %w", i, err)
-		}
-	}
-	if total.sketch.IsEmpty() {
-		return Latency{}, nil
-	}
-	total.maximum, _ = total.sketch.GetMaxValue() // the sketch is not empty
-	return total.getLatency(), nil
 }

@@ -39,6 +39,7 @@ type run struct {
 	events          chan *history.Event // nil without a record
 	submitClient    *client
 	readClient      *client
+	backoffs        []backoff // of each CA instance
 	digests         *digestCache
 	probeLimiter    *rate.Limiter
 	probeCount      atomic.Int64
@@ -128,6 +129,7 @@ func (r *run) sendTraffic(ctx context.Context) *Report {
 	drainContext, stopDrain := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDrain()
 	r.submitClient, r.readClient = r.newClient(drainContext, r.options.Instances), r.newClient(drainContext, 0)
+	r.submitClient.onConnect = func() { r.statistics.addConnection(time.Since(r.start)) }
 
 	r.startReaders(scheduleContext)
 	for i := range r.options.StalledConnections {

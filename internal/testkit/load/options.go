@@ -125,7 +125,7 @@ func newRun(options Options) (*run, error) {
 		options.Seed = 1 + rand.Uint64N(1<<53-1) // exact as a JSON number
 	}
 	r := &run{
-		options: options, logs: logs, statistics: newStatistics(logs),
+		options: options, logs: logs, statistics: newStatistics(logs), backoffs: make([]backoff, options.Instances),
 		probeLimiter: rate.NewLimiter(rate.Limit(options.ProbeRate), 1),
 	}
 	if r.digests, err = newDigestCache(); err == nil && options.hasSubmissions() {

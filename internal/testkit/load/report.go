@@ -32,9 +32,6 @@ type Report struct {
 	// StalledConnectionsOpened includes reconnections after the server closed one.
 	StalledConnectionsOpened int64            `json:"stalled_connections_opened"`
 	Generator                GeneratorSummary `json:"generator"`
-
-	// secondLatencies is parallel to Series.
-	secondLatencies []histogram
 }
 
 // Summary describes a group of submissions.
@@ -57,6 +54,9 @@ type Summary struct {
 	// LostIssuanceSeconds is the sum of Lost/Scheduled over Series.
 	LostIssuanceSeconds float64  `json:"lost_issuance_seconds"`
 	Series              []Second `json:"series"`
+
+	// secondLatencies is parallel to Series.
+	secondLatencies []histogram
 }
 
 // Second is one element of a time series that begins at Report.Start.
@@ -66,10 +66,15 @@ type Second struct {
 	Scheduled int64 `json:"scheduled"`
 	Lost      int64 `json:"lost"`
 	// Latency covers the submissions scheduled in this second.
-	Latency Latency `json:"latency"`
+	Latency Latency `json:"latency,omitzero"`
 	// Receipts and Refusals count the responses that arrived in this second.
 	Receipts int64 `json:"receipts"`
 	Refusals int64 `json:"refusals"`
+	// Timeouts and ConnectionErrors count the attempts that ended in this second without a response.
+	Timeouts         int64 `json:"timeouts,omitzero"`
+	ConnectionErrors int64 `json:"connection_errors,omitzero"`
+	// Connections counts those opened for submissions. Only the series of all valid submissions has it.
+	Connections int64 `json:"connections,omitzero"`
 }
 
 // Latency holds quantiles in milliseconds.

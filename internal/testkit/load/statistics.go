@@ -51,8 +51,12 @@ func (group *groupStatistics) addAttempt(event *history.Event) {
 		if group.counts.FinalErrors++; group.counts.FinalErrors == 1 {
 			group.counts.FirstError = fmt.Sprintf("status %d: %s", event.Status, strings.TrimSpace(event.Detail))
 		}
+	case strings.Contains(event.Detail, "timeout"):
+		group.counts.TransportErrors++
+		second.Timeouts++
 	default:
 		group.counts.TransportErrors++
+		second.ConnectionErrors++
 	}
 }
 
@@ -75,6 +79,7 @@ func (group *groupStatistics) addOutcome(last *history.Event) {
 
 func (group *groupStatistics) buildSummary() Summary {
 	summary := group.counts
+	summary.secondLatencies = group.secondLatencies
 	summary.Latency, summary.AttemptLatency = group.latency.getLatency(), group.attemptLatency.getLatency()
 	for i, second := range summary.Series {
 		summary.Series[i].Latency = group.secondLatencies[i].getLatency()
@@ -180,6 +185,13 @@ func (s *statistics) addOutcome(sent *submission, last *history.Event, start tim
 	}
 }
 
+func (s *statistics) addConnection(offset time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	second, _ := s.total.getSecond(offset)
+	second.Connections++
+}
+
 // endSchedule fixes the receipt rate, which excludes the drain.
 func (s *statistics) endSchedule(length time.Duration) {
 	s.mutex.Lock()
@@ -194,7 +206,6 @@ func (r *run) buildReport(length, cpu time.Duration) *Report {
 		Version: reportVersion, Seed: r.options.Seed, Start: r.start, Seconds: length.Seconds(),
 		Summary: s.total.buildSummary(), ReceiptsPerSecond: s.receiptsPerSecond,
 		Classes: make(map[string]Summary), Endpoints: make(map[string]Summary), Readers: make(map[string]ReaderSummary),
-		secondLatencies:          s.total.secondLatencies,
 		WriteGaps:                []history.Gap{},
 		StalledConnectionsOpened: r.stalledCount.Load(),
 		Generator: GeneratorSummary{

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"math"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -16,18 +14,16 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
-const (
-	maxJitter          = 250 * time.Millisecond
-	maxBackoffExponent = 7
-)
-
 // submit sends one submission until it has a receipt or a final error, or until
 // RetryTimeout, AbandonAfter or ctx ends.
 func (r *run) submit(ctx context.Context, s *submission) {
 	policy := retryPolicy{endpoint: s.firstEndpoint, endpointCount: len(r.logs[0].Endpoints)}
+	if r.options.Instances > 0 {
+		policy.sharedBackoff = &r.backoffs[s.instance]
+	}
 	var firstStart time.Duration
 	deadline := time.Since(r.start) + r.options.RetryTimeout
-	abandonment := time.Duration(math.MaxInt64)
+	var abandonment time.Duration
 	if r.options.AbandonAfter > 0 {
 		abandonment = time.Since(r.start) + r.options.AbandonAfter
 		deadline = min(deadline, abandonment)
@@ -41,10 +37,14 @@ func (r *run) submit(ctx context.Context, s *submission) {
 		if policy.endpointCount == 1 {
 			timeout = max(timeout, deadline-time.Since(r.start))
 		}
-		event := r.sendAttempt(s, policy.endpoint, min(timeout, abandonment-time.Since(r.start)))
+		event := r.sendAttempt(s, policy.endpoint, timeout, abandonment)
 		firstStart = cmp.Or(firstStart, event.Start)
 		r.statistics.addAttempt(s, event)
-		if event.Receipt == nil && !event.IsFinalError() {
+		if event.Receipt != nil && policy.sharedBackoff != nil {
+			policy.sharedBackoff.recordReceipt()
+		}
+		// An abandonment does not start a backoff.
+		if isAbandoned := abandonment > 0 && event.End >= abandonment; event.Receipt == nil && !event.IsFinalError() && !isAbandoned {
 			if retries != nil {
 				retries.recordFailure(s, attemptTimes{r.start.Add(firstStart), r.start.Add(event.Start)})
 			}
@@ -63,11 +63,11 @@ func (r *run) submit(ctx context.Context, s *submission) {
 	}
 }
 
-func (r *run) sendAttempt(s *submission, endpoint int, timeout time.Duration) *history.Event {
+func (r *run) sendAttempt(s *submission, endpoint int, timeout, abandonment time.Duration) *history.Event {
 	response := fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseResponse(response)
 	request := call{
-		prefix: r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path: "ct/v1/add-chain", timeout: timeout, instance: s.instance,
+		prefix: r.logs[s.leaf.Log].Endpoints[endpoint].SubmissionPrefix, path: "ct/v1/add-chain", timeout: timeout, abandonment: abandonment, instance: s.instance,
 		completeRequest: func(request *fasthttp.Request) { r.encodeSubmission(request, s.leaf) },
 	}
 	if s.leaf.Precertificate {
@@ -98,40 +98,4 @@ func (r *run) encodeSubmission(request *fasthttp.Request, submitted *leaf) {
 		body = base64.StdEncoding.AppendEncode(append(body, `","`...), submitted.Subordinate)
 	}
 	request.SwapBody(append(body, r.issuers[submitted.Issuer].bodySuffix...))
-}
-
-// retryPolicy is that of the certificate-transparency-go client behind a load
-// balancer without health checks.
-type retryPolicy struct {
-	endpoint, endpointCount                    int
-	transportErrors, refusals, backoffExponent int
-}
-
-// planRetry selects the endpoint of the next attempt and returns the delay before it.
-func (policy *retryPolicy) planRetry(failed *history.Event) time.Duration {
-	if failed.Status == 0 {
-		policy.transportErrors++
-	} else {
-		policy.refusals++
-	}
-	// The first refusal is retried on the same endpoint, so that an endpoint's
-	// lost issuance does not depend on whether the next one has failed.
-	if failed.Status == 0 || policy.refusals > 1 {
-		policy.endpoint = (policy.endpoint + 1) % policy.endpointCount
-	}
-	// Backoff starts once all endpoints have failed, the first one twice: its
-	// connection may only have been stale.
-	if failed.Status == 0 && policy.transportErrors%(policy.endpointCount+1) != 0 {
-		return 0
-	}
-	jitter := rand.N(maxJitter)
-	if delay, isValid := failed.GetRetryDelay(); isValid {
-		return delay + jitter
-	}
-	if failed.Status == http.StatusRequestTimeout {
-		return jitter
-	}
-	delay := time.Second << policy.backoffExponent
-	policy.backoffExponent = min(policy.backoffExponent+1, maxBackoffExponent)
-	return delay + jitter
 }

@@ -16,6 +16,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/operator/dev"
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/history"
 	"navarretrust.example/tilelog/internal/testkit/load"
 	"navarretrust.example/tilelog/internal/testkit/targetfile"
 )
@@ -47,7 +49,7 @@ func OpenCluster(directory string) (*Cluster, error) {
 		manifest.Nodes[i].PID = 0
 	}
 	cluster := &Cluster{target: target, nodes: manifest.Nodes}
-	certificate, err := os.ReadFile(filepath.Join(directory, certificateFile))
+	certificate, err := os.ReadFile(filepath.Join(directory, CertificateFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return cluster, nil
 	}
@@ -56,11 +58,30 @@ func OpenCluster(directory string) (*Cluster, error) {
 	return cluster, err
 }
 
+// UseBalancer sends all later traffic to url, such as https://192.0.2.1:443, instead of the nodes.
+func (cluster *Cluster) UseBalancer(url string) {
+	for i, log := range cluster.target.Logs {
+		prefix := history.JoinURL(url, log.Name+"/")
+		cluster.target.Logs[i].Endpoints = []history.Endpoint{{Name: harness.HAProxyEndpoint, SubmissionPrefix: prefix, MonitoringPrefix: prefix}}
+	}
+}
+
+// CreateShards waits for the nodes of a directory that Prepare wrote, and returns once its shards accept writes.
+func (cluster *Cluster) CreateShards(ctx context.Context, binary, directory string, manifest *dev.Manifest) error {
+	if err := cluster.waitForStatus(ctx, cluster.checkAllNodesReady); err != nil {
+		return err
+	}
+	if err := process.Run(ctx, "", binary, ListCreationArguments(directory, manifest)...); err != nil {
+		return err
+	}
+	return cluster.waitForStatus(ctx, cluster.checkWritable)
+}
+
 // waitForStatus waits until the status of each node has passed check.
 func (cluster *Cluster) waitForStatus(ctx context.Context, check func(harness.Status) error) error {
 	for _, node := range cluster.nodes {
 		err := harness.WaitUntil(ctx, func() error {
-			status, err := fetchStatus(ctx, node)
+			status, err := FetchStatus(ctx, node)
 			if err != nil {
 				return err
 			}
@@ -91,7 +112,8 @@ func (cluster *Cluster) checkWritable(status harness.Status) error {
 	return cluster.checkAllNodesReady(status)
 }
 
-func fetchStatus(ctx context.Context, node dev.ManifestNode) (status harness.Status, err error) {
+// FetchStatus reads the status.json of node.
+func FetchStatus(ctx context.Context, node dev.ManifestNode) (status harness.Status, err error) {
 	body, err := fetchBody(ctx, node.AdminURL+"/status.json", adminTimeout)
 	if err != nil {
 		return status, err

@@ -3,13 +3,7 @@ package throughput
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
-	"runtime"
-	"strconv"
-	"strings"
-
-	"github.com/prometheus/procfs"
 
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
@@ -29,13 +23,9 @@ type LocalOptions struct {
 
 // RunLocally starts a new cluster on loopback in options.Directory, calls Run, and ends the cluster.
 func RunLocally(ctx context.Context, local LocalOptions, options Options) (*Result, error) {
-	cores, err := listAllowedCores()
+	cores, err := process.DivideCores(local.NodeCount, local.CoresPerNode)
 	if err != nil {
 		return nil, err
-	}
-	serverCoreCount := local.NodeCount * local.CoresPerNode
-	if local.CoresPerNode < 0 || serverCoreCount >= len(cores) {
-		return nil, fmt.Errorf("%d nodes of %d cores leave none of this process's %d cores to the client", local.NodeCount, local.CoresPerNode, len(cores))
 	}
 	var allocator ports.Allocator
 	defer allocator.Close()
@@ -62,44 +52,19 @@ func RunLocally(ctx context.Context, local LocalOptions, options Options) (*Resu
 	}
 	defer group.Close()
 	for i, node := range cluster.nodes {
-		command := []string{local.Binary, "serve", "--config", bundle.Directory(directory).ConfigFile(node.Name)}
-		if local.CoresPerNode > 0 {
-			command = append([]string{"taskset", "--cpu-list", strings.Join(cores[i*local.CoresPerNode:][:local.CoresPerNode], ",")}, command...)
-		}
+		command := cores.Nodes[i].WrapCommand(local.Binary, "serve", "--config", bundle.Directory(directory).ConfigFile(node.Name))
 		started, err := group.Start(command, nil, filepath.Join(options.Directory, string(node.Name)+".log"))
 		if err != nil {
 			return nil, err
 		}
 		cluster.nodes[i].PID = started.PID()
 	}
-	if err := cluster.waitForStatus(ctx, cluster.checkAllNodesReady); err != nil {
+	if err := cluster.CreateShards(ctx, local.Binary, directory, manifest); err != nil {
 		return nil, err
 	}
-	if err := runCommand(ctx, local.Binary, ListCreationArguments(directory, manifest)...); err != nil {
+	if err := cores.Clients.PinThisProcess(ctx); err != nil {
 		return nil, err
 	}
-	if local.CoresPerNode > 0 {
-		if err := pinThisProcess(ctx, cores[serverCoreCount:]); err != nil {
-			return nil, err
-		}
-		options.beforeVerification = func() error { return pinThisProcess(ctx, cores) }
-	}
+	options.beforeVerification = func() error { return cores.All.PinThisProcess(ctx) }
 	return Run(ctx, cluster, options)
-}
-
-func listAllowedCores() (cores []string, err error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, err
-	}
-	status, err := self.NewStatus()
-	for _, number := range status.CpusAllowedList {
-		cores = append(cores, strconv.FormatUint(number, 10))
-	}
-	return cores, err
-}
-
-func pinThisProcess(ctx context.Context, cores []string) error {
-	defer runtime.SetDefaultGOMAXPROCS()
-	return runCommand(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores, ","), strconv.Itoa(os.Getpid()))
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -17,14 +16,16 @@ import (
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/operator/dev"
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/harness/process"
 	"navarretrust.example/tilelog/internal/testkit/testca"
 )
 
 // Paths within a prepared directory.
 const (
-	manifestFile    = "cluster.json"
-	caDirectory     = "test-ca"
-	certificateFile = "public-tls.pem"
+	manifestFile = "cluster.json"
+	caDirectory  = "test-ca"
+	// CertificateFile holds the public certificate and its key.
+	CertificateFile = "public-tls.pem"
 )
 
 const (
@@ -43,6 +44,8 @@ type Layout struct {
 // Machine is the location of one node.
 type Machine struct {
 	Name, Address, DataDirectory string
+	// Zone may be empty.
+	Zone string
 	// BasePort is the public port. The admin, peer and lock ports follow it.
 	BasePort int
 	// AdminAddress is the IP address that the admin listener binds.
@@ -69,8 +72,8 @@ func Prepare(ctx context.Context, binary, directory string, layout Layout, machi
 	scheme := "http://"
 	if layout.HasTLS {
 		scheme = "https://"
-		fmt.Fprintf(&text, "public_tls: {certificate_file: %s, key_file: %[1]s}\n", certificateFile)
-		if _, err := harness.WriteLoopbackCertificate(filepath.Join(directory, certificateFile)); err != nil {
+		fmt.Fprintf(&text, "public_tls: {certificate_file: %s, key_file: %[1]s}\n", CertificateFile)
+		if _, err := harness.WriteLoopbackCertificate(filepath.Join(directory, CertificateFile)); err != nil {
 			return nil, err
 		}
 	}
@@ -78,12 +81,15 @@ func Prepare(ctx context.Context, binary, directory string, layout Layout, machi
 	text.WriteString("nodes:\n")
 	lockCount := (min(len(machines), maxLockCount) - 1) | 1
 	for index, machine := range machines {
-		roles := ""
+		optional := ""
 		if index >= lockCount {
-			roles = ", roles: [submit, sequencer, storage, read]"
+			optional = ", roles: [submit, sequencer, storage, read]"
+		}
+		if machine.Zone != "" {
+			optional += fmt.Sprintf(", zone: %q", machine.Zone)
 		}
 		fmt.Fprintf(&text, "  - {name: %q, host: %[1]q, address: %q, base_port: %d, data_directory: %q, listen: {admin: %q}%s}\n",
-			machine.Name, machine.Address, machine.BasePort, machine.DataDirectory, formatAddress(machine.AdminAddress, machine.BasePort+1), roles)
+			machine.Name, machine.Address, machine.BasePort, machine.DataDirectory, formatAddress(machine.AdminAddress, machine.BasePort+1), optional)
 		manifest.Nodes = append(manifest.Nodes, dev.ManifestNode{
 			Name: topology.NodeName(machine.Name), DataDirectory: machine.DataDirectory,
 			URL: scheme + formatAddress(machine.Address, machine.BasePort), AdminURL: "http://" + formatAddress(machine.Address, machine.BasePort+1),
@@ -101,7 +107,7 @@ func Prepare(ctx context.Context, binary, directory string, layout Layout, machi
 	if err := os.WriteFile(clusterFile, []byte(text.String()), 0o600); err != nil {
 		return nil, err
 	}
-	if err := runCommand(ctx, binary, "init", clusterFile); err != nil {
+	if err := process.Run(ctx, "", binary, "init", clusterFile); err != nil {
 		return nil, err
 	}
 	return manifest, WriteJSON(filepath.Join(directory, manifestFile), manifest)
@@ -114,14 +120,6 @@ func ListCreationArguments(directory string, manifest *dev.Manifest) []string {
 		arguments = append(arguments, string(shard.Name))
 	}
 	return arguments
-}
-
-func runCommand(ctx context.Context, program string, arguments ...string) error {
-	command := exec.CommandContext(ctx, program, arguments...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%v: %w: %s", command, err, output)
-	}
-	return nil
 }
 
 // WriteJSON writes value to the file at path.

@@ -50,9 +50,9 @@ func WriteReport(output io.Writer, results []*Result, leastMicroseconds float64)
 	}
 	var text strings.Builder
 	for index, step := range results[0].Steps {
-		fmt.Fprintf(&text, "Nodes in step %d:\n\n%s\n", index+1, formatTable(nodeSet(step.Nodes).listNodeRows()))
+		fmt.Fprintf(&text, "Nodes in step %d:\n\n%s\n", index+1, FormatTable(nodeSet(step.Nodes).listNodeRows()))
 	}
-	fmt.Fprintf(&text, "%s\n", formatTable(joinColumns(columns)))
+	fmt.Fprintf(&text, "%s\n", FormatTable(joinColumns(columns)))
 	for index, step := range results[0].Steps {
 		fmt.Fprintf(&text, "The last machine in step %d: %s\n", index+1, nodeSet(step.Nodes).explainLastNode())
 	}
@@ -82,24 +82,25 @@ func checkResults(results []*Result) error {
 // describeClients combines one step of all clients, and also returns the receipts per second.
 func describeClients(clients []StepResult) (_ []row, served float64, _ error) {
 	var total StepResult
-	var scheduled, refusals, lostSeconds, slowestP99 float64
+	var whole load.Interval
+	var lostSeconds, slowestP99 float64
 	seconds := float64(len(clients[0].Series))
 	for i := range clients[0].Series {
-		var second load.Second
+		var second load.Interval
 		for _, client := range clients {
-			second.Scheduled += client.Series[i].Scheduled
-			second.Lost += client.Series[i].Lost
-			served += float64(client.Series[i].Receipts) / seconds
-			refusals += float64(client.Series[i].Refusals) / seconds
-			slowestP99 = max(slowestP99, client.Series[i].Latency.P99)
+			if err := second.AddSecond(client.Series[i]); err != nil {
+				return nil, 0, err
+			}
 		}
-		scheduled += float64(second.Scheduled) / seconds
-		lostSeconds += float64(second.Lost) / float64(max(second.Scheduled, 1))
+		whole.AddInterval(second)
+		lostSeconds += second.GetLostShare()
+		if p99 := second.GetReceiptQuantile(0.99); p99 > slowestP99 {
+			slowestP99 = p99
+		}
 	}
-	var encodedLatencies [][]byte
+	served = float64(whole.Receipts) / seconds
 	var warnings []string
 	for index, client := range clients {
-		encodedLatencies = append(encodedLatencies, client.Latencies)
 		total.Submissions += client.Submissions
 		total.FinalErrors += client.FinalErrors
 		total.Unanswered += client.Unanswered
@@ -116,22 +117,22 @@ func describeClients(clients []StepResult) (_ []row, served float64, _ error) {
 			warnings = append(warnings, fmt.Sprintf("%d is offset by %.1f s", index, skew.Seconds()))
 		}
 	}
-	latency, err := load.CombineLatencies(encodedLatencies)
 	offered := fmt.Sprintf("%.0f", clients[0].Rate)
 	if clients[0].Connections > 0 {
 		offered = fmt.Sprintf("%d connections", clients[0].Connections)
 	}
 	return []row{
 		{"Offered", fmt.Sprintf("%s for %.0f s", offered, seconds)},
-		{"Sent; served; refused per second", fmt.Sprintf("%.0f; %.0f; %.0f", scheduled, served, refusals)},
-		{"Receipt p50, p90, p99; p99 of the worst second, ms", formatNumbers("%.1f", latency.P50, latency.P90, latency.P99) + fmt.Sprintf("; %.0f", slowestP99)},
+		{"Sent; served; refused per second", fmt.Sprintf("%.0f; %.0f; %.0f", float64(whole.Scheduled)/seconds, served, float64(whole.Refusals)/seconds)},
+		{"Receipt p50, p90, p99; p99 of the worst second, ms", formatNumbers("%.1f", whole.GetReceiptQuantile(0.5), whole.GetReceiptQuantile(0.9), whole.GetReceiptQuantile(0.99)) +
+			fmt.Sprintf("; %.0f", slowestP99)},
 		{"Lost issuance seconds", fmt.Sprintf("%.3f", lostSeconds)},
 		{"Unanswered; final errors; transport errors (with the warm-up)", fmt.Sprintf("%d; %d; %d", total.Unanswered, total.FinalErrors, total.TransportErrors)},
 		{"Connections opened (with the warm-up)", fmt.Sprint(total.Generator.ConnectionsOpened)},
 		{"Tailing monitors' entries/s; failed reads (with the warm-up)", fmt.Sprintf("%.0f; %d", total.Tailing.EntriesPerSecond, total.Tailing.Failures)},
 		{"Clients' CPU µs per submission; send lag p99, ms", fmt.Sprintf("%.0f; %.1f", 1e6*total.Generator.CPUSeconds/float64(total.Submissions), total.Generator.SendLag.P99)},
 		{"Clients that distort the figures", cmp.Or(strings.Join(warnings, ", "), "none")},
-	}, served, err
+	}, served, nil
 }
 
 // CombineVerdicts returns one line about all results, and their failures.
@@ -190,8 +191,8 @@ func joinColumns(columns [][]row) [][]string {
 	return lines
 }
 
-// formatTable returns aligned Markdown, whose header is the first line.
-func formatTable(lines [][]string) string {
+// FormatTable returns aligned Markdown, whose header is the first line.
+func FormatTable(lines [][]string) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 1, ' ', 0)
 	for _, line := range slices.Insert(lines, 1, slices.Repeat([]string{"---"}, len(lines[0]))) {

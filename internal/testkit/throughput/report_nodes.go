@@ -170,10 +170,7 @@ func (nodes nodeSet) describeBacklogs() []row {
 }
 
 func (nodes nodeSet) describeEvents() (rows []row) {
-	isEvent := func(key string) bool {
-		return strings.HasPrefix(key, refusalsName) || strings.HasPrefix(key, takeoversName)
-	}
-	for _, key := range listKeys(nodes, func(node *NodeResult) map[string]float64 { return node.Rates }, isEvent) {
+	for _, key := range listKeys(nodes, func(node *NodeResult) map[string]float64 { return node.Rates }, isEventKey) {
 		if rate := nodes.sumFigures(func(node *NodeResult) float64 { return node.Rates[key] }); rate > 0 {
 			rows = append(rows, row{shortenKey(key) + ", per second", fmt.Sprintf("%.2f", rate)})
 		}

@@ -57,7 +57,7 @@ tilelog_receipt_phase_seconds_count{phase="sign"} %[5]g
 func simulateClients(nodes ...NodeResult) []*Result {
 	results := make([]*Result, 2)
 	for i := range results {
-		series := []load.Second{{Scheduled: 1500, Receipts: 1500, Lost: int64(300 * i)}, {Scheduled: 1500, Receipts: 1500}}
+		series := []load.EncodedSecond{{Second: load.Second{Scheduled: 1500, Receipts: 1500, Lost: int64(300 * i)}}, {Second: load.Second{Scheduled: 1500, Receipts: 1500}}}
 		results[i] = &Result{ClientIndex: i, ClientCount: 2, Steps: []StepResult{{Step: Step{Rate: 3000}, Series: series}}, Verdict: &Verdict{Receipts: 3000}}
 	}
 	results[0].Steps[0].Nodes = nodes

@@ -3,10 +3,11 @@ package throughput
 import (
 	"time"
 
+	"navarretrust.example/tilelog/internal/testkit/history"
 	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
-// Result is what one client measured. It takes a few kilobytes for each step and node.
+// Result is what one client measured. It takes a few kilobytes for each second.
 type Result struct {
 	ClientIndex int          `json:"client_index"`
 	ClientCount int          `json:"client_count"`
@@ -26,19 +27,22 @@ type Step struct {
 type StepResult struct {
 	Step
 	Start time.Time `json:"start"`
-	// Series has one element for each second.
-	Series []load.Second `json:"series"`
-	// Latencies is the result of load.Report.EncodeLatencies.
-	Latencies []byte `json:"latencies"`
+	// Series has one element for each second. So have Precertificates, for the new ones, and Endpoints, by first endpoint.
+	Series          []load.EncodedSecond            `json:"series"`
+	Precertificates []load.EncodedSecond            `json:"precertificates"`
+	Endpoints       map[string][]load.EncodedSecond `json:"endpoints"`
+	WriteGaps       []history.Gap                   `json:"write_gaps"`
 	// The following client figures include the warm-up and the drain.
 	FinalErrors     int64                 `json:"final_errors"`
 	Unanswered      int64                 `json:"unanswered"`
 	TransportErrors int64                 `json:"transport_errors"`
 	Submissions     int64                 `json:"submissions"`
 	Tailing         load.ReaderSummary    `json:"tailing"`
+	Bulk            load.ReaderSummary    `json:"bulk"`
 	Generator       load.GeneratorSummary `json:"generator"`
-	// Nodes is empty except in the result of client 0.
-	Nodes []NodeResult `json:"nodes"`
+	// Nodes and Timeline are empty except in the result of the client that observes the nodes.
+	Nodes    []NodeResult `json:"nodes"`
+	Timeline *Timeline    `json:"timeline,omitempty"`
 }
 
 // NodeResult is the change of one node's metrics. Keys are those of sample.
@@ -68,7 +72,7 @@ type Distribution struct {
 	Sum   float64 `json:"sum"`
 	Count float64 `json:"count"`
 	// Buckets holds the cumulative count for each finite element of Bounds.
-	Bounds  []float64 `json:"bounds"`
+	Bounds  []float64 `json:"bounds,omitempty"`
 	Buckets []float64 `json:"buckets"`
 }
 

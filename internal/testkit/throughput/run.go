@@ -30,10 +30,12 @@ type Options struct {
 	ClientIndex, ClientCount int
 	// StartTime is when the first step starts. It is required with several clients.
 	StartTime time.Time
+	// VerificationTime, if it is later, delays the check, whose downloads would disturb another measurement.
+	VerificationTime time.Time
 	// Directory receives the records. ProfileDirectory, if set, receives a CPU profile for each step and node.
-	Directory, ProfileDirectory string
-	SkipVerification            bool
-	Progress                    io.Writer
+	Directory, ProfileDirectory   string
+	SkipVerification, SkipMetrics bool
+	Progress                      io.Writer
 
 	beforeVerification func() error
 }
@@ -85,6 +87,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options) (*Result, error
 		// The check's downloads must not slow down another client's drain.
 		wait.Sleep(ctx, time.Until(options.getStepStart(len(options.Steps)))-stepPause)
 	}
+	wait.Sleep(ctx, time.Until(options.VerificationTime))
 	start := time.Now()
 	checked, err := history.Verify(ctx, history.VerifyOptions{
 		RecordFiles: recordFiles, TLS: cluster.tls, SkipsEarlierEntries: true, TemporaryDirectory: options.Directory,
@@ -128,13 +131,18 @@ func runStep(ctx context.Context, cluster *Cluster, options *Options, index int,
 	step := &StepResult{Step: options.Steps[index]}
 	var observers errgroup.Group
 	workload.OnStart = func(start time.Time) {
-		if step.Start = start.Add(options.Warmup); options.ClientIndex > 0 {
+		if step.Start = start.Add(options.Warmup); options.ClientIndex > 0 || options.SkipMetrics {
 			return
 		}
 		step.Nodes = make([]NodeResult, len(cluster.nodes))
+		step.Timeline = newTimeline(step.Start, options.Duration)
+		observers.Go(func() error {
+			step.Timeline.followRoles(ctx, cluster.nodes)
+			return nil
+		})
 		for i, node := range cluster.nodes {
 			observers.Go(func() error {
-				step.Nodes[i] = observeNode(ctx, node, step.Start, step.Start.Add(options.Duration))
+				step.Nodes[i] = observeNode(ctx, node, step.Timeline)
 				return nil
 			})
 			if options.ProfileDirectory != "" {
@@ -154,11 +162,16 @@ func runStep(ctx context.Context, cluster *Cluster, options *Options, index int,
 		return nil, errors.Join(err, ctx.Err())
 	}
 	firstSecond := int(options.Warmup / time.Second)
-	step.Series = make([]load.Second, options.Duration/time.Second)
-	copy(step.Series, report.Series[min(firstSecond, len(report.Series)):])
-	step.Latencies = report.EncodeLatencies(firstSecond)
+	encode := func(summary load.Summary) []load.EncodedSecond {
+		return summary.EncodeSeries(firstSecond, int(options.Duration/time.Second))
+	}
+	step.Series, step.Precertificates = encode(report.Summary), encode(report.Classes["precertificate"])
+	step.Endpoints, step.WriteGaps = map[string][]load.EncodedSecond{}, report.WriteGaps
+	for name, summary := range report.Endpoints {
+		step.Endpoints[name] = encode(summary)
+	}
 	step.Submissions, step.FinalErrors, step.Unanswered, step.TransportErrors = report.Submissions, report.FinalErrors, report.Unanswered, report.TransportErrors
-	step.Tailing, step.Generator = report.Readers["tailing"], report.Generator
+	step.Tailing, step.Bulk, step.Generator = report.Readers["tailing"], report.Readers["bulk"], report.Generator
 	return step, nil
 }
 

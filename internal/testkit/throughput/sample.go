@@ -25,8 +25,9 @@ const (
 	receiptDurationName = "tilelog_receipt_duration_seconds"
 	refusalsName        = "tilelog_http_refusals_total"
 	takeoversName       = "tilelog_takeovers_total"
-
-	sampleInterval = 2 * time.Second
+	startTimeName       = "process_start_time_seconds"
+	servingName         = "tilelog_node_serving"
+	recoveredName       = "tilelog_shard_member_recovered"
 )
 
 var (
@@ -76,7 +77,7 @@ func newSample(now time.Time, families map[string]*dto.MetricFamily) *sample {
 			case dto.MetricType_COUNTER:
 				s.counters[key] += metric.GetCounter().GetValue()
 			case dto.MetricType_GAUGE:
-				if backlogPattern.MatchString(name) || name == residentBytesName || name == treeSizeName {
+				if backlogPattern.MatchString(name) || slices.Contains([]string{residentBytesName, treeSizeName, startTimeName, servingName, recoveredName}, name) {
 					s.gauges[key] += metric.GetGauge().GetValue()
 				}
 			case dto.MetricType_HISTOGRAM, dto.MetricType_SUMMARY:
@@ -108,27 +109,30 @@ func readDistribution(metric *dto.Metric) Distribution {
 	return result
 }
 
-// observeNode samples the node from start to end. A failure is part of the result, because an overloaded node may not answer.
-func observeNode(ctx context.Context, node dev.ManifestNode, start, end time.Time) NodeResult {
+// observeNode samples the node in each second of timeline. A failure is part of the result, because an overloaded node may not answer.
+func observeNode(ctx context.Context, node dev.ManifestNode, timeline *Timeline) NodeResult {
 	var samples []*sample
 	var lastErr error
-	intervalCount := max(1, int(end.Sub(start)/sampleInterval))
-	for i := range intervalCount + 1 {
-		wait.Sleep(ctx, time.Until(start.Add(end.Sub(start)*time.Duration(i)/time.Duration(intervalCount))))
-		if i < intervalCount && time.Now().After(end) {
+	for i := range len(timeline.Seconds) + 1 {
+		wait.Sleep(ctx, time.Until(timeline.getTime(i)))
+		if i < len(timeline.Seconds) && time.Now().After(timeline.getTime(i+1)) {
 			continue
 		}
-		if next, err := fetchSample(ctx, node); err == nil {
-			samples = append(samples, next)
-		} else {
+		next, err := fetchSample(ctx, node)
+		if err != nil {
 			lastErr = err
+			continue
 		}
+		if len(samples) > 0 {
+			timeline.addSample(string(node.Name), samples[len(samples)-1], next)
+		}
+		samples = append(samples, next)
 	}
 	result := summarizeSamples(samples)
 	if result.Name = string(node.Name); lastErr != nil && result.Error != "" {
 		result.Error += ": " + lastErr.Error()
 	}
-	if status, err := fetchStatus(ctx, node); err == nil {
+	if status, err := FetchStatus(ctx, node); err == nil {
 		var isSequencer, isMember bool
 		for _, shard := range status.Shards {
 			isSequencer = isSequencer || shard.Sequencer == result.Name

@@ -22,15 +22,20 @@ const listenerVariable = "TILELOG_FAULT_LISTENER"
 func (injector *Injector) InterceptSyncs() error {
 	listener, err := strconv.Atoi(os.Getenv(listenerVariable))
 	if err != nil {
-		if listener, err = installSyncFilter(); err != nil {
+		if listener, err = installSyncFilter(unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH); err != nil {
 			return fmt.Errorf("install the seccomp filter for fsync: %w", err)
 		}
+		// Clear close-on-exec.
+		if _, err := unix.FcntlInt(uintptr(listener), unix.F_SETFD, 0); err != nil {
+			return err
+		}
 	}
-	go injector.serveSyncs(listener)
+	go serveSyncs(listener, injector.applyToSync)
 	return os.Setenv(listenerVariable, strconv.Itoa(listener))
 }
 
-func installSyncFilter() (listener int, err error) {
+// installSyncFilter affects only the calling thread, unless flags says otherwise.
+func installSyncFilter(flags uintptr) (listener int, err error) {
 	instructions := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the system call number
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FSYNC, Jt: 2},
@@ -44,13 +49,12 @@ func installSyncFilter() (listener int, err error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+	flags |= unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
 	descriptor, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
 		return 0, errno
 	}
-	_, err = unix.FcntlInt(descriptor, unix.F_SETFD, 0) // Clear close-on-exec.
-	return int(descriptor), err
+	return int(descriptor), nil
 }
 
 // notification is struct seccomp_notif.
@@ -67,31 +71,36 @@ type response struct {
 	flags        uint32
 }
 
-func (injector *Injector) serveSyncs(listener int) {
+// serveSyncs calls apply concurrently for each fsync, which then fails with its result, or runs if that is zero.
+func serveSyncs(listener int, apply func() unix.Errno) {
 	for {
 		var call notification
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call)))
 		switch {
 		case errno == 0:
-			go injector.answerSync(listener, call.id)
+			go func() { answerSync(listener, call.id, apply()) }()
 		case !errors.Is(errno, unix.EINTR) && !errors.Is(errno, unix.ENOENT):
 			log.Fatalf("receive a seccomp notification: %v", errno)
 		}
 	}
 }
 
-func (injector *Injector) answerSync(listener int, id uint64) {
+func (injector *Injector) applyToSync() unix.Errno {
 	injector.waitWhileStalled()
-	answer := response{id: id}
 	switch injector.faults.Load().Disk {
 	case NoSpace:
-		answer.negatedErrno = -int32(unix.ENOSPC)
+		return unix.ENOSPC
 	case IOError, FailedSync:
-		answer.negatedErrno = -int32(unix.EIO)
+		return unix.EIO
 	case Slow:
 		time.Sleep(SlowSyncDelay)
-		fallthrough
-	default:
+	}
+	return 0
+}
+
+func answerSync(listener int, id uint64, failure unix.Errno) {
+	answer := response{id: id, negatedErrno: -int32(failure)}
+	if failure == 0 {
 		answer.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 	}
 	// ENOENT means that a signal interrupted the caller, which then calls again.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
 // NoFileSizeLimit removes the limit that LimitFileSize set.
@@ -67,11 +70,16 @@ func (process *Process) Stop(ctx context.Context, signal os.Signal) error {
 	if err := process.handle.Signal(signal); err != nil {
 		return err
 	}
+	return process.Wait(ctx)
+}
+
+// Wait returns the process's exit error.
+func (process *Process) Wait(ctx context.Context) error {
 	select {
 	case <-process.done:
 		return process.exitError
 	case <-ctx.Done():
-		return fmt.Errorf("process %d is still running after signal %q: %w", process.PID(), signal, ctx.Err())
+		return fmt.Errorf("process %d is still running: %w", process.PID(), ctx.Err())
 	}
 }
 
@@ -112,6 +120,17 @@ func isRunning(thread procfs.Proc) bool {
 
 // Resume reverses Pause.
 func (process *Process) Resume() error { return process.handle.Signal(unix.SIGCONT) }
+
+// Throttle lets the process run for only share of each period, as a busy hypervisor does, until ctx ends.
+func (process *Process) Throttle(ctx context.Context, share float64, period time.Duration) {
+	running := time.Duration(share * float64(period))
+	// A signal fails only after the process's exit.
+	for isActive := wait.Sleep(ctx, rand.N(period)); isActive; isActive = wait.Sleep(ctx, running) {
+		_ = process.handle.Signal(unix.SIGSTOP)
+		wait.Sleep(ctx, period-running)
+		_ = process.Resume()
+	}
+}
 
 // LimitFileSize makes the kernel fail the process's writes to regular files at
 // offsets from limit on. A write that crosses limit is partial.

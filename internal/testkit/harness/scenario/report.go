@@ -54,8 +54,6 @@ type Report struct {
 	Load   *load.Report
 	// History is nil if the verification failed.
 	History *history.Result
-
-	traffic *harness.Load
 }
 
 // Impact is what clients saw from the start of one round to the start of the

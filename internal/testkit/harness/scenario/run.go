@@ -54,7 +54,7 @@ func Run(ctx context.Context, cluster *harness.Cluster, options Options) (*Repor
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{traffic: traffic}
+	report := new(Report)
 	// Timed rounds start just after a boundary of the load's per-second series.
 	next := time.Now().Add(time.Second + 100*time.Millisecond)
 	var lastColdStartEnd time.Time

@@ -74,7 +74,11 @@ func RunSaturation(ctx context.Context, cluster *harness.Cluster, options Satura
 	if epochChanges+leaderChanges > 0 {
 		err = fmt.Errorf("got %d epoch changes and %d lock leader changes, expected none", epochChanges, leaderChanges)
 	}
-	return errors.Join(err, verifyHistory(ctx, cluster, options.Output))
+	result, verificationErr := cluster.VerifyHistory(ctx, harness.RecoveryTimeout)
+	if verificationErr == nil {
+		fmt.Fprintf(options.Output, "history verified: %v\n", result)
+	}
+	return errors.Join(err, verificationErr)
 }
 
 // countRoleChanges polls every node until ctx ends. Changes between two polls count as at most one.
