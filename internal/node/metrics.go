@@ -29,6 +29,15 @@ func (n *node) registerMetrics() {
 	addGauge("tilelog_node_serving", "1 if this node is serving or ready.", nil, func() float64 {
 		return n.countNodes(func(member topology.Node) bool { return member.Name == n.config.Name && member.State.IsServing() })
 	})
+	for _, name := range n.config.ShardNames() {
+		const help = "1 if this node has accepted a head of the shard since its start. As a member, it then counts in majorities."
+		addGauge("tilelog_shard_member_recovered", help, prometheus.Labels{"shard": string(name)}, func() float64 {
+			if c := n.components.Load(); c != nil && c.replicas != nil && n.queryOwnReplica(c, name).Recovered {
+				return 1
+			}
+			return 0
+		})
+	}
 	for _, state := range []topology.State{topology.StateReady, topology.StateServing, topology.StateRecovering, topology.StateDown} {
 		addGauge("tilelog_cluster_nodes", "Nodes in the membership table.", prometheus.Labels{"state": string(state)}, func() float64 {
 			return n.countNodes(func(member topology.Node) bool { return member.State == state })

@@ -58,12 +58,18 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 			proposed.Revision = head.Settings.Revision // Equal settings can have different revisions.
 			description.HasDifferentSettings = replica.IsFollowing() && head.Settings.Exists() && proposed != head.Settings
 			description.HeadTimestamp, description.WriteSet, description.NextWriteSet = head.Timestamp, head.Membership.Current, head.Membership.Next
-			// A query fails only for an unknown shard.
-			response, _ := c.replicas.Handle(&protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}})
-			report, _ := protocol.ParseReport(n.config.Name, response, 0)
+			report := n.queryOwnReplica(c, name)
 			description.IsRecovered, description.IsStale = report.Recovered, report.Suspect || !head.Exists()
 		}
 		descriptions = append(descriptions, description)
 	}
 	return descriptions
+}
+
+// queryOwnReplica requires c.replicas.
+func (n *node) queryOwnReplica(c *components, name ct.ShardName) protocol.Report {
+	// A query fails only for an unknown shard.
+	response, _ := c.replicas.Handle(&protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_Query{Query: &protocolpb.Query{}}})
+	report, _ := protocol.ParseReport(n.config.Name, response, 0)
+	return report
 }
