@@ -396,6 +396,14 @@ func (p *stallingPool) Conn(name topology.NodeName, class peer.Class) grpc.Clien
 	return p.Pool.Conn(name, class)
 }
 
+// Link fails for the stalled node, so that its tiles are requested through Conn.
+func (p *stallingPool) Link(name topology.NodeName, service peer.LinkService) *peer.Link {
+	if name == p.stalledNode {
+		name = "unknown"
+	}
+	return p.Pool.Link(name, service)
+}
+
 func (p *stallingPool) Invoke(ctx context.Context, _ string, _, _ any, _ ...grpc.CallOption) error {
 	p.stalledCount.Add(1)
 	<-ctx.Done()

@@ -29,7 +29,7 @@ func TestForeignSegmentIsNeverRead(t *testing.T) {
 	client := cluster.openClient(topology.RoleRead)
 	for _, isWriteSetDown := range []bool{true, false} {
 		cluster.isWriteSetDown.Store(isWriteSetDown)
-		require.Never(t, func() bool { return node.store.ReadCachedTile(testShard, tile, nil).Content != nil }, 200*time.Millisecond, 10*time.Millisecond)
+		require.Never(t, func() bool { return node.store.ReadCachedTile(testShard, tile).Content != nil }, 200*time.Millisecond, 10*time.Millisecond)
 		for _, store := range []*storage.Store{client, node.store} {
 			_, err := store.ReadTile(t.Context(), testShard, tile)
 			require.ErrorIs(t, err, storage.ErrUnavailable)

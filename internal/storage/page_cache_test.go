@@ -26,14 +26,14 @@ func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {
 	expected, err := node.store.ReadTile(t.Context(), testShard, tile)
 	require.NoError(t, err)
 	testutil.WaitUntil(t, waitTimeout, "the segment is open", func() bool {
-		extent := node.store.ReadCachedTile(testShard, tile, nil)
+		extent := node.store.ReadCachedTile(testShard, tile)
 		if extent.Content != nil {
 			require.Equal(t, expected, extent.Content)
 			require.Equal(t, expected, getSegmentFile(t, 0)[extent.Offset:][:len(expected)])
 		}
 		return extent.Content != nil
 	})
-	require.Zero(t, node.store.ReadCachedTile(testShard, getID(1).GetDataTile(7), nil))
+	require.Zero(t, node.store.ReadCachedTile(testShard, getID(1).GetDataTile(7)))
 	node.corruptTile(tile)
-	require.Zero(t, node.store.ReadCachedTile(testShard, tile, nil))
+	require.Zero(t, node.store.ReadCachedTile(testShard, tile))
 }

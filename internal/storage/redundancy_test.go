@@ -37,6 +37,10 @@ func (p stalledVerificationPool) Conn(name topology.NodeName, class peer.Class) 
 	return stalledVerificationConnection{p.Pool.Conn(name, class)}
 }
 
+func (p stalledVerificationPool) Link(_ topology.NodeName, service peer.LinkService) *peer.Link {
+	return p.Pool.Link("unknown", service)
+}
+
 type stalledVerificationConnection struct{ grpc.ClientConnInterface }
 
 func (c stalledVerificationConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {

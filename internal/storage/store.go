@@ -22,10 +22,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -84,7 +84,7 @@ type Options struct {
 	// IsReadOnly makes the Store only read the files in Directory, and only for its own node.
 	IsReadOnly bool
 	Name       topology.NodeName
-	Server     grpc.ServiceRegistrar
+	Server     *peer.Server
 	GetReplica func(ct.ShardName) Replica
 	WriteSet   WriteSet
 	// LockNeverRollsBack is set for the embedded lock, which may lose a catalog
@@ -173,6 +173,7 @@ func Open(options Options) (*Store, error) {
 		Delay: cmp.Or(options.RepairDelay, defaultRepairDelay), Etcd: options.Etcd, Client: s.client, Logger: logger,
 	})
 	storagepb.RegisterSegmentsServer(options.Server, server)
+	options.Server.RegisterLink(remote.TileLink, server.HandleTileLink)
 	storagepb.RegisterCoordinatorServer(options.Server, s.repair)
 	s.registerMetrics()
 	return s, nil
@@ -214,14 +215,14 @@ func (s *Store) ReadTile(ctx context.Context, shard ct.ShardName, tile ct.Tile) 
 	return s.OpenTile(shard, tile).ReadAll(ctx)
 }
 
-// ReadCachedTile is like ReadTile, but never blocks, and uses the capacity of buffer
-// if it suffices. It returns zero unless a local copy has the tile in the page cache.
-func (s *Store) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
+// ReadCachedTile is like ReadTile, but never blocks.
+// It returns zero unless a local copy has the tile in the page cache.
+func (s *Store) ReadCachedTile(shard ct.ShardName, tile ct.Tile) segment.Extent {
 	logID, err := s.findLogID(shard)
 	if err != nil || s.disk == nil {
 		return segment.Extent{}
 	}
-	return s.disk.ReadCachedTile(segment.ID{Log: logID, Index: tile.Start().Segment()}, tile, buffer)
+	return s.disk.ReadCachedTile(segment.ID{Log: logID, Index: tile.Start().Segment()}, tile)
 }
 
 // ReadKeys returns the segment's keys within keyRange, sorted by key and index.

@@ -3,30 +3,22 @@ package writeset
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"github.com/minio/minlz"
 	"google.golang.org/protobuf/proto"
 
+	"navarretrust.example/tilelog/internal/cluster/pagelink"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 )
 
-// tileLink carries the pages of ordinary tiles, for a fraction of gRPC's CPU time. See journal/tile-relays.md.
+// tileLink is the pagelink of Tiles.ReadPage.
 var tileLink = peer.LinkService{Name: "tile", ServerRole: topology.RoleStorage}
 
-const (
-	// maxLinkPageBytes leaves large pages to gRPC, because a link has no flow control.
-	maxLinkPageBytes = 512 << 10
-	// minMinLZBytes exceeds a hash tile, which does not compress.
-	minMinLZBytes = 16 << 10
-	// maxLinkCallCount bounds a server's calls in progress, which a caller cannot cancel.
-	maxLinkCallCount = 1024
-)
-
-var errTooManyLinkCalls = fmt.Errorf("%d reads of tiles are in progress", maxLinkCallCount)
+// minMinLZBytes exceeds a hash tile, which does not compress.
+const minMinLZBytes = 16 << 10
 
 // readRemotePage uses gRPC for what the link does not carry.
 func (t Transport) readRemotePage(ctx context.Context, node topology.NodeName, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
@@ -39,20 +31,10 @@ func (t Transport) readRemotePage(ctx context.Context, node topology.NodeName, r
 }
 
 func (t Transport) callTileLink(ctx context.Context, node topology.NodeName, request *writesetpb.PageRequest) (*writesetpb.LinkPage, error) {
-	link, response, done := t.Pool.Link(node, tileLink), &writesetpb.LinkPage{}, make(chan error, 1)
-	link.Queue(request, readTimeout, func(encoded []byte, err error) {
-		if err == nil {
-			err = proto.Unmarshal(encoded, response)
-		}
-		done <- err
+	return pagelink.Call(ctx, t.Pool.Link(node, tileLink), request, readTimeout, func(encoded []byte) (*writesetpb.LinkPage, error) {
+		response := &writesetpb.LinkPage{}
+		return response, proto.Unmarshal(encoded, response)
 	})
-	link.Flush()
-	select {
-	case err := <-done:
-		return response, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 func decodeLinkPage(response *writesetpb.LinkPage) (page *writesetpb.Page, err error) {
@@ -72,26 +54,18 @@ func (t *tileServer) handleLinkCall(encoded []byte, responder peer.Responder) {
 		responder.Queue(nil, err)
 		return
 	}
-	if !t.linkCalls.TryAcquire(1) {
-		responder.Queue(nil, errTooManyLinkCalls)
-		return
-	}
-	go func() {
-		defer t.linkCalls.Release(1)
-		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
-		defer cancel()
+	t.linkReads.StartRead(responder, readTimeout, func(ctx context.Context) {
 		if page, err := t.ReadPage(ctx, request); err != nil {
-			responder.Queue(&writesetpb.LinkPage{Error: []byte(err.Error())}, nil)
+			pagelink.Respond(responder, &writesetpb.LinkPage{Error: []byte(err.Error())}, 0)
 		} else {
-			queueLinkPage(responder, page)
+			sendLinkPage(responder, page)
 		}
-		responder.Flush()
-	}()
+	})
 }
 
 var minLZBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func queueLinkPage(responder peer.Responder, page *writesetpb.Page) {
+func sendLinkPage(responder peer.Responder, page *writesetpb.Page) {
 	response := &writesetpb.LinkPage{Page: page}
 	if !page.IsGzip && len(page.Content) >= minMinLZBytes {
 		buffer := minLZBuffers.Get().(*[]byte)
@@ -101,9 +75,5 @@ func queueLinkPage(responder peer.Responder, page *writesetpb.Page) {
 			*buffer, page.Content, response.IsMinlz = compressed, compressed, true
 		}
 	}
-	if len(page.Content) > maxLinkPageBytes {
-		responder.Queue(nil, fmt.Errorf("the page has %d bytes, expected at most %d", len(page.Content), maxLinkPageBytes))
-		return
-	}
-	responder.Queue(response, nil)
+	pagelink.Respond(responder, response, len(page.Content))
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/cluster/pagelink"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -37,7 +38,7 @@ type tileServer struct {
 	// compressors limits compression to half of the processors, and compressorQueue the pages that wait for it.
 	compressors, compressorQueue *semaphore.Weighted
 	diskReads                    *semaphore.Weighted
-	linkCalls                    *semaphore.Weighted
+	linkReads                    pagelink.Server
 	prefetches                   *semaphore.Weighted
 	issuers                      *issuerSearcher
 }
@@ -51,7 +52,7 @@ func newTileServer(shards map[ct.ShardName]*shard, readPage func(context.Context
 	return &tileServer{
 		shards: shards, readPage: readPage, compressed: cache.NewBytes[tileKey](compressedCacheBytes),
 		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), compressorQueue: semaphore.NewWeighted(maxDiskReadCount),
-		diskReads: semaphore.NewWeighted(maxDiskReadCount), linkCalls: semaphore.NewWeighted(maxLinkCallCount), prefetches: semaphore.NewWeighted(maxPrefetchCount),
+		diskReads: semaphore.NewWeighted(maxDiskReadCount), prefetches: semaphore.NewWeighted(maxPrefetchCount),
 		issuers: newIssuerSearcher(),
 	}
 }

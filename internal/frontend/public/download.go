@@ -17,6 +17,9 @@ import (
 // Write extends the deadline of a download for as long as the kernel sends. The kernel wakes
 // a writer only once half of maxUnsentBytes has left, which takes a slow client longer than writeTimeout.
 func (s *socket) Write(buffer []byte) (total int, err error) {
+	if s.batch.collect(buffer) {
+		return len(buffer), nil
+	}
 	s.releaseHandshakeSlot() // A handshake ends its computation with an answer or an alert.
 	for {
 		count, err := s.TCPConn.Write(buffer[total:])

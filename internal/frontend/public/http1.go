@@ -107,7 +107,9 @@ func (s *Server) serveHTTP1(exchange *fasthttp.RequestCtx) {
 	}
 	copyField(&request, header, fasthttp.HeaderXForwardedFor)
 	if !header.IsPost() {
-		copyField(&request, header, fasthttp.HeaderAcceptEncoding)
+		for _, name := range read.RequestFields {
+			copyField(&request, header, name)
+		}
 	}
 	shedding := s.router.serveRequest(response, request.WithContext(client.clientContext), client.slot)
 	client.slot.startResponse()

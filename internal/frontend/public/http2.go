@@ -114,9 +114,13 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	defer stream.release()
 	isOversized := measureHeader(request) > maxHeaderBytes
 	// A waiting stream retains only what the handlers read.
-	request.Header = http.Header{
-		fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor], fasthttp.HeaderAcceptEncoding: request.Header[fasthttp.HeaderAcceptEncoding],
+	fields := http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
+	for _, name := range read.RequestFields {
+		if values := request.Header[name]; values != nil {
+			fields[name] = values
+		}
 	}
+	request.Header = fields
 	writer := &http2Response{response, stream, request.Body}
 	deadline, client := time.Now().Add(admission.HoldTimeout), connection.client
 	if isOversized {

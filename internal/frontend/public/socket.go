@@ -46,6 +46,7 @@ type socket struct {
 	hasUnreadInput atomic.Bool
 	// isDownloading holds from ObserveProgress until the response has been sent.
 	isDownloading atomic.Bool
+	batch         writeBatch
 
 	// clientContext ends on Close, or once disconnectTimer finds that the client is gone.
 	clientContext   context.Context

@@ -36,8 +36,8 @@ const (
 const (
 	// budgetBytes is the memory of each class.
 	budgetBytes = 64 << 20
-	// MaxMemoryBytes is the sum of the four classes and the Handler's cache.
-	MaxMemoryBytes = 4*budgetBytes + convertedCacheBytes
+	// MaxMemoryBytes is the sum of the four classes, the Handler's cache and its batches.
+	MaxMemoryBytes = 4*budgetBytes + convertedCacheBytes + batchMemoryBytes
 
 	// These are reserved before a page is produced. A response of one page then keeps only its length.
 	issuerWorkingBytes     = 256 << 10

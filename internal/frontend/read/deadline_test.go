@@ -48,7 +48,7 @@ func (silentPeers) OpenTile(ct.ShardName, ct.Tile) paged.Reader {
 	return func(ctx context.Context) ([]byte, bool, error) { return nil, false, waitForTimeout(ctx) }
 }
 
-func (silentPeers) ReadCachedTile(ct.ShardName, ct.Tile, []byte) segment.Extent {
+func (silentPeers) ReadCachedTile(ct.ShardName, ct.Tile) segment.Extent {
 	return segment.Extent{}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -19,15 +18,7 @@ import (
 // reads nothing. It applies to each page produced so far, since resuming repeats them all.
 const idleTimeout = 500 * time.Millisecond
 
-var (
-	// tileBuffers grow to the size of the tiles that are read into them. A hash tile reserves
-	// no memory, so it must not retain the buffer of a data tile.
-	tileBuffers = [...]sync.Pool{ct.HashTile: {New: newTileBuffer}, ct.DataTile: {New: newTileBuffer}}
-
-	errBodyChanged = errors.New("the response body differs from the part that was sent")
-)
-
-func newTileBuffer() any { return new([]byte) }
+var errBodyChanged = errors.New("the response body differs from the part that was sent")
 
 // download is the unsent part of a response body. It holds one page at a time, within its
 // budget's memory. If its client stalls while other requests wait for that memory, it is
@@ -37,6 +28,8 @@ type download struct {
 	resource
 	query   query
 	handler *Handler
+	// selected is set before the first byte is sent.
+	selected selection
 
 	// mutex is never held while the client is waited for.
 	mutex sync.Mutex
@@ -57,8 +50,6 @@ type position struct {
 	page         segment.Extent
 	pageOffset   int
 	isLastPage   bool
-	// buffer, if set, holds page and belongs to tileBuffers.
-	buffer *[]byte
 }
 
 type prefix struct {
@@ -82,28 +73,24 @@ func (d *download) loadFirstPage(priority admission.Priority, timeout time.Durat
 	}
 	defer func() { d.budget.releaseSlot(len(d.page.Content)) }()
 	d.reservedBytes = d.workingBytes
-	if !d.loadCachedTile() {
-		d.readPage = d.open()
-		if err := d.loadPage(timeout); err != nil {
+	if d.tile.Width > 0 {
+		if tile, err := d.readUnsharedTile(timeout); err != nil {
 			return err
+		} else if tile.Content != nil {
+			d.setPage(tile, true)
+			return nil
 		}
 	}
-	return nil
+	d.readPage = d.open()
+	return d.loadPage(timeout)
 }
 
-func (d *download) loadCachedTile() (isLoaded bool) {
-	if d.tile.Width == 0 {
-		return false
+// readUnsharedTile returns zero for a tile that must be read through the caches.
+func (d *download) readUnsharedTile(timeout time.Duration) (segment.Extent, error) {
+	if tile := d.handler.tiles.ReadCachedTile(d.query.shard, d.tile); tile.Content != nil {
+		return tile, nil
 	}
-	buffer := tileBuffers[d.tile.Kind].Get().(*[]byte)
-	cached := d.handler.tiles.ReadCachedTile(d.query.shard, d.tile, *buffer)
-	if cached.Content == nil {
-		tileBuffers[d.tile.Kind].Put(buffer)
-		return false
-	}
-	*buffer, d.buffer = cached.Content, buffer
-	d.setPage(cached, true)
-	return true
+	return d.handler.tiles.ReadUnpopularTile(context.Background(), d.query.shard, d.tile, timeout)
 }
 
 func (d *download) loadPage(timeout time.Duration) error {
@@ -111,7 +98,11 @@ func (d *download) loadPage(timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	content, isLast, err := d.readPage(ctx)
-	if err == nil {
+	switch {
+	case err != nil:
+	case isLast && d.pageCount == 0:
+		d.setPage(segment.NewExtent(content, false), true)
+	default:
 		d.setPage(segment.Extent{Content: content}, isLast)
 	}
 	return err
@@ -123,6 +114,21 @@ func (d *download) setPage(page segment.Extent, isLast bool) {
 		unusedBytes := max(0, d.reservedBytes-int64(cap(page.Content)))
 		d.budget.memory.Release(unusedBytes)
 		d.readPage, d.reservedBytes = nil, d.reservedBytes-unusedBytes
+	}
+}
+
+// getEntityTag requires a whole first page. It returns "" unless that is an immutable response's only page.
+func (d *download) getEntityTag() string {
+	if d.isLastPage && d.pageCount == 1 && d.header.Get("Cache-Control") == immutable {
+		return formatEntityTag(d.page)
+	}
+	return ""
+}
+
+// restrictPage leaves only the selected bytes to be read.
+func (d *download) restrictPage() {
+	if d.selected.entityTag != "" {
+		d.page.Content, d.pageOffset = d.page.Content[:d.selected.end], d.selected.start
 	}
 }
 
@@ -140,7 +146,13 @@ func (d *download) loadNextPage() error {
 }
 
 // Read copies, so that a blocked write retains no page.
-func (d *download) Read(buffer []byte) (count int, err error) {
+func (d *download) Read(buffer []byte) (int, error) {
+	return d.consume(func(content []byte) (int, error) { return copy(buffer, content), nil })
+}
+
+// consume passes the rest of a page to write, which must neither block nor retain it.
+// It returns io.EOF with the last bytes.
+func (d *download) consume(write func([]byte) (int, error)) (count int, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.pageCount == 0 {
@@ -153,7 +165,9 @@ func (d *download) Read(buffer []byte) (count int, err error) {
 			return 0, err
 		}
 	}
-	count = copy(buffer, d.page.Content[d.pageOffset:])
+	if count, err = write(d.page.Content[d.pageOffset:]); err != nil {
+		return count, err
+	}
 	d.pageOffset, d.lastRead = d.pageOffset+count, time.Now()
 	if d.pageOffset == len(d.page.Content) && d.isLastPage {
 		d.releaseMemory()
@@ -185,6 +199,12 @@ func (d *download) suspendIfIdle() {
 
 func (d *download) resume() error {
 	err := d.loadFirstPage(resumedPriority, maxResumeDelay)
+	if err == nil && d.getEntityTag() != d.selected.entityTag {
+		return errBodyChanged
+	}
+	if err == nil {
+		d.restrictPage()
+	}
 	for err == nil && !d.isLastPage && d.earlierPages.length+len(d.page.Content) < d.resumeAt.length {
 		err = d.loadNextPage()
 	}
@@ -200,10 +220,10 @@ func (d *download) resume() error {
 }
 
 func (d *download) releaseMemory() {
-	d.budget.memory.Release(d.reservedBytes)
-	if d.buffer != nil {
-		tileBuffers[d.tile.Kind].Put(d.buffer)
+	if d.reservedBytes > 0 {
+		d.budget.memory.Release(d.reservedBytes)
 	}
+	d.page.Release()
 	d.position = position{}
 }
 

@@ -39,12 +39,13 @@ func (c *stallingClient) Write(content []byte) (int, error) {
 
 func TestStalledDownloadsYieldTheirMemoryAndStillFinish(t *testing.T) {
 	for _, test := range []struct {
-		name, target                         string
+		name, target, byteRange              string
 		entryBytes, stallOffset, clientCount int
 	}{
-		{"one page", "tile/data/000", 8000, 100_000, 100},
-		{"several pages", "tile/data/000", 20_000, 1_500_000, 12},
-		{"get-entries", "ct/v1/get-entries?start=1&end=255", 20_000, 100_000, 20},
+		{"one page", "tile/data/000", "", 8000, 100_000, 100},
+		{"range", "tile/data/000", "bytes=5000-900000", 8000, 100_000, 100},
+		{"several pages", "tile/data/000", "", 20_000, 1_500_000, 12},
+		{"get-entries", "ct/v1/get-entries?start=1&end=255", "", 20_000, 100_000, 20},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -55,9 +56,14 @@ func TestStalledDownloadsYieldTheirMemoryAndStillFinish(t *testing.T) {
 				fetchDigest := func(stallDuration time.Duration) []byte {
 					client := &stallingClient{httptest.NewRecorder(), sha256.New(), test.stallOffset, stallDuration}
 					request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+test.target, nil)
+					expectedStatus := http.StatusOK
+					if test.byteRange != "" {
+						request.Header.Set("Range", test.byteRange)
+						expectedStatus = http.StatusPartialContent
+					}
 					handler.ServeShard(client, request, tilestest.Shard, request.URL.Path[1:], admission.Timing{Deadline: time.Now().Add(admission.HoldTimeout)})
-					if client.Code != http.StatusOK {
-						t.Errorf("status is %d, expected 200", client.Code)
+					if client.Code != expectedStatus {
+						t.Errorf("status is %d, expected %d", client.Code, expectedStatus)
 					}
 					return client.digest.Sum(nil)
 				}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
@@ -51,6 +52,7 @@ type Handler struct {
 	converted *cache.Cache[convertedKey, []byte]
 
 	budgets
+	batchMemory *semaphore.Weighted
 
 	responses, responseBytes *prometheus.CounterVec
 	suspensions              prometheus.Counter
@@ -60,13 +62,14 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	metrics := promauto.With(options.Registerer)
 	h := &Handler{
-		tiles:     options.Tiles,
-		clients:   options.Clients,
-		traffic:   traffic.Meter{Limit: options.ClientLimit},
-		refusals:  options.Refusals,
-		shards:    map[ct.ShardName]*ct.Log{},
-		converted: cache.NewBytes[convertedKey](convertedCacheBytes),
-		prober:    options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
+		tiles:       options.Tiles,
+		clients:     options.Clients,
+		traffic:     traffic.Meter{Limit: options.ClientLimit},
+		refusals:    options.Refusals,
+		batchMemory: semaphore.NewWeighted(batchMemoryBytes),
+		shards:      map[ct.ShardName]*ct.Log{},
+		converted:   cache.NewBytes[convertedKey](convertedCacheBytes),
+		prober:      options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "tilelog_read_responses_total", Help: "Successful responses of the monitoring API.",
 		}, []string{"endpoint"}),
@@ -116,10 +119,10 @@ func (c clientByteCounter) Add(byteCount float64) {
 type query struct {
 	shard ct.ShardName
 	// path is relative to the monitoring prefix.
-	path           string
-	rawQuery       string
-	acceptEncoding []string
-	client         admission.Client
+	path     string
+	rawQuery string
+	header   http.Header
+	client   admission.Client
 	// clientContext ends only when the client disconnects.
 	clientContext context.Context
 	// deadline covers all of the request's waits for other nodes and for disks.
@@ -230,7 +233,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithDeadline(request.Context(), timing.Deadline)
 	defer cancel()
 	q := query{
-		shard: shard, path: path, rawQuery: request.URL.RawQuery, acceptEncoding: request.Header["Accept-Encoding"], client: h.clients.IdentifyClient(request),
+		shard: shard, path: path, rawQuery: request.URL.RawQuery, header: request.Header, client: h.clients.IdentifyClient(request),
 		clientContext: request.Context(), deadline: timing.Deadline, isHead: request.Method == http.MethodHead,
 	}
 	var source resource

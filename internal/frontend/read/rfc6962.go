@@ -109,7 +109,7 @@ func (h *Handler) getEntries(ctx context.Context, q query) (resource, error) {
 		}
 		return encodeEntries(entries)
 	})
-	if acceptsGzip(q.acceptEncoding) {
+	if acceptsGzip(q.header["Accept-Encoding"]) {
 		return h.describeConverted(convertedKey{shard: q.shard, firstEntry: start, lastEntry: end}, gzipJSONHeader, open), nil
 	}
 	return resource{header: jsonHeader, budget: h.conversion, entryCount: int(end - start + 1), workingBytes: conversionWorkingBytes, open: open}, nil

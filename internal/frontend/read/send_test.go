@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -27,7 +28,9 @@ type deferredWriter struct {
 
 type unlimitedSocket struct{ *net.TCPConn }
 
-func (unlimitedSocket) ObserveProgress() {}
+func (unlimitedSocket) ObserveProgress()  {}
+func (unlimitedSocket) StartBatch([]byte) {}
+func (unlimitedSocket) SendBatch() error  { return nil }
 
 func (w deferredWriter) GetSocket() (Socket, bool) {
 	return unlimitedSocket{w.exchange.Conn().(*net.TCPConn)}, w.isEncrypted
@@ -40,7 +43,8 @@ func (w deferredWriter) DeferBody(body io.ReadCloser, length int, isHeaderFlushe
 
 func TestExtentIsSentCompletely(t *testing.T) {
 	class := newBudgets(nil, 0).recent
-	const offset = 12345
+	handler := &Handler{batchMemory: semaphore.NewWeighted(batchMemoryBytes)}
+	const offset, rangeStart = 12345, 77
 	// The largest extent exceeds the socket buffer, so sendfile takes only a part.
 	content := make([]byte, 16<<20)
 	_, _ = rand.Read(content)
@@ -59,13 +63,14 @@ func TestExtentIsSentCompletely(t *testing.T) {
 				length, _ := strconv.Atoi(string(exchange.URI().QueryString()))
 				extent := segment.Extent{Content: content[offset:][:length], File: descriptor, Offset: offset}
 				_ = class.memory.Acquire(t.Context(), budgetBytes)
-				body := &download{resource: resource{budget: class}, position: position{reservedBytes: budgetBytes}}
+				body := &download{resource: resource{budget: class}, handler: handler, position: position{reservedBytes: budgetBytes}}
 				body.setPage(extent, true)
+				body.pageOffset = rangeStart
 				response := deferredWriter{httptest.NewRecorder(), exchange, isEncrypted}
 				sendDownload(response, &transfer{download: body, sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "sent"})})
 			})
 		}()
-		for i, length := range []int{8192, chunkBytes + 1, 170_000, 15 << 20, 170_000} {
+		for i, length := range []int{8192, rangeStart + chunkBytes + 1, 170_000, 15 << 20, 170_000} {
 			if i == 4 {
 				require.NoError(t, file.Close())
 			}
@@ -74,7 +79,7 @@ func TestExtentIsSentCompletely(t *testing.T) {
 			body, err := io.ReadAll(response.Body)
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
-			require.True(t, bytes.Equal(content[offset:][:length], body), "isEncrypted %t: response %d of %d bytes differs", isEncrypted, i, length)
+			require.True(t, bytes.Equal(content[offset:][rangeStart:length], body), "isEncrypted %t: response %d of %d bytes differs", isEncrypted, i, length)
 			require.NoError(t, class.memory.Acquire(t.Context(), budgetBytes))
 			class.memory.Release(budgetBytes)
 		}

@@ -26,11 +26,7 @@ const (
 // returns ErrNotFound; see CheckExistence.
 func (r *Reader) OpenTile(shard ct.ShardName, tile ct.Tile) paged.Reader {
 	return paged.OpenCached(r.selectCache(shard, tile), tileKey{shard, tile}, func() paged.Reader {
-		source := &cursor{reader: r, shard: shard, tile: tile}
-		if tile.Kind == ct.HashTile {
-			return source.readUncompressed
-		}
-		return source.readCompressed
+		return (&cursor{reader: r, shard: shard, tile: tile}).readAsServed
 	})
 }
 
@@ -102,29 +98,42 @@ type cursor struct {
 	offset int
 	// decoder is set once a source has returned the full data tile as gzip.
 	decoder *segment.EntryDecoder
-	// compressed is set by the first call of readCompressed.
+	// compressed is set by the first call of readAsServed.
 	compressed paged.Reader
+	// isSealed means that the last fetch was from the segments.
+	isSealed bool
+}
+
+// fetchedPage is an uncompressed page or, with IsCompressed, the first page of the gzip bytes of a full data tile.
+type fetchedPage struct {
+	writeset.TilePage
+	// rest is set if compressed pages follow.
+	rest     paged.Reader
+	isSealed bool
+}
+
+func (p fetchedPage) openFullTile() paged.Reader {
+	return paged.Prepend(p.Content, p.rest == nil, p.rest)
 }
 
 func (c *cursor) readUncompressed(ctx context.Context) (content []byte, isLast bool, err error) {
 	if c.decoder != nil {
 		return c.decoder.ReadEntries(ctx, c.offset, c.tile.Width)
 	}
-	page, fullTile, err := c.fetchPage(ctx)
+	page, err := c.fetchPage(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	return c.decodePage(ctx, page, fullTile)
+	return c.decodePage(ctx, page)
 }
 
-// decodePage consumes a result of fetchPage.
-func (c *cursor) decodePage(ctx context.Context, page writeset.TilePage, fullTile paged.Reader) (content []byte, isLast bool, err error) {
+func (c *cursor) decodePage(ctx context.Context, page fetchedPage) (content []byte, isLast bool, err error) {
 	switch {
 	case c.tile.Kind == ct.HashTile:
 		content, err = ct.TruncateTile(c.tile, page.Content)
 		return content, true, err
-	case fullTile != nil:
-		c.decoder = segment.NewEntryDecoder(fullTile)
+	case page.IsCompressed:
+		c.decoder = segment.NewEntryDecoder(page.openFullTile())
 		return c.readUncompressed(ctx)
 	}
 	part := c.tile
@@ -134,8 +143,11 @@ func (c *cursor) decodePage(ctx context.Context, page writeset.TilePage, fullTil
 	return content, c.offset == c.tile.Width, err
 }
 
-// readCompressed requires a data tile.
-func (c *cursor) readCompressed(ctx context.Context) (content []byte, isLast bool, err error) {
+// readAsServed compresses only a data tile.
+func (c *cursor) readAsServed(ctx context.Context) (content []byte, isLast bool, err error) {
+	if c.tile.Kind == ct.HashTile {
+		return c.readUncompressed(ctx)
+	}
 	if c.compressed == nil {
 		if c.compressed, err = c.openCompressed(ctx); err != nil {
 			return nil, false, err
@@ -145,28 +157,39 @@ func (c *cursor) readCompressed(ctx context.Context) (content []byte, isLast boo
 }
 
 func (c *cursor) openCompressed(ctx context.Context) (paged.Reader, error) {
-	page, fullTile, err := c.fetchPage(ctx)
-	if err != nil || fullTile != nil && c.tile.Width == ct.TileWidth {
-		return fullTile, err
+	page, err := c.fetchPage(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case page.IsCompressed && c.tile.Width == ct.TileWidth:
+		return page.openFullTile(), nil
+	case page.isSealed && page.rest == nil && segment.CanTruncate(page.Content):
+		return c.truncateSealedTile(ctx, page.Content)
 	}
-	content, isLast, err := c.decodePage(ctx, page, fullTile)
+	content, isLast, err := c.decodePage(ctx, page)
 	return c.reader.CompressPages(paged.Prepend(content, isLast, c.readUncompressed)), err
 }
 
-// fetchPage returns an uncompressed page at c.offset, or the gzip bytes of the full data
-// tile. It tries both sources, the likelier one first. The write set trims a segment
-// only after it is sealed, so sealing never hides a tile.
-func (c *cursor) fetchPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
+// truncateSealedTile releases fullTile.
+func (c *cursor) truncateSealedTile(ctx context.Context, fullTile []byte) (paged.Reader, error) {
+	defer segment.ReleaseBuffer(fullTile)
+	if err := c.reader.compressors.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.reader.compressors.Release(1)
+	content, err := segment.TruncateCompressed(fullTile, c.tile.Width)
+	return paged.Prepend(content, true, nil).LimitPages(segment.PageBytes), err
+}
+
+// fetchPage returns the page at c.offset. It tries both sources, the likelier one first. The write set
+// trims a segment only after it is sealed, so sealing never hides a tile.
+func (c *cursor) fetchPage(ctx context.Context) (fetchedPage, error) {
 	// A source that loses may still be running when the cursor advances.
 	position := *c
 	if c.tile.Level >= ct.SegmentLevel {
 		return position.fetchUnsealedPage(ctx)
 	}
-	type source func(context.Context) (writeset.TilePage, paged.Reader, error)
-	type result struct {
-		page     writeset.TilePage
-		fullTile paged.Reader
-	}
+	type source func(context.Context) (fetchedPage, error)
 	sources, delay := []source{position.fetchUnsealedPage, position.fetchSealedPage}, unlikelySourceDelay
 	segmentEnd, knownSize := c.tile.Start().Segment().End(), c.reader.GetKnownSize(c.shard)
 	if uint64(segmentEnd) <= c.reader.shards[c.shard].sealedSize.Load() {
@@ -174,14 +197,12 @@ func (c *cursor) fetchPage(ctx context.Context) (writeset.TilePage, paged.Reader
 	} else if isInLastSegment := c.tile.End() <= knownSize && knownSize < segmentEnd; !isInLastSegment {
 		delay = likelySourceDelay
 	}
-	first, err := hedge.Read(ctx, sources, delay, func(ctx context.Context, fetch source) (fetched result, err error) {
-		fetched.page, fetched.fullTile, err = fetch(ctx)
-		return fetched, err
-	})
+	page, err := hedge.Read(ctx, sources, delay, func(ctx context.Context, fetch source) (fetchedPage, error) { return fetch(ctx) })
 	if err != nil {
-		return writeset.TilePage{}, nil, fmt.Errorf("%s: %w", c.tile.Path(), singleLineError{err})
+		return fetchedPage{}, fmt.Errorf("%s: %w", c.tile.Path(), singleLineError{err})
 	}
-	return first.page, first.fullTile, nil
+	c.isSealed = page.isSealed
+	return page, nil
 }
 
 // singleLineError formats a joined error for the body of a refusal.
@@ -190,27 +211,25 @@ type singleLineError struct{ error }
 func (e singleLineError) Error() string { return strings.ReplaceAll(e.error.Error(), "\n", "; ") }
 func (e singleLineError) Unwrap() error { return e.error }
 
-func (c *cursor) fetchUnsealedPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
+func (c *cursor) fetchUnsealedPage(ctx context.Context) (fetchedPage, error) {
 	page, err := c.reader.writeSet.ReadTilePage(ctx, c.shard, c.tile, c.offset)
-	switch {
-	case err != nil:
-		return page, nil, fmt.Errorf("write set: %w", err)
-	case page.IsCompressed:
-		return writeset.TilePage{}, paged.Prepend(page.Content, true, nil), nil
+	if err != nil {
+		return fetchedPage{}, fmt.Errorf("write set: %w", err)
 	}
-	return page, nil, nil
+	return fetchedPage{TilePage: page}, nil
 }
 
-func (c *cursor) fetchSealedPage(ctx context.Context) (writeset.TilePage, paged.Reader, error) {
+func (c *cursor) fetchSealedPage(ctx context.Context) (fetchedPage, error) {
 	readPage := c.reader.segments.OpenTile(c.shard, c.tile.Full())
 	content, isLast, err := readPage(ctx)
 	if err != nil {
-		return writeset.TilePage{}, nil, fmt.Errorf("segments: %w", err)
+		return fetchedPage{}, fmt.Errorf("segments: %w", err)
 	}
 	sealedSize := &c.reader.shards[c.shard].sealedSize
 	sealedSize.Store(max(uint64(c.tile.Start().Segment().End()), sealedSize.Load()))
-	if c.tile.Kind == ct.HashTile {
-		return writeset.TilePage{Content: content}, nil, nil
+	page := fetchedPage{TilePage: writeset.TilePage{Content: content, IsCompressed: c.tile.Kind == ct.DataTile}, isSealed: true}
+	if !isLast {
+		page.rest = readPage
 	}
-	return writeset.TilePage{}, paged.Prepend(content, isLast, readPage), nil
+	return page, nil
 }

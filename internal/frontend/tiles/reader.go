@@ -24,7 +24,7 @@ import (
 const (
 	// recentCacheBytes holds a segment, so that an unsealed tile is compressed once.
 	recentCacheBytes        = 64 << 20
-	sealedCacheBytes        = 16 << 20
+	sealedCacheBytes        = 32 << 20
 	partialCacheBytes       = 16 << 20
 	authenticatedCacheBytes = 16 << 20
 	issuerCacheBytes        = 4 << 20
@@ -52,10 +52,10 @@ type WriteSet interface {
 	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
 }
 
-// Segments is the part of *storage.Store that a Reader uses.
+// Segments is the part of *storage.Store that a Reader uses. The content that it returns belongs to the caller.
 type Segments interface {
 	OpenTile(ct.ShardName, ct.Tile) paged.Reader
-	ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent
+	ReadCachedTile(shard ct.ShardName, tile ct.Tile) segment.Extent
 }
 
 // Options configures a Reader.
@@ -77,6 +77,7 @@ type Reader struct {
 
 	// partial and recent hold recent tiles, and sealed older ones, as they are served.
 	partial, recent, sealed *cache.Cache[tileKey, []byte]
+	requested               requestHistory
 	// authenticated holds full hash tiles that a signed checkpoint covers.
 	authenticated *cache.Cache[tileKey, []byte]
 	edges         *cache.Cache[ct.ShardName, *edge]
@@ -102,6 +103,7 @@ type issuerKey struct {
 // NewReader returns a Reader with empty caches.
 func NewReader(options Options) *Reader {
 	reader := &Reader{
+		requested:     newRequestHistory(),
 		writeSet:      options.WriteSet,
 		segments:      options.Segments,
 		shards:        map[ct.ShardName]*shardState{},
@@ -163,16 +165,6 @@ func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct
 
 func newSizeError(required, current ct.TreeSize) error {
 	return fmt.Errorf("%w: the request requires tree size %d, and the tree size is %d", ErrNotFound, required, current)
-}
-
-// ReadCachedTile is like ReadTile for a full sealed tile of one page that is in this node's page
-// cache, and otherwise returns zero. It never blocks. The content belongs to the
-// caller, and uses the capacity of buffer if it suffices.
-func (r *Reader) ReadCachedTile(shard ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
-	if tile.Width < ct.TileWidth || tile.Level >= ct.SegmentLevel {
-		return segment.Extent{}
-	}
-	return r.segments.ReadCachedTile(shard, tile, buffer)
 }
 
 // ReadIssuer returns the DER certificate with the given fingerprint.

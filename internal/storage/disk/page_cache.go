@@ -31,12 +31,12 @@ type openCopy struct {
 	reader *segment.Reader
 }
 
-// ReadCachedTile reads a tile of segment id into buffer and verifies its checksum,
+// ReadCachedTile reads a tile of segment id and verifies its checksum,
 // without ever waiting for the disk. It returns zero if the tile is not in the page
 // cache, the file is not open yet, or anything fails; Read handles those cases.
-func (d *Disk) ReadCachedTile(id segment.ID, tile ct.Tile, buffer []byte) segment.Extent {
+func (d *Disk) ReadCachedTile(id segment.ID, tile ct.Tile) segment.Extent {
 	if opened := d.findOpenCopy(id); opened != nil {
-		if extent, err := opened.reader.ReadExtent(tile, buffer); err == nil {
+		if extent, err := opened.reader.ReadExtent(tile); err == nil {
 			extent.File = opened.file
 			return extent
 		}

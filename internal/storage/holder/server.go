@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/cluster/pagelink"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -45,8 +46,9 @@ type Options struct {
 // Server implements the Segments service.
 type Server struct {
 	storagepb.UnimplementedSegmentsServer
-	options Options
-	pages   segment.PageReader
+	options   Options
+	pages     segment.PageReader
+	linkReads pagelink.Server
 
 	verifySlots   *semaphore.Weighted
 	transferSlots map[scheduler.Class]*semaphore.Weighted
@@ -69,24 +71,6 @@ type chunkStream = grpc.ServerStreamingServer[storagepb.Chunk]
 
 func newChunkWriter(stream chunkStream) io.Writer {
 	return storagepb.ChunkWriter(func(chunk []byte) error { return stream.Send(&storagepb.Chunk{Content: chunk}) })
-}
-
-// ReadTilePage implements the Segments service.
-func (s *Server) ReadTilePage(ctx context.Context, request *storagepb.ReadTileRequest) (*storagepb.TilePage, error) {
-	id, err := request.GetSegment().Parse()
-	if err != nil {
-		return nil, err
-	}
-	tile := ct.Tile{Level: int(request.GetLevel()), Index: request.GetIndex(), Width: ct.TileWidth}
-	if request.GetIsData() {
-		tile.Kind, tile.Level = ct.DataTile, 0
-	}
-	var page segment.Page
-	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
-		page, err = s.pages.ReadPage(reader, tile, int(request.GetPageIndex()))
-		return err
-	})
-	return &storagepb.TilePage{Content: page.Content, IsLast: page.IsLast, TileChecksum: page.TileChecksum}, convertError(err)
 }
 
 // ReadKeys implements the Segments service.

@@ -36,6 +36,7 @@ type Registry interface {
 // Pool provides connections to other nodes.
 type Pool interface {
 	Conn(topology.NodeName, peer.Class) grpc.ClientConnInterface
+	Link(topology.NodeName, peer.LinkService) *peer.Link
 }
 
 // Options configures a Client.

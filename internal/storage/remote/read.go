@@ -12,11 +12,9 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
-	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -27,53 +25,13 @@ const (
 	readTimeout     = 10 * time.Second
 )
 
-// ReadTile returns all pages of OpenTile.
-func (c *Client) ReadTile(ctx context.Context, logID ct.LogID, tile ct.Tile) ([]byte, error) {
-	return c.OpenTile(logID, tile).ReadAll(ctx)
-}
-
-// OpenTile reads the full tile of which tile is a prefix: the stored gzip bytes of a data
-// tile, or the hashes of a level 0 or level 1 tile. Each page may come from another copy.
-func (c *Client) OpenTile(logID ct.LogID, tile ct.Tile) paged.Reader {
-	pageIndex, tileChecksum := 0, uint32(0)
-	return func(ctx context.Context) ([]byte, bool, error) {
-		page, err := c.readPage(ctx, logID, tile, pageIndex)
-		switch {
-		case err != nil:
-			return nil, false, err
-		case pageIndex > 0 && page.TileChecksum != tileChecksum:
-			return nil, false, fmt.Errorf("the copies of %s have checksums %08x and %08x", tile.Path(), tileChecksum, page.TileChecksum)
-		case pageIndex >= segment.MaxTileBytes/segment.PageBytes:
-			return nil, false, fmt.Errorf("%s exceeds %d bytes", tile.Path(), segment.MaxTileBytes)
-		}
-		pageIndex, tileChecksum = pageIndex+1, page.TileChecksum
-		return page.Content, page.IsLast, nil
-	}
-}
-
-func (c *Client) readPage(ctx context.Context, logID ct.LogID, tile ct.Tile, pageIndex int) (segment.Page, error) {
-	if tile.Level >= ct.SegmentLevel {
-		return segment.Page{}, fmt.Errorf("segments contain no tiles of level %d", tile.Level)
-	}
-	id := segment.ID{Log: logID, Index: tile.Start().Segment()}
-	readLocal := func(_ context.Context, reader *segment.Reader) (segment.Page, error) {
-		return c.pages.ReadPage(reader, tile, pageIndex)
-	}
-	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) (segment.Page, error) {
-		page, err := node.ReadTilePage(ctx, &storagepb.ReadTileRequest{
-			Segment: storagepb.EncodeID(id), IsData: tile.Kind == ct.DataTile, Level: uint32(tile.Level), Index: tile.Index, PageIndex: uint32(pageIndex),
-		})
-		return segment.Page{Content: page.GetContent(), IsLast: page.GetIsLast(), TileChecksum: page.GetTileChecksum()}, err
-	})
-}
-
 // ReadKeys returns the segment's keys within keyRange, sorted by key and index.
 func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
 	readLocal := func(ctx context.Context, reader *segment.Reader) ([]segment.IndexedKey, error) {
 		return c.options.Disk.ReadKeys(ctx, id, reader, keyRange)
 	}
-	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, node storagepb.SegmentsClient) ([]segment.IndexedKey, error) {
-		response, err := node.ReadKeys(ctx, &storagepb.ReadKeysRequest{
+	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, name topology.NodeName) ([]segment.IndexedKey, error) {
+		response, err := c.connect(name, peer.Read).ReadKeys(ctx, &storagepb.ReadKeysRequest{
 			Segment: storagepb.EncodeID(id), FirstPrefix: uint32(keyRange.First), LastPrefix: uint32(keyRange.Last),
 		})
 		if err != nil {
@@ -86,7 +44,7 @@ func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.K
 // readHedged returns the first successful read of segment id. It lists the nodes
 // in stages, so that a read pays only for the stages that it reaches.
 func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
-	readLocal func(context.Context, *segment.Reader) (T, error), readRemote func(context.Context, storagepb.SegmentsClient) (T, error),
+	readLocal func(context.Context, *segment.Reader) (T, error), readRemote func(context.Context, topology.NodeName) (T, error),
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -95,7 +53,7 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 	readNode := func(ctx context.Context, name topology.NodeName) (value T, err error) {
 		err = state.runAttempt(ctx, name, func() error {
 			if name != c.options.Name || c.options.Disk == nil {
-				value, err = readRemote(ctx, c.connect(name, peer.Read))
+				value, err = readRemote(ctx, name)
 				return err
 			}
 			return c.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {

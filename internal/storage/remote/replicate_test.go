@@ -22,6 +22,7 @@ type fetchCall struct {
 
 // stalledVerifierCluster has nodes a, b and c, of which b never answers.
 type stalledVerifierCluster struct {
+	Pool
 	grpc.ClientConnInterface
 	target topology.NodeName
 	calls  chan fetchCall

@@ -44,7 +44,7 @@ func NewPageReader() PageReader {
 	return PageReader{checksums}
 }
 
-// ReadPage returns page pageIndex of what source.ReadTile returns.
+// ReadPage returns page pageIndex of what source.ReadTile returns, in a buffer from TakeBuffer.
 func (p PageReader) ReadPage(source *Reader, tile ct.Tile, pageIndex int) (page Page, err error) {
 	block, err := source.id.findBlock(tile)
 	if err != nil {
@@ -57,10 +57,10 @@ func (p PageReader) ReadPage(source *Reader, tile ct.Tile, pageIndex int) (page 
 	}
 	page = Page{IsLast: start+PageBytes >= key.length, TileChecksum: key.checksum}
 	if key.length <= PageBytes {
-		page.Content, err = source.ReadTile(tile)
-		return page, err
+		extent, err := source.ReadExtent(tile)
+		return extent.ToPage(), err
 	}
-	buffer := make([]byte, PageBytes)
+	buffer := TakeBuffer(PageBytes)
 	checksums, isVerified := p.checksums.Get(key)
 	if !isVerified {
 		if checksums, err = source.computePageChecksums(block, buffer); err != nil {

@@ -41,7 +41,7 @@ func TestEveryPageOfALargeTileIsVerified(t *testing.T) {
 		return content, nil
 	}))
 	source, pages := openSegment(t, file.content), segment.NewPageReader()
-	_, err := source.ReadExtent(largeTile, nil)
+	_, err := source.ReadExtent(largeTile)
 	require.Error(t, err)
 	require.NoError(t, source.VerifyEntries(nil))
 

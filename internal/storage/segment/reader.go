@@ -11,7 +11,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"syscall"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -60,27 +59,6 @@ func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
 		return nil, err
 	}
 	return r.readBlock(block, nil)
-}
-
-// Extent is a verified tile and its position in a segment file.
-type Extent struct {
-	Content []byte
-	Offset  int64
-	// File is optional, and is set by the owner of the file. It may be closed at any time.
-	File syscall.RawConn
-}
-
-// ReadExtent is like ReadTile for a tile of one page, and uses the capacity of buffer if it suffices.
-func (r *Reader) ReadExtent(tile ct.Tile, buffer []byte) (Extent, error) {
-	block, err := r.id.findBlock(tile)
-	if err != nil {
-		return Extent{}, err
-	}
-	if length := r.getBlockLength(block); length > PageBytes {
-		return Extent{}, fmt.Errorf("%s has %d bytes, and a page has %d", tile.Path(), length, PageBytes)
-	}
-	content, err := r.readBlock(block, buffer)
-	return Extent{Content: content, Offset: r.offsets[block]}, err
 }
 
 // WriteTo copies the file to output. It verifies the checksum of each block before it

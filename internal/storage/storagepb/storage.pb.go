@@ -327,10 +327,12 @@ func (x *ReadTileRequest) GetPageIndex() uint32 {
 
 // TilePage is a segment.Page.
 type TilePage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	TileChecksum  uint32                 `protobuf:"fixed32,3,opt,name=tile_checksum,json=tileChecksum,proto3" json:"tile_checksum,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Content      []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	IsLast       bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	TileChecksum uint32                 `protobuf:"fixed32,3,opt,name=tile_checksum,json=tileChecksum,proto3" json:"tile_checksum,omitempty"`
+	// On a link, the read failed. gRPC has its own errors.
+	Error         []byte `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *TilePage) GetTileChecksum() uint32 {
 		return x.TileChecksum
 	}
 	return 0
+}
+
+func (x *TilePage) GetError() []byte {
+	if x != nil {
+		return x.Error
+	}
+	return nil
 }
 
 type ReadKeysRequest struct {
@@ -992,11 +1001,12 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"page_index\x18\x05 \x01(\rR\tpageIndex\"b\n" +
+	"page_index\x18\x05 \x01(\rR\tpageIndex\"x\n" +
 	"\bTilePage\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12#\n" +
-	"\rtile_checksum\x18\x03 \x01(\aR\ftileChecksum\"\x8e\x01\n" +
+	"\rtile_checksum\x18\x03 \x01(\aR\ftileChecksum\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\fR\x05error\"\x8e\x01\n" +
 	"\x0fReadKeysRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +

@@ -267,7 +267,7 @@ func (s segments) OpenTile(_ ct.ShardName, tile ct.Tile) paged.Reader {
 	return func(context.Context) ([]byte, bool, error) {
 		page := content[:min(len(content), segment.PageBytes)]
 		content = content[len(page):]
-		return page, len(content) == 0, err
+		return append(segment.TakeBuffer(len(page))[:0], page...), len(content) == 0, err
 	}
 }
 
@@ -283,10 +283,10 @@ func (s segments) readTile(tile ct.Tile) ([]byte, error) {
 }
 
 // ReadCachedTile has every other tile, so that tests cover both ways to read one.
-func (s segments) ReadCachedTile(_ ct.ShardName, tile ct.Tile, buffer []byte) segment.Extent {
+func (s segments) ReadCachedTile(_ ct.ShardName, tile ct.Tile) segment.Extent {
 	if tile.Index%2 == 1 {
 		if content, err := s.readTile(tile); err == nil && len(content) <= segment.PageBytes {
-			return segment.Extent{Content: append(buffer[:0], content...)}
+			return segment.NewExtent(append(segment.TakeBuffer(len(content))[:0], content...), true)
 		}
 	}
 	return segment.Extent{}
