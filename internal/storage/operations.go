@@ -65,7 +65,7 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (topolo
 		if !found {
 			if own, found = view[name]; !found {
 				// The lock may have lost the record, so any missing copy may be here.
-				redundancy := repair.MeasureRedundancy(view.ListHolders(), others)
+				redundancy := repair.MeasureRedundancy(view, others)
 				for copyCount := range s.GetRequiredCopies() {
 					total[copyCount] += redundancy[copyCount]
 				}
@@ -77,11 +77,8 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (topolo
 			return found && inventory.Held.Intersects(own.Held)
 		})
 		current := s.client.ReadInventories(ctx, log.ID, overlapping.Names())
-		current[name] = own
-		for index, holders := range current.ListHolders() {
-			if own.Held.Contains(uint32(index)) {
-				total[others.Select(holders).CountHosts()]++
-			}
+		for hostCount, segmentCount := range others.MeasureHostCoverage(current).CountSegments(own.Held) {
+			total[hostCount] += segmentCount
 		}
 	}
 	return total, nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -125,4 +126,21 @@ func TestRemovalNeverLeavesFewerThanThreeCopies(t *testing.T) {
 	if copyCount := len(cluster.listHolders(0)); copyCount != 3 {
 		t.Fatalf("%d copies remain after every node was told to remove its own, expected 3", copyCount)
 	}
+}
+
+func TestRebootCopiesNoSegmentUntilItsAllowanceEnds(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 4)
+	rebooting, spare := cluster.nodes[0], cluster.nodes[3]
+	writeCopies(0, cluster.nodes[:3]...)
+	cluster.startAll()
+	cluster.waitForRedundancy(spare.store, topology.Redundancy{3: 1})
+	rebooting.updateRow(func(row *topology.Node) { row.IsRebooting = true })
+	rebooting.stop()
+	cluster.waitForRedundancy(spare.store, topology.Redundancy{2: 1})
+	time.Sleep(repairDelay + observationPeriod)
+	require.False(t, spare.holds(0))
+
+	rebooting.updateRow(func(row *topology.Node) { row.IsRebooting = false })
+	cluster.waitForRedundancy(spare.store, topology.Redundancy{3: 1})
 }

@@ -99,7 +99,7 @@ type Options struct {
 	Logger     *slog.Logger
 
 	Scheduler *scheduler.Scheduler
-	// RepairDelay is how long a node is down before its copies are replaced; default 10 s.
+	// RepairDelay is repair.Options.Delay; default 10 s.
 	RepairDelay time.Duration
 	// SilentPeerTimeout is that of recovery.Options; default 10 s.
 	SilentPeerTimeout time.Duration

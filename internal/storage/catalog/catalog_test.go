@@ -79,12 +79,11 @@ func TestCatalogOf122000SegmentsIsRebuiltFromInventories(t *testing.T) {
 		publishAll(t, publishers...)
 		for _, logID := range logIDs {
 			view, err := ReadView(t.Context(), etcd, logID)
-			holders := view.ListHolders()
-			if err != nil || len(holders) != segmentsPerLog {
-				t.Fatalf("catalog lists %d segments, error %v, expected %d", len(holders), err, segmentsPerLog)
+			if err != nil {
+				t.Fatal(err)
 			}
-			for index, names := range holders {
-				if len(names) != 3 {
+			for index := range ct.SegmentIndex(segmentsPerLog) {
+				if names := view.FindHolders(index); len(names) != 3 {
 					t.Fatalf("segment %d has holders %v, expected 3", index, names)
 				}
 			}

@@ -87,19 +87,3 @@ func (v View) FindHolders(index ct.SegmentIndex) []topology.NodeName {
 	}
 	return holders
 }
-
-// ListHolders returns the holders of every segment that a node holds or lost.
-func (v View) ListHolders() map[ct.SegmentIndex][]topology.NodeName {
-	holders := make(map[ct.SegmentIndex][]topology.NodeName)
-	for _, inventory := range v {
-		for index := range roaring.Values(inventory.Lost) {
-			holders[ct.SegmentIndex(index)] = nil
-		}
-	}
-	for name, inventory := range v {
-		for index := range roaring.Values(inventory.Held) {
-			holders[ct.SegmentIndex(index)] = append(holders[ct.SegmentIndex(index)], name)
-		}
-	}
-	return holders
-}

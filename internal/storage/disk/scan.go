@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
@@ -31,6 +32,14 @@ func (d *Disk) VerifyChecksums(id segment.ID, waitForBudget func() error) error 
 		}
 		return err
 	})
+}
+
+// EvictPages removes the copy of segment id, if there is one, from the page cache.
+func (d *Disk) EvictPages(id segment.ID) {
+	if file, err := os.Open(d.getPath(id, intactSuffix)); err == nil {
+		defer file.Close()
+		vfs.EvictPages(file)
+	}
 }
 
 // alignedReader is an io.ReaderAt that reads only whole multiples of ScanBytes, and keeps the latest.

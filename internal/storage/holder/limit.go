@@ -39,3 +39,10 @@ func (s *Server) paceFile(ctx context.Context, class scheduler.Class, output io.
 		return err
 	})
 }
+
+// evictCopy keeps repair from displacing the index's filters. A new segment stays cached for the monitors.
+func (s *Server) evictCopy(id segment.ID, class scheduler.Class) {
+	if class != scheduler.Sealing {
+		s.options.Disk.EvictPages(id)
+	}
+}

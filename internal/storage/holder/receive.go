@@ -48,6 +48,7 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, request *storagep
 	if _, err = s.VerifyCopy(ctx, id, class, io.Discard); err == nil {
 		return nil, nil
 	}
+	defer s.evictCopy(id, class)
 	verifyContent := func(reader *segment.Reader) error {
 		if bytes.Equal(reader.HashHeader(), request.GetVerifiedHeaderHash()) {
 			verifiedHeaderHash = nil

@@ -98,6 +98,7 @@ func (s *Server) ReadFile(request *storagepb.TransferRequest, stream chunkStream
 		return err
 	}
 	output := s.paceFile(stream.Context(), classifyTransfer(request), newChunkWriter(stream))
+	defer s.evictCopy(id, classifyTransfer(request))
 	return convertError(s.options.Disk.WriteFile(id, output))
 }
 

@@ -55,12 +55,7 @@ func (s *shard) findRedundant(ctx context.Context, lost *roaring.Bitmap, confirm
 			delete(confirmed, name)
 		}
 	}
-	redundant := roaring.New()
-	for index := range roaring.Values(lost) {
-		if s.hasRequiredHosts(confirmed.FindHolders(ct.SegmentIndex(index))) {
-			redundant.Add(index)
-		}
-	}
+	redundant := s.options.Client.GetTable().MeasureHostCoverage(confirmed).SelectAtLeast(lost, s.options.GetRequiredCopies())
 
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	restoreConcurrency   = 4
+	restoreConcurrency   = 8
 	restoreRetryInterval = 250 * time.Millisecond
 	// restoreTransferTimeout replaces an unresponsive target. A segment too
 	// large for it is copied by the log's repair coordinator instead.

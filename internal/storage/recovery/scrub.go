@@ -74,7 +74,9 @@ func (r *Recovery) runScrubber(ctx context.Context) {
 					return
 				}
 				// The disk logs damage, and marks the segment as lost.
-				_, _ = r.options.Holder.VerifyCopy(ctx, segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}, scheduler.Verification, output)
+				id := segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}
+				_, _ = r.options.Holder.VerifyCopy(ctx, id, scheduler.Verification, output)
+				r.options.Disk.EvictPages(id)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -21,7 +22,6 @@ import (
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
-	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
 const (
@@ -43,15 +43,6 @@ const (
 	tasksPerNode = 2
 	maxTasks     = 256
 )
-
-// snapshot is an immutable result of reading the catalog.
-type snapshot struct {
-	view           catalog.View
-	holders        holderMap
-	live, eligible []topology.NodeName
-	redundancy     topology.Redundancy
-	createdAt      time.Time
-}
 
 // outcome is the result of a task.
 type outcome struct {
@@ -105,7 +96,9 @@ func (c *coordinator) run(ctx context.Context) {
 		case c.skipIdlePoll(table):
 		case c.options.Client.IsCoordinator(ctx, c.log.ID):
 			previous := c.latest.Load()
-			c.executePlan(ctx, c.createPlan(ctx, table), min(maxTasks, tasksPerNode*len(table)))
+			if planner := c.readCatalog(ctx, table); planner != nil {
+				c.executePlan(ctx, planner, previous)
+			}
 			if current := c.latest.Load(); !c.isSettled || previous == nil || current != previous && !current.hasSameInput(previous) {
 				c.changedAt = time.Now()
 			}
@@ -120,7 +113,8 @@ func (c *coordinator) run(ctx context.Context) {
 // skipIdlePoll reports whether the next poll is omitted.
 func (c *coordinator) skipIdlePoll(table placement.Table) bool {
 	isEquivalent := func(a, b topology.Node) bool {
-		return a.Name == b.Name && a.State == b.State && a.Draining == b.Draining && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
+		return a.Name == b.Name && a.State == b.State && a.Draining == b.Draining && a.IsRebooting == b.IsRebooting &&
+			slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
 	}
 	if !slices.EqualFunc(table, c.previousTable, isEquivalent) {
 		c.changedAt = time.Now()
@@ -131,15 +125,14 @@ func (c *coordinator) skipIdlePoll(table placement.Table) bool {
 	return time.Since(c.changedAt) > c.options.Delay+c.options.Delay/2 && c.pollCount%idlePollDivisor != 0
 }
 
-// createPlan reads the catalog and returns the tasks to start, in order.
-func (c *coordinator) createPlan(ctx context.Context, table placement.Table) []task {
+// readCatalog updates c.latest. It returns nil after a failure, or if no new plan is needed.
+func (c *coordinator) readCatalog(ctx context.Context, table placement.Table) *planner {
 	// Nodes update the catalog before they answer, so the view that follows
 	// reflects every task that has left c.running.
 	for len(c.outcomes) > 0 {
 		c.recordOutcome(<-c.outcomes)
 	}
-	live, eligible := table.Filter(placement.IsLive), c.selectEligible(table)
-	previous, current := c.latest.Load(), &snapshot{live: live.Names(), eligible: eligible.Names(), createdAt: time.Now()}
+	previous, current := c.latest.Load(), &snapshot{table: table, eligible: c.selectEligible(table), createdAt: time.Now()}
 	var err error
 	if previous != nil && c.isSettled && time.Since(previous.createdAt) < replanInterval {
 		// A serializable read costs no Raft round. It only detects changes: no plan is made from it.
@@ -153,27 +146,9 @@ func (c *coordinator) createPlan(ctx context.Context, table placement.Table) []t
 		}
 		return nil
 	}
-	current.holders = current.view.ListHolders()
-	current.redundancy = MeasureRedundancy(current.holders, live)
+	current.assessSegments(previous)
 	c.latest.Store(current)
-
-	tasks := planRepairs(current.holders, live, eligible)
-	if len(c.running) == 0 && len(eligible.Filter(placement.IsLive)) == len(eligible) {
-		// Moves need exact counts, so they wait for running tasks and for nodes
-		// that may be about to return.
-		tasks = append(tasks, planMoves(current.holders, eligible)...)
-	}
-	c.isSettled = len(tasks) == 0 && len(c.running) == 0
-	return slices.DeleteFunc(tasks, func(planned task) bool {
-		// A segment whose holders are changing is being sealed or recovered, or
-		// the catalog is being rebuilt. It is reconsidered at the next poll.
-		return c.running[planned.index] || previous == nil || len(previous.holders[planned.index]) != len(planned.holders)
-	})
-}
-
-func (s *snapshot) hasSameInput(other *snapshot) bool {
-	return slices.Equal(s.live, other.live) && slices.Equal(s.eligible, other.eligible) &&
-		maps.EqualFunc(s.view, other.view, catalog.Inventory.Equal)
+	return newPlanner(current)
 }
 
 // selectEligible returns the nodes that may keep copies: those that are not
@@ -194,42 +169,65 @@ func (c *coordinator) selectEligible(table placement.Table) placement.Table {
 	})
 }
 
-// executePlan starts tasks in order, with at most concurrency running, until
-// planLifetime has passed. It does not wait for them.
-func (c *coordinator) executePlan(ctx context.Context, tasks []task, concurrency int) {
+// executePlan starts the planner's tasks in order, until planLifetime has passed. previous is the snapshot before the planner's.
+func (c *coordinator) executePlan(ctx context.Context, planner *planner, previous *snapshot) {
 	planContext, cancel := context.WithTimeout(ctx, planLifetime)
 	defer cancel()
 	maps.DeleteFunc(c.refusalTimes, func(_ topology.NodeName, at time.Time) bool { return time.Since(at) > c.options.Delay })
-	for _, next := range tasks {
-		for len(c.running) >= concurrency && planContext.Err() == nil {
-			select {
-			case finished := <-c.outcomes:
-				c.recordOutcome(finished)
-			case <-planContext.Done():
+	c.isSettled = len(c.running) == 0
+	// The planner's view may predate the result of a task that is running now.
+	busy := maps.Clone(c.running)
+	startTasks := func(tasks iter.Seq[task]) {
+		for next := range tasks {
+			c.isSettled = false
+			c.waitForTasks(planContext, min(maxTasks, tasksPerNode*len(planner.table))-1)
+			if previous == nil || planContext.Err() != nil {
+				return
+			}
+			// A segment whose holders are changing is being sealed or recovered, or
+			// the catalog is being rebuilt. It is reconsidered at the next poll.
+			if !busy[next.index] && len(previous.view.FindHolders(next.index)) == len(next.holders) {
+				busy[next.index] = true
+				c.startTask(ctx, next)
 			}
 		}
-		if planContext.Err() != nil {
+	}
+	startTasks(planner.planRepairs())
+	// Moves need exact counts, so they wait for running tasks and for nodes that may be about to return.
+	isAnyRebooting := slices.ContainsFunc(planner.table, func(node topology.Node) bool { return node.IsRebooting })
+	if len(busy) == 0 && len(planner.writable) == len(planner.eligible) && !isAnyRebooting {
+		startTasks(planner.planMoves())
+		drainContext, cancel := context.WithTimeout(ctx, c.options.Delay/pollsPerDelay)
+		defer cancel()
+		c.waitForTasks(drainContext, 0)
+	}
+}
+
+func (c *coordinator) startTask(ctx context.Context, next task) {
+	next.candidates = next.candidates.Filter(func(node topology.Node) bool {
+		_, hasRefused := c.refusalTimes[node.Name]
+		return !hasRefused || slices.Contains(next.holders, node.Name)
+	})
+	c.running[next.index] = true
+	c.tasks.Go(func() { c.outcomes <- c.executeTask(ctx, next) })
+}
+
+// waitForTasks returns once at most runningCount tasks are running, or ctx ends.
+func (c *coordinator) waitForTasks(ctx context.Context, runningCount int) {
+	for len(c.running) > runningCount {
+		select {
+		case finished := <-c.outcomes:
+			c.recordOutcome(finished)
+		case <-ctx.Done():
 			return
 		}
-		if c.running[next.index] {
-			continue
-		}
-		next.candidates = next.candidates.Filter(func(node topology.Node) bool {
-			_, hasRefused := c.refusalTimes[node.Name]
-			return !hasRefused || slices.Contains(next.holders, node.Name)
-		})
-		c.running[next.index] = true
-		c.tasks.Go(func() { c.outcomes <- c.executeTask(ctx, next) })
 	}
 }
 
 func (c *coordinator) executeTask(ctx context.Context, planned task) outcome {
-	id, priority := segment.ID{Log: c.log.ID, Index: planned.index}, storagepb.Priority_PRIORITY_BACKGROUND
-	if planned.copyCount < c.options.GetRequiredCopies() {
-		priority = storagepb.Priority_PRIORITY_URGENT
-	}
+	id := segment.ID{Log: c.log.ID, Index: planned.index}
 	retainedHolders, failures := c.options.Client.Replicate(ctx, remote.Replication{
-		ID: id, Holders: planned.holders, Candidates: planned.candidates, Priority: priority, Timeout: remote.TransferTimeout,
+		ID: id, Holders: planned.holders, Candidates: planned.candidates, Timeout: remote.TransferTimeout,
 	})
 	result := outcome{index: planned.index, failures: failures, err: remote.JoinErrors(failures)}
 	table := c.options.Client.GetTable()

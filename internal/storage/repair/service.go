@@ -37,7 +37,7 @@ type Options struct {
 	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
 	// LockNeverRollsBack means that a catalog record is either current or absent.
 	LockNeverRollsBack bool
-	// Delay is how long a node is down before its copies are replaced.
+	// Delay is how long a node is down before the copies that topology.Node.KeepsCopy omits are replaced.
 	Delay  time.Duration
 	Etcd   clientv3.KV
 	Client *remote.Client

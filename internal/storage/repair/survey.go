@@ -111,14 +111,11 @@ func (s *surveyor) runSurvey(ctx context.Context) (*storagepb.SurveyResult, erro
 // listDeficient returns the sealed or stored segments that are on fewer than
 // requiredCopies hosts.
 func listDeficient(view catalog.View, table placement.Table, sealedSize ct.TreeSize, requiredCopies int) *roaring.Bitmap {
-	deficient := roaring.New()
-	deficient.AddRange(0, uint64(sealedSize/ct.SegmentSize))
-	for index, holders := range view.ListHolders() {
-		if table.Select(holders).CountHosts() < requiredCopies {
-			deficient.Add(uint32(index))
-		} else {
-			deficient.Remove(uint32(index))
-		}
+	expected := roaring.New()
+	expected.AddRange(0, uint64(sealedSize/ct.SegmentSize))
+	for _, inventory := range view {
+		expected.Or(inventory.Held)
+		expected.Or(inventory.Lost)
 	}
-	return deficient
+	return table.MeasureHostCoverage(view).SelectBelow(expected, requiredCopies)
 }
