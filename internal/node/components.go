@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
@@ -52,6 +54,7 @@ const (
 type components struct {
 	pool        *peer.Pool
 	peerServer  *peer.Server
+	monitor     *monitor.Monitor
 	registry    *cluster.Registry
 	lock        *lock.Client
 	lockMember  *member.Member
@@ -98,6 +101,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	c := &components{
 		pool:       peer.NewPool(n.credentials),
 		peerServer: peer.NewServer(n.credentials, operatorserver.NewAuditOptions(slog.Default())...),
+		monitor:    monitor.New(n.config.Name, time.Now),
 		tasks:      map[string]func(context.Context) error{},
 	}
 	c.tasks["processor count"] = func(ctx context.Context) error {
@@ -113,7 +117,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.startPublicServer, n.openScheduler,
-		n.checkTombstones, n.openLock, n.openReplicas, n.openWriteSets, n.openStragglerDetector, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openLock, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
@@ -204,6 +208,7 @@ func (n *node) openWriteSets(c *components) error {
 			Settings:        n.listSettings(),
 			Lock:            c.lock.WithHedging(),
 			Transport:       transport,
+			Monitor:         c.monitor,
 			Nodes:           c.registry.ListJoinedNodes,
 			WallClock:       n.options.Now,
 			EvidenceSources: n.listEvidenceSources(),
@@ -224,6 +229,7 @@ func (n *node) openWriteSets(c *components) error {
 
 func (n *node) openSegments(c *components) (err error) {
 	options := storage.Options{
+		Monitor:            c.monitor,
 		Name:               n.config.Name,
 		Logs:               n.keys.Logs,
 		Registry:           c.registry,
@@ -256,6 +262,7 @@ func (n *node) openSegments(c *components) (err error) {
 
 func (n *node) openIndex(c *components) (err error) {
 	options := dedup.Options{
+		Monitor:           c.monitor,
 		Name:              n.config.Name,
 		Zone:              n.config.Zone,
 		Logs:              n.keys.Logs,

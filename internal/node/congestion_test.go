@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -35,7 +36,7 @@ func (file delayedFile) SyncData() error {
 func TestNodeWithoutSubmitRoleSlowsRepairForItsWAL(t *testing.T) {
 	for otherRole, isSlowed := range map[topology.Role]bool{topology.RoleRead: true, topology.RoleSubmit: false} {
 		synctest.Test(t, func(t *testing.T) {
-			delay, c := 5*time.Millisecond, new(components)
+			delay, c := 5*time.Millisecond, &components{monitor: monitor.New("", time.Now)}
 			n := &node{options: Options{FS: delayedFS{delay: &delay}}, config: new(config.Node), metrics: prometheus.NewRegistry()}
 			n.config.Roles = []topology.Role{topology.RoleStorage, otherRole}
 			file := testutil.Must(n.newWALFileSystem(c).Create("journal"))

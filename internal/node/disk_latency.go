@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
 const (
+	latencyProbeFile   = "latency-probe"
 	diskSampleInterval = 500 * time.Millisecond
 	diskSampleCount    = 3
 )
@@ -37,4 +39,13 @@ func (m *diskLatencyMeter) measureSample() {
 	m.samples[0] = time.Since(startTime)
 	m.latency.Store(int64(slices.Min(m.samples[:])))
 	time.AfterFunc(time.Until(startTime.Add(diskSampleInterval)), func() { m.isMeasuring.Store(false) })
+}
+
+func (n *node) syncLatencyProbe() error {
+	file, err := n.options.FS.OpenReadWrite(n.joinDataPath(latencyProbeFile))
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.SyncData(), file.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/lock/member"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 func (n *node) openLock(c *components) error {
@@ -29,18 +30,23 @@ func (n *node) openLock(c *components) error {
 			Pool:              c.pool,
 			Server:            c.peerServer,
 			Nodes:             c.registry.Nodes,
-			Fail:              n.reportDiskFault,
-			Logger:            slog.Default(),
+			Monitor:           c.monitor,
+			ListPreferredLeaders: func() []topology.NodeName {
+				standbys, _ := policy.ListStandbys(c.registry.Nodes())
+				return standbys
+			},
+			Fail:   n.reportDiskFault,
+			Logger: slog.Default(),
 		})
 		c.addComponent("lock member", c.lockMember)
 		c.lockPorts.listVoters, c.tasks["lock port probe"] = c.lockMember.ListOtherVoters, c.lockPorts.run
 		local = c.lockMember
 	}
-	policy := lock.SlowRetries
+	retries := lock.SlowRetries
 	if n.makesCommitCalls() {
-		policy = lock.FastRetries
+		retries = lock.FastRetries
 	}
-	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, policy)
+	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, retries)
 	if local == nil {
 		c.lock.HoldCallsUntil(c.registry.TableReceived())
 	}

@@ -5,6 +5,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/wal"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -42,11 +43,12 @@ func (n *node) openScheduler(c *components) error {
 	return nil
 }
 
-// newWALFileSystem reports the WAL's fsyncs to the scheduler.
+// newWALFileSystem reports the WAL's fsyncs to the scheduler and the monitor.
 func (n *node) newWALFileSystem(c *components) vfs.FS {
 	seesReceipts := n.config.HasRole(topology.RoleSubmit)
 	return wal.MeasureSyncs(n.options.FS, n.metrics, func(latency time.Duration) {
 		c.scheduler.RecordSyncLatency(latency)
+		c.monitor.RecordDelay(monitor.JournalWrite, latency)
 		if !seesReceipts {
 			c.congestion.RecordLatency("", latency) // All shards share the journal.
 		}

@@ -25,6 +25,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -74,6 +75,8 @@ type Options struct {
 	Logs     []*ct.Log
 	Registry Registry
 	Pool     remote.Pool
+	// Monitor ranks the holders of a segment. It is nil for an operator's tool.
+	Monitor *monitor.Monitor
 	// WriteSetSize is 2f+1.
 	WriteSetSize int
 	// Etcd is needed by storage nodes, InspectNode, DeleteNodeRecords and DeleteLog.
@@ -127,7 +130,7 @@ type Store struct {
 // not use the network.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options}
-	clientOptions := remote.Options{Registry: options.Registry, Pool: options.Pool}
+	clientOptions := remote.Options{Registry: options.Registry, Pool: options.Pool, Monitor: options.Monitor}
 	if options.Directory == "" {
 		s.client = remote.NewClient(clientOptions)
 		return s, nil

@@ -126,6 +126,15 @@ func (c *Client) SelectMember(failed topology.NodeName) topology.NodeName {
 	return c.getMember(int(c.router.index.Load()))
 }
 
+// AvoidLateMember is SelectMember for a member that still answers. If all are late, the calls keep moving.
+func (c *Client) AvoidLateMember(isLate func(topology.NodeName) bool) topology.NodeName {
+	member := c.SelectMember("")
+	if isLate(member) {
+		return c.SelectMember(member)
+	}
+	return member
+}
+
 // ListNodes returns the names of the nodes with the lock role.
 func ListNodes(nodes []topology.Node) (names []topology.NodeName) {
 	for i := range nodes {

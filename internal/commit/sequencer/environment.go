@@ -78,6 +78,7 @@ func (e environment) QueryNodeStatus(node topology.NodeName, timeout time.Durati
 		return machine.NodeStatus{
 			Uptime: time.Duration(status.GetUptimeNanoseconds()), ShardCount: int(status.GetShardCount()),
 			IsSlow: status.GetIsSlow(), HasWrongClock: status.GetHasWrongClock(),
+			MajorityDistance: time.Duration(status.GetMajorityDistanceNanoseconds()), IsIsolated: status.GetIsIsolated(),
 			EvidenceSources: parseEvidenceSources(status.GetEvidenceSources()),
 			Shards:          convertNames[ct.ShardName](status.GetShards()), UnreachableMembers: convertNames[topology.NodeName](status.GetUnreachableMembers()),
 			ObservedCommitSizes: convertSizes[ct.ShardName, ct.TreeSize](status.GetObservedCommitSizes()),

@@ -67,6 +67,7 @@ func (s *server) GetNodeStatus(ctx context.Context, _ *sequencerpb.NodeStatusReq
 		own := s.service.machine.ReportNodeStatus()
 		respond(&sequencerpb.NodeStatus{
 			UptimeNanoseconds: int64(own.Uptime), ShardCount: uint32(own.ShardCount), IsSlow: own.IsSlow, HasWrongClock: own.HasWrongClock,
+			MajorityDistanceNanoseconds: int64(own.MajorityDistance), IsIsolated: own.IsIsolated,
 			EvidenceSources: &sequencerpb.EvidenceSources{Revision: uint64(own.EvidenceSources.Revision), Names: own.EvidenceSources.Names},
 			Shards:          convertNames[string](own.Shards), UnreachableMembers: convertNames[string](own.UnreachableMembers),
 			ObservedCommitSizes: convertSizes[string, uint64](own.ObservedCommitSizes),

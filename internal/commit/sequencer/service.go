@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
@@ -40,6 +41,7 @@ type Options struct {
 	Lock      Lock
 	Transport writeset.Transport
 	Nodes     func() []topology.Node
+	Monitor   *monitor.Monitor
 	WallClock func() time.Time
 	// EvidenceSources are those that FetchEvidence asks.
 	EvidenceSources machine.EvidenceSources
@@ -86,7 +88,7 @@ func NewService(options Options) *Service {
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, Settings: options.Settings, EvidenceSources: options.EvidenceSources, AlignPeriod: wait.AlignPeriod,
 		HasMirror: options.FetchMirrorEvidence != nil, Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
-		PreciseClock: time.Now,
+		PreciseClock: time.Now, Monitor: options.Monitor,
 	})
 	return s
 }
@@ -167,9 +169,6 @@ func (s *Service) Waiting() (reasons []string) {
 	}
 	return reasons
 }
-
-// MarkSlow calls machine.MarkSlow.
-func (s *Service) MarkSlow() { s.runEvent(s.machine.MarkSlow) }
 
 // Resign hands every shard over, and waits until the successors have taken
 // over or ctx ends. The node never takes over again.

@@ -3,6 +3,7 @@
 // The weight is the idle share of the node's processors. Public traffic lowers that share, so the weights
 // settle in proportion to what each node's other work leaves, without any accounting of that work.
 // On the commit path the weight falls faster, because a busy processor there delays every receipt.
+// A node that is much slower than its peers has the least weight.
 // See journal/traffic-weights.md.
 package weight
 
@@ -35,6 +36,7 @@ type Meter struct {
 	// measureIdleShare covers the time since its previous call.
 	measureIdleShare func() (float64, error)
 	isOnCommitPath   func() bool
+	isLate           func() bool
 	weight           atomic.Int64
 
 	mutex      sync.Mutex
@@ -43,14 +45,14 @@ type Meter struct {
 }
 
 // NewMeter returns a Meter for a process that may use processorCount processors at once.
-func NewMeter(processorCount int, isOnCommitPath func() bool) *Meter {
+func NewMeter(processorCount int, isOnCommitPath, isLate func() bool) *Meter {
 	sampler := &idleSampler{processorCount: processorCount}
 	_, _ = sampler.measureIdleShare() // This call only starts the first interval. Later ones report errors.
-	return newMeter(sampler.measureIdleShare, isOnCommitPath)
+	return newMeter(sampler.measureIdleShare, isOnCommitPath, isLate)
 }
 
-func newMeter(measureIdleShare func() (float64, error), isOnCommitPath func() bool) *Meter {
-	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, sampleTime: time.Now(), idleShare: 1}
+func newMeter(measureIdleShare func() (float64, error), isOnCommitPath, isLate func() bool) *Meter {
+	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, isLate: isLate, sampleTime: time.Now(), idleShare: 1}
 	meter.weight.Store(Max)
 	return meter
 }
@@ -60,6 +62,9 @@ func (m *Meter) GetWeight() int {
 	if m.mutex.TryLock() {
 		defer m.mutex.Unlock()
 		m.updateWeight()
+	}
+	if m.isLate() {
+		return Min
 	}
 	return max(Min, int(m.weight.Load()))
 }

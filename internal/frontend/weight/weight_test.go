@@ -28,7 +28,7 @@ func runBalancer(t *testing.T, nodes []modelNode, publicLoad float64, seconds in
 	synctest.Test(t, func(*testing.T) {
 		var meters []*Meter
 		for i := range nodes {
-			meters = append(meters, newMeter(func() (float64, error) { return nodes[i].getIdleShare(), nil }, func() bool { return nodes[i].isOnCommitPath }))
+			meters = append(meters, newMeter(func() (float64, error) { return nodes[i].getIdleShare(), nil }, func() bool { return nodes[i].isOnCommitPath }, returnFalse))
 		}
 		for range seconds {
 			weights, weightSum := make([]int, len(nodes)), 0
@@ -87,7 +87,7 @@ func TestSaturatedNodesKeepTheirTraffic(t *testing.T) {
 func TestFailedSampleKeepsTheWeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sampleErr error
-		meter := newMeter(func() (float64, error) { return 0.4, sampleErr }, func() bool { return false })
+		meter := newMeter(func() (float64, error) { return 0.4, sampleErr }, returnFalse, returnFalse)
 		time.Sleep(time.Minute)
 		require.Equal(t, 40, meter.GetWeight())
 		sampleErr = errors.New("unreadable")
@@ -108,4 +108,14 @@ func TestUsageCoversThisProcess(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, current.processTime)
 	require.Less(t, current.idleSeconds, current.totalSeconds)
+}
+
+func returnFalse() bool { return false }
+
+func TestLateNodeHasTheLeastWeightAtOnce(t *testing.T) {
+	isLate := true
+	meter := newMeter(func() (float64, error) { return 1, nil }, returnFalse, func() bool { return isLate })
+	require.Equal(t, Min, meter.GetWeight())
+	isLate = false
+	require.Equal(t, Max, meter.GetWeight())
 }

@@ -7,20 +7,21 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
-// The costs of asking a replica, to which its remaining demotion is added.
+// The costs of asking a replica, to which its penalty is added.
 const (
 	costLocal time.Duration = 2 * iota
 	costSameZone
 	costOtherZone
 	costFormerHolder
 	costOutsideCover time.Duration = 1
-	costDown                       = 2 * demotionDuration
+	costDown                       = 2 * monitor.MaxPenalty
 )
 
 // lookup is the state of one Lookup call.
@@ -81,7 +82,7 @@ func (l *lookup) listPending() (partitions keystore.PartitionSet) {
 func (l *lookup) listHedgeable() keystore.PartitionSet {
 	partitions := keystore.AllPartitions
 	for _, a := range l.attempts {
-		if !a.isFinished && (l.age < a.hedgeAge || a.source.getDemotion() == 0 && !l.claimHedge()) {
+		if !a.isFinished && (l.age < a.hedgeAge || a.source.getPenalty() == 0 && !l.claimHedge()) {
 			partitions &^= a.partitions
 		}
 	}
@@ -168,7 +169,7 @@ func (l *lookup) mergeFinishedAttempts() {
 
 // chooseSource returns the cheapest replica that has not been asked for partition, or nil.
 func (l *lookup) chooseSource(partition keystore.Partition) (best *source) {
-	if first := l.route.sources[partition]; first != nil && len(l.attempts) == 0 && first.getDemotion() == 0 {
+	if first := l.route.sources[partition]; first != nil && len(l.attempts) == 0 && first.getPenalty() == 0 {
 		return first
 	}
 	var bestCost time.Duration
@@ -178,7 +179,7 @@ func (l *lookup) chooseSource(partition keystore.Partition) (best *source) {
 		}
 		candidate := l.index.getSource(l.log.id, name)
 		wasAsked := func(a *attempt) bool { return a.source == candidate && a.partitions.Contains(partition) }
-		if cost += candidate.getDemotion(); (best == nil || cost < bestCost) && !slices.ContainsFunc(l.attempts, wasAsked) {
+		if cost += candidate.getPenalty(); (best == nil || cost < bestCost) && !slices.ContainsFunc(l.attempts, wasAsked) {
 			best, bestCost = candidate, cost
 		}
 	}

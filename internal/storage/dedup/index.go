@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -87,9 +88,11 @@ type Options struct {
 	GetRequiredCopies func() int
 
 	// Name and Zone are this node's. Lookups prefer replicas in the same zone.
-	Name       topology.NodeName
-	Zone       string
-	WriteSet   WriteSet
+	Name     topology.NodeName
+	Zone     string
+	WriteSet WriteSet
+	// Monitor is the node's. Without one, the index has its own.
+	Monitor    *monitor.Monitor
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 
@@ -144,6 +147,9 @@ type logState struct {
 
 // New returns an Index and, on a storage node, registers its service.
 func New(options Options) (*Index, error) {
+	if options.Monitor == nil {
+		options.Monitor = monitor.New(options.Name, time.Now)
+	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	// With 2f+1 replicas, each node of the smallest cluster answers every lookup itself. See journal/index-locality.md.
 	replicaCount := max(2*options.GetRequiredCopies()-1, topology.CopyCount)

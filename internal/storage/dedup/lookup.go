@@ -14,8 +14,6 @@ import (
 const (
 	// lookupTickInterval is the hedge delay of the local disk, and the resolution of the other delays.
 	lookupTickInterval = 25 * time.Millisecond
-	// remoteHedgeDelay is longer, since a hedge usually costs a TLS handshake.
-	remoteHedgeDelay = 200 * time.Millisecond
 	// lookupTimeout leaves a submission time for a second attempt.
 	lookupTimeout = 700 * time.Millisecond
 	maxLookupKeys = 1 << 16
@@ -104,7 +102,7 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 	isElsewhere := func(partitions keystore.PartitionSet) bool {
 		return slices.ContainsFunc(keys, func(key ct.DedupKey) bool { return !partitions.Contains(keystore.PartitionOf(key)) })
 	}
-	if !state.isCreated || store == nil || isElsewhere(state.assigned) || local.getDemotion() > 0 {
+	if !state.isCreated || store == nil || isElsewhere(state.assigned) || local.getPenalty() > 0 {
 		return nil
 	}
 	matches, watermarks, err := store.LookupCached(keys)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -37,7 +38,7 @@ func BenchmarkLookup(b *testing.B) {
 			for i := range keys {
 				keys[i] = makeEntry(-1 - i).Key
 			}
-			time.Sleep(demotionDuration)
+			time.Sleep(monitor.MaxPenalty)
 			durations := make([]time.Duration, nodeCount*batchCount)
 			var group sync.WaitGroup
 			startTime, startCPUTime := time.Now(), getCPUTime(b)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -49,7 +50,7 @@ func TestLookupBypassesDeadAndSilentReplicas(t *testing.T) {
 	c.client.getSource(testLog.ID, "n3").demote()
 	c.waitUntilFound(c.client)
 	for _, node := range c.nodes[:2] {
-		if c.client.getSource(testLog.ID, node.peer.Name).demotedAt.Load() == nil {
+		if c.client.getSource(testLog.ID, node.peer.Name).getPenalty() == 0 {
 			t.Errorf("node %s was not demoted", node.peer.Name)
 		}
 	}
@@ -60,11 +61,11 @@ func TestLookupBypassesDeadAndSilentReplicas(t *testing.T) {
 }
 
 func TestOneLookupAtATimeHedgesAnUndemotedReplica(t *testing.T) {
-	index, slow := &Index{}, &source{}
+	index, slow := &Index{}, &source{monitor: monitor.New("", time.Now)}
 	startLookup := func(age time.Duration) *lookup {
 		return &lookup{index: index, age: age, attempts: []*attempt{{source: slow, partitions: keystore.AllPartitions, hedgeAge: slow.getHedgeDelay()}}}
 	}
-	early, first, second := startLookup(lookupTickInterval), startLookup(remoteHedgeDelay), startLookup(remoteHedgeDelay)
+	early, first, second := startLookup(lookupTickInterval), startLookup(slow.getHedgeDelay()), startLookup(slow.getHedgeDelay())
 	require.Zero(t, early.listHedgeable())
 	require.Equal(t, keystore.AllPartitions, first.listHedgeable())
 	require.Zero(t, second.listHedgeable())
@@ -150,10 +151,10 @@ func TestLookupInMemoryNeedsACurrentUndemotedReplica(t *testing.T) {
 		t.Fatalf("got %+v, expected a hit at index 7 and a miss at watermark 100", results)
 	}
 	index.ReportStaleMiss(results[1])
-	if index.LookupInMemory(testShard, keys) != nil && results[1].source.getDemotion() > 0 {
+	if index.LookupInMemory(testShard, keys) != nil && results[1].source.getPenalty() > 0 {
 		t.Error("a demoted replica answered")
 	}
-	results[1].source.demotedAt.Store(nil)
+	testutil.WaitUntil(t, waitTimeout, "the demotion ends", func() bool { return index.LookupInMemory(testShard, keys) != nil })
 	c.nodes[0].getReplica().updateState(func(state *replicaState) { state.checkpointSize = 2 * minLagLimit })
 	if index.LookupInMemory(testShard, keys) != nil {
 		t.Error("a lagging replica answered")

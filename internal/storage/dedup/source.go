@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -15,9 +16,7 @@ import (
 const (
 	// linkCallTimeout outlasts the lookup, so that only a long silence closes the link.
 	linkCallTimeout = 10 * time.Second
-	// demotionDuration is how long a slow, failed, stale or wrong replica is asked last.
-	demotionDuration = 2 * time.Second
-	checkTimeout     = 10 * time.Second
+	checkTimeout    = 10 * time.Second
 )
 
 // answer is one replica's response to a list of keys.
@@ -39,7 +38,7 @@ type source struct {
 	// local is nil unless the replica is on this node.
 	local      *replica
 	pool       Pool
-	demotedAt  atomic.Pointer[time.Time]
+	monitor    *monitor.Monitor
 	isChecking atomic.Bool
 }
 
@@ -49,7 +48,7 @@ func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
 	defer x.sourcesMutex.Unlock()
 	s := x.sources[id]
 	if s == nil {
-		s = &source{sourceID: id, pool: x.options.Pool}
+		s = &source{sourceID: id, pool: x.options.Pool, monitor: x.options.Monitor}
 		if name == x.options.Name {
 			s.local = x.replicas[logID]
 		}
@@ -58,30 +57,26 @@ func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
 	return s
 }
 
-func (s *source) demote() { s.demotedAt.Store(new(time.Now())) }
+func (s *source) demote() { s.monitor.Demote(monitor.Lookup, s.name) }
 
-// getDemotion returns the remaining time of the source's demotion, or 0.
-func (s *source) getDemotion() time.Duration {
-	if demotedAt := s.demotedAt.Load(); demotedAt != nil {
-		return max(0, demotionDuration-time.Since(*demotedAt))
-	}
-	return 0
-}
+func (s *source) getPenalty() time.Duration { return s.monitor.GetPenalty(monitor.Lookup, s.name) }
 
 func (s *source) getHedgeDelay() time.Duration {
 	if s.local != nil {
 		return lookupTickInterval
 	}
-	return remoteHedgeDelay
+	return s.monitor.GetHedgeDelay(monitor.Lookup)
 }
 
 // queueLookup adds a call to the link that it returns. callback runs once, on the link's goroutine.
 func (s *source) queueLookup(keys []ct.DedupKey, callback func(answer, error)) *peer.Link {
 	link, keyCount := s.pool.Link(s.name, lookupLink), len(keys)
+	startTime := time.Now()
 	link.Queue(encodeLookup(s.logID, keys), linkCallTimeout, func(encoded []byte, err error) {
 		if err != nil {
 			callback(answer{}, err)
 		} else {
+			s.monitor.RecordCall(monitor.Lookup, s.name, time.Since(startTime))
 			callback(parseAnswer(encoded, keyCount))
 		}
 	})

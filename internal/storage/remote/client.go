@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage/disk"
@@ -43,6 +44,8 @@ type Pool interface {
 type Options struct {
 	Registry Registry
 	Pool     Pool
+	// Monitor is the node's. Without one, the client has its own.
+	Monitor *monitor.Monitor
 	// Name and Disk are set on storage nodes, which read their own copies first.
 	Name topology.NodeName
 	Disk *disk.Disk
@@ -53,7 +56,6 @@ type Options struct {
 type Client struct {
 	options      Options
 	locations    *lru.Cache[segment.ID, location]
-	latencies    *latencyTracker
 	pages        segment.PageReader
 	hedgeLimiter *rate.Limiter
 
@@ -67,8 +69,11 @@ type Client struct {
 func NewClient(options Options) *Client {
 	// lru.New fails only for a size below 1.
 	locations, _ := lru.New[segment.ID, location](maxCachedGroups)
+	if options.Monitor == nil {
+		options.Monitor = monitor.New(options.Name, time.Now)
+	}
 	return &Client{
-		options: options, locations: locations, latencies: newLatencyTracker(), pages: segment.NewPageReader(),
+		options: options, locations: locations, pages: segment.NewPageReader(),
 		hedgeLimiter: rate.NewLimiter(hedgesPerSecond, hedgesPerSecond),
 	}
 }

@@ -13,8 +13,10 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -48,7 +50,7 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 ) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	hedgeDelay := c.latencies.GetDelay()
+	hedgeDelay := c.options.Monitor.GetHedgeDelay(monitor.Read)
 	state := &search{client: c, id: id, hedgeDelay: hedgeDelay}
 	readNode := func(ctx context.Context, name topology.NodeName) (value T, err error) {
 		err = state.runAttempt(ctx, name, func() error {
@@ -111,14 +113,8 @@ func (s *search) runAttempt(ctx context.Context, name topology.NodeName, read fu
 	}
 	s.runningCount.Add(1)
 	defer s.runningCount.Add(-1)
-	startedAt := time.Now()
-	err := read()
-	switch {
-	case ctx.Err() != nil && time.Since(startedAt) >= s.hedgeDelay:
-		s.client.latencies.recordAbandoned(name)
-	case err == nil:
-		s.client.latencies.recordSuccess(name, time.Since(startedAt))
-	case ctx.Err() == nil:
+	err := s.client.options.Monitor.MeasureCall(ctx, monitor.Read, name, read)
+	if err != nil && ctx.Err() == nil {
 		s.firstErr.CompareAndSwap(nil, new(fmt.Errorf("node %s: %w", name, err)))
 		s.client.invalidateLocation(s.id)
 	}
@@ -131,7 +127,7 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 	c := s.client
 	switch stage {
 	case localCopy:
-		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.latencies.isSlow(c.options.Name) {
+		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.options.Monitor.GetPenalty(monitor.Read, c.options.Name) > 0 {
 			return nil
 		}
 		return []topology.NodeName{c.options.Name}
@@ -143,12 +139,26 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 		if position := slices.Index(names, c.options.Name); position > 0 {
 			names[0], names[position] = names[position], names[0]
 		}
-		return c.latencies.sortByHealth(c.GetTable(), names)
+		return c.sortByHealth(names)
 	default:
 		names := c.GetTable().Rank(s.id)
 		if s.hasCatalog.Load() {
 			names = slices.Concat(c.listFormerHolders(s.id), names[:min(len(names), searchWidth)])
 		}
-		return c.latencies.sortByHealth(c.GetTable(), names)
+		return c.sortByHealth(names)
 	}
+}
+
+// sortByHealth moves the nodes that have a penalty to the end of names, followed by those that are down.
+func (c *Client) sortByHealth(names []topology.NodeName) []topology.NodeName {
+	var live, down []topology.NodeName
+	table := c.GetTable()
+	for _, name := range c.options.Monitor.SortSources(monitor.Read, names) {
+		if node, found := table.Find(name); found && placement.IsLive(node) {
+			live = append(live, name)
+		} else {
+			down = append(down, name)
+		}
+	}
+	return append(live, down...)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -78,7 +79,11 @@ func (w *world) drawSyncDelays() {
 
 // startJournalWrite runs write after the disk's latency. The journal starts one write at a time.
 func (p *process) startJournalWrite(write func()) {
-	p.journalWrite = write
+	startTime := p.world.elapsed
+	p.journalWrite = func() {
+		p.monitor.RecordDelay(monitor.JournalWrite, p.world.elapsed-startTime)
+		write()
+	}
 	p.After(minSyncLatency+p.syncDelay+p.world.drawDuration(p.maxSyncDelay), p.finishJournalWrite)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/replica"
@@ -68,6 +69,7 @@ type process struct {
 	*host
 	replicas *replica.Set
 	machine  *machine.Machine
+	monitor  *monitor.Monitor
 	// journalWrite is the task that awaits the disk, or nil.
 	journalWrite func()
 	// checkedSize is the published prefix that the checker has read.
@@ -83,7 +85,7 @@ func (h *host) start() {
 	if h.process != nil || !slices.Contains(h.world.hosts, h) {
 		return
 	}
-	w, p := h.world, &process{host: h}
+	w, p := h.world, &process{host: h, monitor: monitor.New(h.name, h.world.now)}
 	logger := slog.New(slog.DiscardHandler)
 	if *traceEvents {
 		logger = slog.New(slog.NewTextHandler(w, nil)).With("node", h.name)
@@ -117,12 +119,13 @@ func (h *host) start() {
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, HasMirror: w.mirror != nil && !h.lacksMirror,
-		Limits: limits, Environment: p, Logger: logger,
+		Limits: limits, Environment: p, Monitor: p.monitor, Logger: logger,
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},
 	})
 	p.watchSuspensions()
+	p.After(monitor.Period, p.endMonitorPeriod)
 	if w.watchesReadiness {
 		p.watchReadiness()
 	}

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// The sequencer also leads the lock. It still answers polls, so the standby leaves it time to resume
-// after the election. See journal/bug-one-way-failover-slow.md.
+// The sequencer also leads the lock. It still answers polls, but reports that it is isolated, so the standby
+// does not wait for it to resume after the election. See journal/bug-one-way-failover-slow.md.
 func TestWritesResumeInTimeAfterTheSequencersOutboundConnectionsAreBlocked(t *testing.T) {
 	t.Parallel()
 	measureGap := func(isInboundBlocked bool) time.Duration {
@@ -25,7 +23,5 @@ func TestWritesResumeInTimeAfterTheSequencersOutboundConnectionsAreBlocked(t *te
 	}
 	const promisedGap = 1520 * time.Millisecond // It includes the resolution of the measurement.
 	require.LessOrEqual(t, measureGap(true), promisedGap)
-	gap := measureGap(false)
-	require.Less(t, gap, 2*time.Second, "writes resume")
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gap, promisedGap) })
+	require.LessOrEqual(t, measureGap(false), promisedGap)
 }

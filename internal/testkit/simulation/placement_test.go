@@ -140,10 +140,10 @@ func TestPinnedShardsStayUntilFailover(t *testing.T) {
 func TestSlowNodeHandsShardsToOneThatIsNotSlow(t *testing.T) {
 	t.Parallel()
 	w := startShardedWorld(t, 3)
-	w.hosts[1].process.machine.MarkSlow()
+	w.hosts[1].markLate()
 	w.nodes[2].Draining = true
 	w.runFor(2 * time.Second)
-	w.hosts[0].process.machine.MarkSlow()
+	w.hosts[0].markLate()
 	w.runFor(300 * time.Millisecond)
 	w.expect(w.getPlacement() == "DDD", "all shards on D")
 	w.expectNoHandover(30 * time.Second)

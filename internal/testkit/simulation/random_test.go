@@ -34,6 +34,7 @@ func runSeed(seed uint64) *world {
 	sizes := [][2]int{{3, 3}, {3, 3}, {4, 3}, {5, 5}, {3, 3}, {6, 3}, {3, 3}, {6, 5}}[seed%8]
 	w := newWorld(seed, sizes[0], sizes[1])
 	w.drawsCallers = true
+	w.exchangesReports = true
 	defer w.close()
 	w.createShard()
 	i := newInjector(w)

@@ -62,6 +62,8 @@ type world struct {
 	checker checker
 	// watchesReadiness makes each process that starts run watchReadiness.
 	watchesReadiness bool
+	// exchangesReports lets nodes find themselves late. Without it, a test can delay a sequencer that stays.
+	exchangesReports bool
 	// evidence and evidenceError answer FetchEvidence.
 	evidence      ct.TreeHead
 	evidenceError error

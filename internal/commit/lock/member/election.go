@@ -14,7 +14,6 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock/lockpb"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
 // Raft's own election starts after a random 1 to 2 s, so that an overloaded leader stays. A failed
@@ -127,12 +126,12 @@ func (e election) listCandidates(voters []*membership.Member) []*membership.Memb
 	return slices.DeleteFunc(slices.Clone(voters), func(voter *membership.Member) bool { return voter.ID == e.failedLeader })
 }
 
-// sortByStandbyOrder lets the sequencer's successor campaign first. On the leader's node, each of its transactions saves a round trip.
-func sortByStandbyOrder(voters []*membership.Member, nodes []topology.Node) []*membership.Member {
-	standbys, _ := policy.ListStandbys(nodes)
-	slices.Reverse(standbys) // The index of any other node is -1.
+// sortByPreference lets the sequencer's successor campaign first. On the leader's node, each of its transactions saves a round trip.
+func sortByPreference(voters []*membership.Member, preferred []topology.NodeName) []*membership.Member {
+	reversed := slices.Clone(preferred)
+	slices.Reverse(reversed) // The index of any other node is -1.
 	return slices.SortedStableFunc(slices.Values(voters), func(x, y *membership.Member) int {
-		return slices.Index(standbys, topology.NodeName(y.Name)) - slices.Index(standbys, topology.NodeName(x.Name))
+		return slices.Index(reversed, topology.NodeName(y.Name)) - slices.Index(reversed, topology.NodeName(x.Name))
 	})
 }
 

@@ -63,14 +63,11 @@ func TestReadDuringElectionSeesLastCommit(t *testing.T) {
 }
 
 func TestStandbysCampaignFirstInTheirOrder(t *testing.T) {
-	var nodes []topology.Node
 	var voters []*membership.Member
 	for _, name := range []string{"n1", "n2", "n3"} {
-		nodes = append(nodes, topology.Node{Name: topology.NodeName(name), Host: name, Roles: []topology.Role{topology.RoleSequencer}})
 		voters = append(voters, &membership.Member{Attributes: membership.Attributes{Name: name}})
 	}
-	nodes[0].Roles = nil
-	sorted := sortByStandbyOrder([]*membership.Member{voters[0], voters[2], voters[1]}, nodes)
+	sorted := sortByPreference([]*membership.Member{voters[0], voters[2], voters[1]}, []topology.NodeName{"n2", "n3"})
 	require.Equal(t, []*membership.Member{voters[1], voters[2], voters[0]}, sorted)
 }
 

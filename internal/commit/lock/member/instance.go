@@ -58,7 +58,7 @@ func (m *Member) startInstance(ctx context.Context, prepare func(*config.ServerC
 	if err != nil {
 		return errors.Join(err, listener.Close(), os.RemoveAll(directory))
 	}
-	observer := installRaftHooks(server)
+	observer := installRaftHooks(server, m.options.Monitor)
 	hook.raftNode.Store(observer)
 	server.Start()
 	started := &instance{Server: server, raftNode: observer, raftPort: serveRaftPort(listener, server, m.options.Logger)}

@@ -11,8 +11,6 @@ const (
 	// A member's share of the transactions is computed over at least this many writes and this time.
 	minShareWriteCount = 8
 	minShareDuration   = time.Second
-	// resignationDuration is how long a member does not ask for the leadership after Resign.
-	resignationDuration = time.Minute
 )
 
 // attractLeadership asks the leader for its role if over three quarters of the recent writes were this node's.
@@ -23,21 +21,28 @@ func (m *Member) attractLeadership(ctx context.Context, current *instance) {
 		return
 	}
 	current.shareStartRevision, current.shareStartTime = current.shareStartRevision+writeCount, time.Now()
-	if 4*m.swapCount.Swap(0) > 3*writeCount && !current.isLeader() && time.Since(*m.resignationTime.Load()) > resignationDuration {
+	if 4*m.swapCount.Swap(0) > 3*writeCount && !current.isLeader() && !m.hasResigned.Load() && !m.options.Monitor.IsLate(m.options.Name) {
 		current.raftNode.TransferLeadership(ctx, current.Server.Lead(), uint64(current.Server.MemberID()))
 	}
 }
 
-// Resign transfers etcd's leadership, if this member has it.
+// Resign transfers etcd's leadership, if this member has it. The member never asks for it again.
 func (m *Member) Resign(ctx context.Context) error {
-	m.resignationTime.Store(new(time.Now()))
+	m.hasResigned.Store(true)
+	return m.YieldLeadership(ctx)
+}
+
+// YieldLeadership transfers etcd's leadership to a working voter. Only after Resign may that one be late.
+func (m *Member) YieldLeadership(ctx context.Context) error {
 	current := m.current.Load()
 	if current == nil || !current.isLeader() {
 		return nil
 	}
-	for _, voter := range current.listVoters() {
-		if m.peers.isWorking(topology.NodeName(voter.Name), current.Server.AppliedIndex()) {
-			return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
+	for _, acceptsLate := range []bool{false, m.hasResigned.Load()} {
+		for _, voter := range sortByPreference(current.listVoters(), m.options.ListPreferredLeaders()) {
+			if name := topology.NodeName(voter.Name); m.peers.isWorking(name, current.Server.AppliedIndex()) && (acceptsLate || !m.options.Monitor.IsLate(name)) {
+				return current.Server.MoveLeader(ctx, uint64(current.Server.MemberID()), uint64(voter.ID))
+			}
 		}
 	}
 	return nil

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -57,6 +58,9 @@ type Options struct {
 	Pool                             *peer.Pool
 	Server                           grpc.ServiceRegistrar
 	Nodes                            func() []topology.Node
+	Monitor                          *monitor.Monitor
+	// ListPreferredLeaders returns the nodes that are likely to write most transactions, in that order.
+	ListPreferredLeaders func() []topology.NodeName
 	// Fail is called when etcd cannot continue, and must lead to a restart of the process.
 	Fail   func(error)
 	Logger *slog.Logger
@@ -89,14 +93,13 @@ type Member struct {
 	problem atomic.Pointer[error]
 	// swapCount counts this node's own transactions that write lock records through another leader.
 	// Those of its own leadership would make it reclaim that role after a pause.
-	swapCount       atomic.Int64
-	resignationTime atomic.Pointer[time.Time]
+	swapCount   atomic.Int64
+	hasResigned atomic.Bool
 }
 
 // New registers the member's services. Run starts etcd.
 func New(options Options) *Member {
 	m := &Member{options: options, bootID: rand.Uint64(), recordsByFile: map[string]recordSet{}, peers: peerTable{pool: options.Pool, views: map[topology.NodeName]*peerView{}}}
-	m.resignationTime.Store(new(time.Time))
 	m.etcdLogger = newEtcdLogger(options.Logger, options.Fail)
 	m.problem.Store(new(errors.New("contacting the other lock nodes")))
 	lockpb.RegisterMemberServer(options.Server, &memberServer{member: m})

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -97,6 +98,7 @@ func (c *testCluster) startNodeAt(node *testNode, listenAddress, advertisedAddre
 	node.member = New(Options{
 		Name: node.Name, Directory: node.directory, ListenAddress: listenAddress, AdvertisedAddress: advertisedAddress, TLS: node.Credentials.Files,
 		Pool: node.Pool, Server: node.Server, Nodes: c.peers.Nodes, Fail: func(err error) { c.Error(err) },
+		Monitor: monitor.New(node.Name, time.Now), ListPreferredLeaders: func() []topology.NodeName { return nil },
 		Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", node.Name),
 	})
 	node.Start()

@@ -12,10 +12,12 @@ import (
 	"github.com/xiang90/probing"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 )
 
 // isolationTickCount is the silence after which a leader counts a voter as absent. A standby's takeover
@@ -44,12 +46,14 @@ type raftObserver struct {
 
 // installRaftHooks changes unexported fields of server, which must not have started. etcd exports neither its vote, nor a way to
 // start a pre-vote, nor its messages. Every test fails if another version of etcd lacks the fields.
-func installRaftHooks(server *etcdserver.EtcdServer) *raftObserver {
+func installRaftHooks(server *etcdserver.EtcdServer, peerMonitor *monitor.Monitor) *raftObserver {
 	node, transport := getField[raft.Node](server, "r", "Node"), getField[rafthttp.Transporter](server, "r", "transport")
 	for _, name := range []string{"pipelineProber", "streamProber"} {
 		prober := getField[probing.Prober](*transport, name)
 		*prober = disabledProber{*prober}
 	}
+	log := getField[storage.Storage](server, "r", "storage")
+	*log = measuredStorage{*log, peerMonitor}
 	observer := &raftObserver{Node: *node, ticker: *getField[*time.Ticker](server, "r", "ticker"), requesters: map[uint64]time.Time{}, messageTicks: map[uint64]int{}}
 	*node, *transport = observer, &commitFilter{Transporter: haltFilter{*transport, observer}, hasRecentRequest: observer.hasRecentRequest}
 	return observer
@@ -149,6 +153,20 @@ func (f *commitFilter) Send(messages []*raftpb.Message) {
 		f.informed = append(f.informed, message.GetTo())
 		return len(message.Entries) == 0 && !f.hasRecentRequest(message.GetTo())
 	}))
+}
+
+// measuredStorage is etcd's WAL.
+type measuredStorage struct {
+	storage.Storage
+	monitor *monitor.Monitor
+}
+
+// Save fsyncs whenever it has entries.
+func (s measuredStorage) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if len(entries) > 0 {
+		defer s.monitor.StartWrite(monitor.LockWrite)()
+	}
+	return s.Storage.Save(state, entries)
 }
 
 // disabledProber probes no member. etcd's probes only feed its logs and metrics, and need a TLS handshake per member every 4 s.

@@ -99,7 +99,7 @@ func (s *memberServer) StartElection(ctx context.Context, request *lockpb.Electi
 		defer s.member.electionMutex.Unlock()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderlessTimeout)
 		defer cancel()
-		voters := sortByStandbyOrder(current.listVoters(), s.member.options.Nodes())
+		voters := sortByPreference(current.listVoters(), s.member.options.ListPreferredLeaders())
 		election{current.Server, current.raftNode, types.ID(request.FailedLeaderId), request.FailedTerm}.runCampaigns(ctx, voters, s.member.peers.getLongestRoundTrip())
 	}
 	return &lockpb.ElectionResponse{}, nil

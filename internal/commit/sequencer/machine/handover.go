@@ -40,7 +40,8 @@ func (m *Machine) reviewPlacement() {
 		}
 		own := policy.Sequencer{
 			Name: m.Name, ShardCount: max(1, status.ShardCount), IsPinned: s.term.isPinned, IsLeaving: m.isResigning || s.plan.isDraining,
-			HasBrokenLink: s.term.hasBrokenLink(), IsImpaired: status.IsSlow || m.isKnownAsImpaired(m.Name),
+			HasBrokenLink: s.term.hasBrokenLink(), IsSlow: status.IsSlow, HasWrongClock: status.HasWrongClock && m.isKnownAsImpaired(m.Name),
+			TermAge: m.Environment.Now().Sub(s.term.startTime),
 		}
 		if handover := policy.SelectHandover(own, s.rankStandbys()); handover.Successor != "" {
 			s.handOver(handover, false)
@@ -65,8 +66,11 @@ func (s *shard) rankStandbys() []policy.Standby {
 	for i, name := range s.plan.standbys {
 		report, _ := s.getReport(name)
 		status := m.statuses[name]
+		if name == m.Name {
+			status.MajorityDistance = m.majorityDistance
+		}
 		standbys[i] = policy.Standby{
-			Name: name, ShardCount: status.ShardCount, IsImpaired: m.isKnownAsImpaired(name),
+			Name: name, ShardCount: status.ShardCount, IsImpaired: m.isKnownAsImpaired(name), MajorityDistance: status.MajorityDistance,
 			IsAvailable:   i < s.plan.healthyStandbyCount && !s.isMissingOn(name) && !m.isSilent(name, standbyStagger) && (m.isReachable(name) || !status.isFailing),
 			HasBrokenLink: slices.ContainsFunc(status.UnreachableMembers, func(member topology.NodeName) bool { return slices.Contains(s.plan.suspects, member) }),
 			HoldsTail:     report.Recovered && slices.Contains(s.latestHead.Membership.Current, name),

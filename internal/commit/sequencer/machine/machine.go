@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
@@ -65,7 +66,9 @@ type Options struct {
 	HasMirror       bool
 	Limits          Limits
 	Environment     Environment
-	Logger          *slog.Logger
+	// Monitor receives the delays of polls and ticks, and says which nodes are late. It has the clock of Environment.
+	Monitor *monitor.Monitor
+	Logger  *slog.Logger
 	// AlignPeriod adjusts the time until the next tick. It may be nil.
 	AlignPeriod func(time.Duration) time.Duration
 	// PreciseClock is like Environment.Now, but advances during an event. It only serves measurements, and may be nil.
@@ -122,7 +125,11 @@ func (m *Machine) tick() {
 	if m.AlignPeriod != nil {
 		period = m.AlignPeriod(period)
 	}
-	m.Environment.After(period, m.tick)
+	dueTime := m.Environment.Now().Add(period)
+	m.Environment.After(period, func() {
+		m.Monitor.RecordDelay(monitor.Timer, m.Environment.Now().Sub(dueTime))
+		m.tick()
+	})
 	m.detectSuspension()
 	for _, p := range m.peers {
 		if p.isPolling {

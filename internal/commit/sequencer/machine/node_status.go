@@ -14,8 +14,6 @@ const (
 	statusInterval = time.Second
 	// statusPropagationDelay is how long a change of status takes to reach every other standby.
 	statusPropagationDelay = statusInterval + 2*pollInterval
-	// A node reports IsSlow for slowDuration after each call of MarkSlow.
-	slowDuration = 15 * time.Second
 )
 
 // NodeStatus is what the standbys tell each other. Except for EvidenceSources and ObservedCommitSizes, it affects placement only.
@@ -25,6 +23,10 @@ type NodeStatus struct {
 	ShardCount    int
 	IsSlow        bool
 	HasWrongClock bool
+	// IsIsolated means that it has a shard whose write set does not answer it.
+	IsIsolated bool
+	// MajorityDistance is the sum of the distances to the nearest majority of the members, or 0 if it is unknown.
+	MajorityDistance time.Duration
 	// EvidenceSources is nil if the node's release reports none.
 	EvidenceSources *EvidenceSources
 	// ObservedCommitSizes has the greatest tree size of each shard that the process has seen committed.
@@ -39,8 +41,8 @@ type NodeStatus struct {
 type statusExchange struct {
 	statuses                 map[topology.NodeName]receivedStatus
 	startTime, nextQueryTime time.Time
-	slowEndTime              time.Time
 	hasWrongClock            bool
+	majorityDistance         time.Duration
 	// impairmentTime is since when the node has been slow or had a wrong clock, or zero.
 	impairmentTime time.Time
 }
@@ -59,21 +61,18 @@ func newStatusExchange(now time.Time) statusExchange {
 	return statusExchange{statuses: map[topology.NodeName]receivedStatus{}, startTime: now}
 }
 
-// MarkSlow makes the node hand its shards over, and the last to take over, for slowDuration.
-func (m *Machine) MarkSlow() {
-	m.slowEndTime = m.Environment.Now().Add(slowDuration)
-}
-
 // ReportNodeStatus answers Environment.QueryNodeStatus.
 func (m *Machine) ReportNodeStatus() NodeStatus {
 	now := m.Environment.Now()
-	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: now.Before(m.slowEndTime), HasWrongClock: m.hasWrongClock, EvidenceSources: &m.EvidenceSources}
+	status := NodeStatus{Uptime: now.Sub(m.startTime), IsSlow: m.Monitor.IsLate(m.Name), HasWrongClock: m.hasWrongClock, EvidenceSources: &m.EvidenceSources}
+	status.MajorityDistance = m.majorityDistance
 	status.ObservedCommitSizes = make(map[ct.ShardName]ct.TreeSize, len(m.shards))
 	for _, s := range m.shards {
 		status.ObservedCommitSizes[s.signer.Name] = s.observedCommitSize
 		if s.isLeading() && !s.term.isPinned {
 			status.ShardCount++
 		}
+		status.IsIsolated = status.IsIsolated || s.isIsolated()
 		status.Shards = append(status.Shards, s.signer.Name)
 		for _, member := range s.latestHead.Membership.Current {
 			if p := m.peers[member]; p != nil && p.silenceDuration >= policy.OutageTimeout && !slices.Contains(status.UnreachableMembers, member) {
@@ -85,14 +84,14 @@ func (m *Machine) ReportNodeStatus() NodeStatus {
 }
 
 // exchangeStatus refreshes this node's status, and queries each other standby once per statusInterval.
-// A sequencer that no poll reaches is queried at every tick.
+// A sequencer that no poll reaches, or whose heartbeats are missing, is queried at every tick.
 func (m *Machine) exchangeStatus() {
 	now := m.Environment.Now()
 	var standbys, members, owners protocol.WriteSet
 	for _, s := range m.shards {
 		if s.term != nil || s.isStandby() {
 			standbys, members = s.plan.standbys, members.Union(s.latestHead.Membership.Current)
-			if s.latestEpoch.Owner != "" && !s.isOwnerPolled() {
+			if s.latestEpoch.Owner != "" && (!s.isOwnerPolled() || !s.hasWorkingSequencer()) {
 				owners = append(owners, s.latestEpoch.Owner)
 			}
 		}
@@ -101,7 +100,8 @@ func (m *Machine) exchangeStatus() {
 		// More than half of the clocks are far off in one direction.
 		m.hasWrongClock = offsets[(len(offsets)-1)/2] > maxClockOffset || offsets[len(offsets)/2] < -maxClockOffset
 	}
-	m.impairmentTime = updateStartTime(m.impairmentTime, now, m.hasWrongClock || now.Before(m.slowEndTime))
+	m.majorityDistance = m.computeMajorityDistance(members)
+	m.impairmentTime = updateStartTime(m.impairmentTime, now, m.hasWrongClock || m.Monitor.IsLate(m.Name))
 	for name, status := range m.statuses {
 		if !slices.Contains(standbys, name) && !slices.Contains(owners, name) {
 			delete(m.statuses, name)
@@ -120,6 +120,25 @@ func (m *Machine) exchangeStatus() {
 	}
 }
 
+// computeMajorityDistance is least in a site that has many members, whose commits need fewer round trips to the others.
+// A member's short outage does not change it.
+func (m *Machine) computeMajorityDistance(members protocol.WriteSet) (sum time.Duration) {
+	var distances []time.Duration
+	for _, member := range members {
+		if distance := m.Monitor.GetDistance(member); distance > 0 || member == m.Name {
+			distances = append(distances, distance)
+		}
+	}
+	if len(distances) < members.Majority() {
+		return 0
+	}
+	slices.Sort(distances)
+	for _, distance := range distances[:members.Majority()] {
+		sum += distance
+	}
+	return sum
+}
+
 func (m *Machine) queryStatus(name topology.NodeName) {
 	previous, now := m.statuses[name], m.Environment.Now()
 	if name == m.Name || previous.isPending {
@@ -132,6 +151,7 @@ func (m *Machine) queryStatus(name topology.NodeName) {
 			m.statuses[name] = receivedStatus{NodeStatus: last.NodeStatus, isFailing: true, silenceDuration: last.silenceDuration}
 		} else {
 			m.statuses[name] = receivedStatus{NodeStatus: status, queryTime: now}
+			m.recordRoundTrip(name, m.Environment.Now().Sub(now))
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -49,6 +50,12 @@ type peer struct {
 }
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
+
+func (m *Machine) recordRoundTrip(name topology.NodeName, roundTrip time.Duration) {
+	if name != m.Name {
+		m.Monitor.RecordCall(monitor.Poll, name, roundTrip)
+	}
+}
 
 // refreshAllowance samples the least queueing delay toward any other node that answers.
 func (m *Machine) refreshAllowance() {
@@ -170,6 +177,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			p.returnTime = now
 		}
 		p.answerTime, p.failureTime, p.roundTrip = now, time.Time{}, now.Sub(sendTime)
+		m.recordRoundTrip(name, p.roundTrip)
 		p.silenceDuration, p.needsPadding = 0, p.needsPadding && poll.Padding == nil
 		if p.roundTrip < p.minRoundTrip || p.bootID != protocol.BootID(response.BootId) {
 			p.minRoundTrip = p.roundTrip

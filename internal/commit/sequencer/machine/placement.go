@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -22,6 +23,8 @@ type plan struct {
 	// writeSet is the one that the sequencer moves to, but only from origin: a plan
 	// made before the members were known ignores them.
 	origin, writeSet protocol.WriteSet
+	// originTime is when origin last changed.
+	originTime time.Time
 	// suspects are up according to the table, but fail polls. They are polled to
 	// notice their return.
 	suspects protocol.WriteSet
@@ -32,13 +35,17 @@ func (s *shard) refreshPlan() {
 	if now.Before(s.plan.expiryTime) {
 		return
 	}
-	s.plan = plan{expiryTime: now.Add(time.Duration(len(nodes)) * planIntervalPerNode)}
+	previous := s.plan
+	s.plan = plan{expiryTime: now.Add(time.Duration(len(nodes)) * planIntervalPerNode), originTime: previous.originTime}
 	s.plan.standbys, s.plan.healthyStandbyCount = policy.ListStandbys(nodes)
 	if s.term == nil && !s.isStandby() {
 		return
 	}
 	s.machine.forwardInterval = policy.ComputeForwardInterval(len(topology.SelectByRole(nodes, topology.RoleSubmit)))
 	s.plan.origin = s.latestHead.Membership.Current
+	if !slices.Equal(s.plan.origin, previous.origin) {
+		s.plan.originTime = now
+	}
 	s.plan.writeSet = s.selectWriteSet(s.plan.origin)
 	for _, node := range nodes {
 		s.plan.isDraining = s.plan.isDraining || node.Name == s.machine.Name && node.Draining
@@ -52,10 +59,23 @@ func (s *shard) refreshPlan() {
 
 func (s *shard) selectWriteSet(current protocol.WriteSet) protocol.WriteSet {
 	contacts := map[topology.NodeName]policy.Contact{}
+	avoidsLateNodes := s.mayReplaceLateMembers(current)
 	for name := range s.machine.peers {
 		contact := policy.Contact{IsReachable: s.machine.isReachable(name), IsStalled: s.isStalled(name), IsFailureConfirmed: s.machine.isFailureConfirmed(name)}
 		contact.FailureDuration, contact.IsFailing = s.machine.getFailureDuration(name)
+		contact.IsLate = avoidsLateNodes && s.machine.Monitor.IsLate(name)
 		contacts[name] = contact
 	}
 	return policy.SelectWriteSet(s.env.Nodes(), contacts, current, s.getSettings().WriteSetSize)
+}
+
+// mayReplaceLateMembers is false on a late node, to which all members may seem late, and soon after a replacement.
+func (s *shard) mayReplaceLateMembers(current protocol.WriteSet) bool {
+	m, formerCount := s.machine, 0
+	for name := range m.peers {
+		if !slices.Contains(current, name) && m.Monitor.IsLate(name) {
+			formerCount++
+		}
+	}
+	return s.term != nil && !m.Monitor.IsLate(m.Name) && s.env.Now().Sub(s.plan.originTime) >= policy.ComputeMoveDelay(formerCount)
 }

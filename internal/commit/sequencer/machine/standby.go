@@ -36,6 +36,11 @@ func (s *shard) isLeading() bool {
 	return s.term != nil && s.term.replicator.bindings != nil && !s.term.committer.isLockStalled()
 }
 
+// isIsolated reports whether this node has a term that no majority of the members answers.
+func (s *shard) isIsolated() bool {
+	return s.term != nil && s.latestHead.Exists() && !s.latestHead.Membership.HasMajority(func(member topology.NodeName) bool { return !s.machine.isSilent(member, silenceTimeout) })
+}
+
 // encodeHeartbeat returns the term's epoch, or nil unless isLeading. After an early fence,
 // heartbeats wait for the lock's answer, because another standby may reach the lock.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
@@ -156,7 +161,8 @@ func (s *shard) isSequencerMissing() bool {
 // may be the only cause of the missing heartbeats.
 func (s *shard) canSequencerResume() bool {
 	owner := s.latestEpoch.Owner
-	return owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && s.env.Now().Sub(s.slowReadTime) < s.machine.extendTimeout(lockRecoveryTimeout)
+	isWorking := owner != s.machine.Name && !s.machine.isSilent(owner, silenceTimeout) && !s.machine.statuses[owner].IsIsolated
+	return isWorking && s.env.Now().Sub(s.slowReadTime) < s.machine.extendTimeout(lockRecoveryTimeout)
 }
 
 // readLock reads the shard's record, and notes when a stall of the lock ends.

@@ -47,6 +47,7 @@ type candidate struct {
 	*topology.Node
 	health   health
 	isMember bool
+	isLate   bool
 }
 
 func listCandidates(nodes []topology.Node, role topology.Role) []candidate {
@@ -86,11 +87,14 @@ func deferBusyHosts(candidates []candidate, nodes []topology.Node, standbys []to
 }
 
 // selectCandidates picks up to count candidates on distinct hosts. It prefers
-// health, then the least used zone, then current members, then the given order.
+// health, then the least used zone, then nodes that are not late, then current members, then the given order.
 func selectCandidates(candidates []candidate, count int) (selected []candidate) {
 	zoneCounts := map[string]int{}
 	rank := func(c candidate) int {
-		rank := 2 * (int(c.health)*count + zoneCounts[c.Zone])
+		rank := 4 * (int(c.health)*count + zoneCounts[c.Zone])
+		if c.isLate {
+			rank += 2
+		}
 		if !c.isMember {
 			rank++
 		}
@@ -127,9 +131,11 @@ type Contact struct {
 	IsFailureConfirmed bool
 	// IsStalled means that it has not written for OutageTimeout, while a majority has.
 	IsStalled bool
+	// IsLate means that it works, but much more slowly than others.
+	IsLate bool
 }
 
-// SelectWriteSet replaces the failed and draining members of current by spares.
+// SelectWriteSet replaces the failed and draining members of current by spares, and the late ones unless that concentrates the set in a zone.
 // Without a spare a failed member stays, except that a set of three shrinks to its
 // two survivors, so that either can restart without waiting for the third.
 func SelectWriteSet(nodes []topology.Node, contacts map[topology.NodeName]Contact, current protocol.WriteSet, size int) (writeSet protocol.WriteSet) {
@@ -138,6 +144,7 @@ func SelectWriteSet(nodes []topology.Node, contacts map[topology.NodeName]Contac
 	for i := range candidates {
 		c := &candidates[i]
 		c.isMember = slices.Contains(current, c.Name)
+		c.isLate = contacts[c.Name].IsLate
 		// An unreachable member has failed only if the table or the other standbys agree. One broken
 		// link must not shrink the set, which would then not survive this node, so only a spare replaces it.
 		switch contact := contacts[c.Name]; {

@@ -526,17 +526,19 @@ func (*NodeStatusRequest) Descriptor() ([]byte, []int) {
 
 // See machine.NodeStatus.
 type NodeStatus struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	UptimeNanoseconds   int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
-	ShardCount          uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	IsSlow              bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
-	HasWrongClock       bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
-	Shards              []string               `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	UnreachableMembers  []string               `protobuf:"bytes,6,rep,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
-	EvidenceSources     *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
-	ObservedCommitSizes map[string]uint64      `protobuf:"bytes,11,rep,name=observed_commit_sizes,json=observedCommitSizes,proto3" json:"observed_commit_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                       protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNanoseconds           int64                  `protobuf:"varint,1,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	ShardCount                  uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	IsSlow                      bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	HasWrongClock               bool                   `protobuf:"varint,4,opt,name=has_wrong_clock,json=hasWrongClock,proto3" json:"has_wrong_clock,omitempty"`
+	Shards                      []string               `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	UnreachableMembers          []string               `protobuf:"bytes,6,rep,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"`
+	EvidenceSources             *EvidenceSources       `protobuf:"bytes,10,opt,name=evidence_sources,json=evidenceSources,proto3" json:"evidence_sources,omitempty"`
+	ObservedCommitSizes         map[string]uint64      `protobuf:"bytes,11,rep,name=observed_commit_sizes,json=observedCommitSizes,proto3" json:"observed_commit_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MajorityDistanceNanoseconds int64                  `protobuf:"varint,12,opt,name=majority_distance_nanoseconds,json=majorityDistanceNanoseconds,proto3" json:"majority_distance_nanoseconds,omitempty"`
+	IsIsolated                  bool                   `protobuf:"varint,13,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -623,6 +625,20 @@ func (x *NodeStatus) GetObservedCommitSizes() map[string]uint64 {
 		return x.ObservedCommitSizes
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMajorityDistanceNanoseconds() int64 {
+	if x != nil {
+		return x.MajorityDistanceNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIsIsolated() bool {
+	if x != nil {
+		return x.IsIsolated
+	}
+	return false
 }
 
 // EvidenceSources identifies the witnesses and the mirror in a node's configuration file.
@@ -1001,7 +1017,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\"\x13\n" +
-	"\x11NodeStatusRequest\"\xef\x03\n" +
+	"\x11NodeStatusRequest\"\xd4\x04\n" +
 	"\n" +
 	"NodeStatus\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x01 \x01(\x03R\x11uptimeNanoseconds\x12\x1f\n" +
@@ -1013,7 +1029,10 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x13unreachable_members\x18\x06 \x03(\tR\x12unreachableMembers\x12P\n" +
 	"\x10evidence_sources\x18\n" +
 	" \x01(\v2%.tilelog.sequencer.v1.EvidenceSourcesR\x0fevidenceSources\x12m\n" +
-	"\x15observed_commit_sizes\x18\v \x03(\v29.tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntryR\x13observedCommitSizes\x1aF\n" +
+	"\x15observed_commit_sizes\x18\v \x03(\v29.tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntryR\x13observedCommitSizes\x12B\n" +
+	"\x1dmajority_distance_nanoseconds\x18\f \x01(\x03R\x1bmajorityDistanceNanoseconds\x12\x1f\n" +
+	"\vis_isolated\x18\r \x01(\bR\n" +
+	"isIsolated\x1aF\n" +
 	"\x18ObservedCommitSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"C\n" +

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -106,7 +107,8 @@ func (c *Cluster) startNode(node *peertest.Peer) {
 	member.WriteSets = writeset.NewClient(writeset.Options{Transport: transport, Logs: []*ct.Log{c.Signer.Log}, Lock: &c.lock, Nodes: c.listNodes, WriteSetSize: len(c.nodes)})
 	member.WriteSets.RegisterServer(node.Server)
 	service := sequencer.NewService(sequencer.Options{
-		Name: node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
+		Monitor: monitor.New(node.Name, time.Now),
+		Name:    node.Name, Signers: []*ct.Signer{c.Signer}, Lock: &c.lock,
 		Settings:  settings,
 		Transport: transport, Nodes: c.listNodes, WallClock: time.Now, Logger: logger,
 	})

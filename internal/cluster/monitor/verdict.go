@@ -1,0 +1,36 @@
+package monitor
+
+import "time"
+
+const (
+	// A delay is late if it exceeds toleratedDelay plus lateRatio times that of the other nodes.
+	toleratedDelay = 15 * time.Millisecond
+	lateRatio      = 3
+	// A verdict outlasts its evidence by minVerdictDuration, because a node that has lost its work shows no delay.
+	// That doubles, up to maxVerdictDuration, each time that the node is late again within twice the duration.
+	minVerdictDuration, maxVerdictDuration = 15 * time.Second, 4 * time.Minute
+)
+
+// exceedsReference compares a sustained delay with the other nodes' peaks, which it sorts.
+func exceedsReference(delay time.Duration, references []time.Duration) bool {
+	return len(references) > 0 && delay > toleratedDelay+lateRatio*selectLowerMedian(references)
+}
+
+// verdict says until when a node counts as late.
+type verdict struct {
+	endTime  time.Time
+	duration time.Duration
+}
+
+func (v *verdict) isLate(now time.Time) bool { return now.Before(v.endTime) }
+
+func (v *verdict) markLate(now time.Time) {
+	switch {
+	case v.isLate(now):
+	case now.Sub(v.endTime) < 2*v.duration:
+		v.duration = min(2*v.duration, maxVerdictDuration)
+	default:
+		v.duration = minVerdictDuration
+	}
+	v.endTime = now.Add(v.duration)
+}
