@@ -12,7 +12,7 @@ import (
 // maxCompressedPageCount bounds the pages of MaxChunkBytes, before compression, in one chunk.
 const maxCompressedPageCount = 4
 
-// readTail returns the next chunk that a sequencer copies to a lagging member. It
+// readTail returns the next chunk that a lagging member copies. It
 // exceeds MaxChunkBytes by at most one entry or block, and the issuers of one entry.
 func (r *Replica) readTail(request *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
 	r.filesMutex.RLock()

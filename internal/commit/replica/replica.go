@@ -38,6 +38,8 @@ type Replica struct {
 	rootFile rootFile
 	// proposedRevision, if not nil, overrides the revision in options.Settings.
 	proposedRevision atomic.Pointer[protocol.Revision]
+	// latestPull is the only one that may stage further chunks.
+	latestPull atomic.Pointer[pull]
 
 	// Set.snapshotMutex guards these fields and the writes to wal.
 	wal *wal.Log

@@ -1,6 +1,7 @@
 package writeset
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -27,13 +29,15 @@ type Transport struct {
 	Pool *peer.Pool
 	// Replicas is nil on a node without the storage role.
 	Replicas *replica.Set
+	// Scheduler paces the copies between members. It may be nil.
+	Scheduler *scheduler.Scheduler
 }
 
 // Call sends request to member. A call to the local node can outlast ctx while
 // the disk stalls.
 func (t Transport) Call(ctx context.Context, member topology.NodeName, request *protocolpb.Request) (*protocolpb.Response, error) {
 	if t.Replicas != nil && member == t.Replicas.Name() {
-		return handleRequest(ctx, t.Replicas, request)
+		return t.handleRequest(ctx, request)
 	}
 	if isCheckpointRead(request) {
 		response := &protocolpb.Response{}
@@ -56,18 +60,22 @@ func classifyRequest(request *protocolpb.Request) peer.Class {
 	}
 }
 
-func handleRequest(ctx context.Context, replicas *replica.Set, request *protocolpb.Request) (*protocolpb.Response, error) {
-	if local := replicas.Get(ct.ShardName(request.Shard)); local != nil && request.GetReadKeys().GetWait() {
+func (t Transport) handleRequest(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
+	if request.GetPull() != nil {
+		return t.handlePull(ctx, request)
+	}
+	if local := t.Replicas.Get(ct.ShardName(request.Shard)); local != nil && request.GetReadKeys().GetWait() {
 		ctx, cancel := context.WithTimeout(ctx, keyWaitTimeout)
 		defer cancel()
 		local.WaitForEntry(ctx, ct.LeafIndex(request.GetReadKeys().Start))
 	}
-	return replicas.Handle(request)
+	response, err := t.Replicas.Handle(request)
+	return response, cmp.Or(err, t.waitAfterChunk(ctx, request, response))
 }
 
 // RegisterServer serves the local replicas to other nodes.
 func (c *Client) RegisterServer(registrar *peer.Server) {
-	s := &server{replicas: c.options.Transport.Replicas, watches: semaphore.NewWeighted(maxHeldWatches)}
+	s := &server{transport: c.options.Transport, replicas: c.options.Transport.Replicas, watches: semaphore.NewWeighted(maxHeldWatches)}
 	registrar.RegisterLink(WriteLink, s.handleRound)
 	registrar.RegisterLink(ControlLink, s.handleRound)
 	registrar.RegisterLink(queryLink, s.handleQuery)
@@ -78,17 +86,22 @@ func (c *Client) RegisterServer(registrar *peer.Server) {
 
 type server struct {
 	protocolpb.UnimplementedReplicaServer
-	replicas *replica.Set
-	watches  *semaphore.Weighted
+	transport Transport
+	replicas  *replica.Set
+	watches   *semaphore.Weighted
 }
 
 func (s *server) Call(ctx context.Context, request *protocolpb.Request) (*protocolpb.Response, error) {
 	if !request.IsPublishedRead() {
-		if err := peer.RequireRole(ctx, topology.RoleSequencer); err != nil {
+		roles := []topology.Role{topology.RoleSequencer}
+		if request.GetReadTail() != nil {
+			roles = append(roles, topology.RoleStorage) // Any storage node may become a member, and then holds these entries.
+		}
+		if err := peer.RequireRole(ctx, roles...); err != nil {
 			return nil, err
 		}
 	}
-	return handleRequest(ctx, s.replicas, request)
+	return s.transport.handleRequest(ctx, request)
 }
 
 func isCheckpointRead(request *protocolpb.Request) bool {

@@ -85,10 +85,24 @@ func TestOnlySequencersMayWrite(t *testing.T) {
 		{Operation: &protocolpb.Request_Append{Append: &protocolpb.Append{}}},
 		{Operation: &protocolpb.Request_Publish{Publish: protocol.EncodeCheckpoint(ct.Checkpoint{})}},
 		{Operation: &protocolpb.Request_Poll{Poll: &protocolpb.Poll{}}},
-		{Operation: &protocolpb.Request_ReadTail{ReadTail: &protocolpb.ReadTail{}}}, // It returns unpublished entries.
+		{Operation: &protocolpb.Request_Pull{Pull: &protocolpb.Pull{}}},
 	} {
 		_, err := client.Call(t.Context(), request, grpc.WaitForReady(true))
 		require.Equal(t, codes.PermissionDenied, status.Code(err), "%T", request.Operation)
+	}
+}
+
+func TestOnlySequencersAndStorageNodesMayReadUnpublishedEntries(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	request := &protocolpb.Request{Shard: string(shard), Operation: &protocolpb.Request_ReadTail{ReadTail: &protocolpb.ReadTail{}}}
+	for role, expected := range map[topology.Role]codes.Code{
+		topology.RoleSequencer: codes.OK, topology.RoleStorage: codes.OK, pki.RoleOperator: codes.PermissionDenied,
+		topology.RoleSubmit: codes.PermissionDenied, topology.RoleRead: codes.PermissionDenied, topology.RoleLock: codes.PermissionDenied,
+	} {
+		client := protocolpb.NewReplicaClient(cluster.Add(topology.NodeName(role), role).Pool.Conn("n1", peer.Commit))
+		_, err := client.Call(t.Context(), request, grpc.WaitForReady(true))
+		require.Equal(t, expected, status.Code(err), "role %s", role)
 	}
 }
 

@@ -22,8 +22,8 @@ func TestReadThatSpansWriteSetChangeIsNotFollowedByOlderCheckpoint(t *testing.T)
 		case isDelaying && m.from == reader && m.request.GetQuery() != nil && m.to != a:
 			delayedQueries = append(delayedQueries, m)
 			return true
-		case m.to == b && m.request.GetAppend() != nil:
-			membership := testutil.Must(protocol.ParseHead(m.request.GetAppend().GetHead())).Membership
+		case m.to == b && m.getAppend() != nil:
+			membership := testutil.Must(protocol.ParseHead(m.getAppend().GetHead())).Membership
 			return membership.Next != nil || !slices.Contains(membership.Current, "B")
 		default:
 			return m.request.GetPublish() != nil && m.to != b && hasChanged()

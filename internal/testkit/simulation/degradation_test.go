@@ -23,7 +23,7 @@ func TestMemberWithStalledDiskIsReplaced(t *testing.T) {
 	t.Parallel()
 	w, a, _, c := startSchedule(t, 4)
 	w.holdMessages(func(m message) bool {
-		return m.to == c && (m.request.GetAppend() != nil || m.request.GetFence() != nil)
+		return m.to == c && (m.getAppend() != nil || m.request.GetFence() != nil)
 	})
 	w.runFor(5 * time.Second)
 	w.expect(!c.getReplica().IsFollowing(), "C not to count as following")

@@ -121,10 +121,10 @@ func newInjector(w *world) *injector {
 	w.network.faultRate = drawElement(w, []float64{0, 0.005, 0.03, 0.08})
 	rateAtProtocolSteps := drawElement(w, []float64{0, 0.02, 0.15})
 	w.network.onResponse = func(m message, response *protocolpb.Response) {
-		if len(m.request.GetAppend().GetHead()) > 0 && response.Refusal == protocolpb.Refusal_REFUSAL_NONE {
+		if len(m.getAppend().GetHead()) > 0 && response.Refusal == protocolpb.Refusal_REFUSAL_NONE {
 			i.recordAcceptance(m.to)
 		}
-		if m.request.GetFence() != nil && w.drawChance(rateAtProtocolSteps) || m.request.GetAppend() != nil && w.drawChance(rateAtProtocolSteps/8) {
+		if m.request.GetFence() != nil && w.drawChance(rateAtProtocolSteps) || m.getAppend() != nil && w.drawChance(rateAtProtocolSteps/8) {
 			i.injectFault(drawElement(w, []*host{m.from, m.to, drawElement(w, w.hosts)}))
 		}
 	}

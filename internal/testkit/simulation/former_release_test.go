@@ -14,8 +14,9 @@ func TestMemberOfFormerReleaseReceivesNoBlocks(t *testing.T) {
 	w.expectReceipts(6)
 	hasReceivedBlocks := map[*host]bool{}
 	w.network.onResponse = func(m message, response *protocolpb.Response) {
+		w.expect(m.request.GetPull() == nil || m.request.BootId != response.BootId, "no pull")
 		response.AcceptsBlocks = response.AcceptsBlocks && m.to != c
-		if m.request.BootId == response.BootId && len(m.request.GetAppend().GetChunk().GetBlocks()) > 0 {
+		if m.request.BootId == response.BootId && len(m.getAppend().GetChunk().GetBlocks()) > 0 {
 			hasReceivedBlocks[m.to] = true
 		}
 	}

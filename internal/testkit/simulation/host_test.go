@@ -19,7 +19,7 @@ import (
 
 // limits are small enough that a few dozen entries reach each of them.
 var limits = machine.Limits{
-	BatchInterval: 2 * time.Millisecond, QueueBytes: 2000, BatchBytes: 3000, UnpublishedBytes: 4000, RetainedBytes: 3000,
+	BatchInterval: 2 * time.Millisecond, PipelineDepth: machine.DefaultLimits.PipelineDepth, QueueBytes: 2000, BatchBytes: 3000, UnpublishedBytes: 4000, RetainedBytes: 3000,
 	Window: machine.WindowLimit{MinKeyCount: 8, MaxKeyCount: 8}, LoadedWindow: machine.WindowLimit{MinKeyCount: 6, MaxKeyCount: 6},
 }
 

@@ -78,7 +78,7 @@ func TestReplacedMemberCannotCommitItsImportedHead(t *testing.T) {
 	s := startImport(1)
 	a, c := s.hosts[0], s.hosts[2]
 	isCrashed := false
-	s.holdMessages(func(m message) bool { return !isCrashed && m.to != c && len(m.request.GetAppend().GetHead()) > 0 })
+	s.holdMessages(func(m message) bool { return !isCrashed && m.to != c && len(m.getAppend().GetHead()) > 0 })
 	s.startCutover(c, func(error) {})
 	s.expect(s.runUntil(time.Minute, func() bool { return c.getReplica().Head().Exists() }), "the first head on C")
 	s.runFor(10 * time.Millisecond)
@@ -104,7 +104,7 @@ func TestReplacedMemberCannotCommitItsImportedHead(t *testing.T) {
 func (s *importSource) loseMemberAfterFirstHead() {
 	a, c := s.hosts[0], s.hosts[2]
 	isCrashed := false
-	s.holdMessages(func(m message) bool { return !isCrashed && m.to == c && len(m.request.GetAppend().GetHead()) > 0 })
+	s.holdMessages(func(m message) bool { return !isCrashed && m.to == c && len(m.getAppend().GetHead()) > 0 })
 	s.startCutover(a, func(error) {})
 	s.expect(s.runUntil(time.Minute, func() bool { return a.getReplica().Head().Exists() }) && !c.getReplica().Head().Exists(), "the first head on A and not on C")
 	c.crash()

@@ -18,8 +18,8 @@ func TestCutoverSurvivesMemberWithAHungDisk(t *testing.T) {
 	// C answers polls, but completes no write from the first head on.
 	isHung := false
 	s.holdMessages(func(m message) bool {
-		isHung = isHung || m.to == c && len(m.request.GetAppend().GetHead()) > 0
-		return isHung && m.to == c && (m.request.GetAppend() != nil || m.request.GetFence() != nil)
+		isHung = isHung || m.to == c && len(m.getAppend().GetHead()) > 0
+		return isHung && m.to == c && (m.getAppend() != nil || m.request.GetFence() != nil)
 	})
 	isSigned := s.runCutover(a) == nil || s.repeatCutover(a) || s.obtainReceipts(1, time.Minute)
 	require.True(t, isHung)

@@ -26,7 +26,7 @@ func TestGenerationOnOneDiskIsNotClaimed(t *testing.T) {
 	t.Parallel()
 	w, a, _, _ := startSchedule(t, 3)
 	w.mirror = &mirror{}
-	w.holdMessages(func(m message) bool { return m.to != a && m.request.GetAppend() != nil })
+	w.holdMessages(func(m message) bool { return m.to != a && m.getAppend() != nil })
 	for range 2 {
 		w.restartAllHosts()
 		previous := a.getReplica().Head()
@@ -43,7 +43,7 @@ func TestDelayedClaimOfGenerationOnOneDiskHaltsNothing(t *testing.T) {
 	w, a, _, c := startSchedule(t, 3)
 	var executeDelayedClaim func()
 	w.mirror = &mirror{interceptClaim: func(execute func()) { executeDelayedClaim = execute }}
-	w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	w.holdMessages(func(m message) bool { return m.to == c && m.getAppend() != nil })
 	w.restartAllHosts()
 	w.expect(w.runUntil(time.Minute, func() bool { return executeDelayedClaim != nil }), "a claim")
 	a.restoreDisk(vfs.NewCrashableMem())

@@ -16,6 +16,8 @@ type lock struct {
 	history [][]byte
 	// leaderlessUntil delays the requests, as an election does.
 	leaderlessUntil time.Duration
+	// syncDelay precedes each request.
+	syncDelay time.Duration
 }
 
 func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]byte, error), apply func(*lock)) {
@@ -30,7 +32,7 @@ func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]b
 		w.transmit(func() { finish(value, nil) })
 	}
 	w.transmit(func() {
-		if remaining := w.lock.leaderlessUntil - w.elapsed; remaining > 0 {
+		if remaining := max(w.lock.syncDelay, w.lock.leaderlessUntil-w.elapsed); remaining > 0 {
 			w.schedule(remaining, execute)
 		} else {
 			execute()

@@ -304,7 +304,7 @@ func TestBatchInMemoryAtASuspensionWaitsForTheMirror(t *testing.T) {
 	for _, isDown := range []bool{false, true} {
 		w := startMirroredSchedule(t)
 		sequencer := w.findSequencer()
-		held := w.holdMessages(func(m message) bool { return m.request.GetAppend() != nil })
+		held := w.holdMessages(func(m message) bool { return m.getAppend() != nil })
 		sequencer.submitNew()
 		w.expect(w.runUntil(time.Minute, func() bool { return len(*held) > 0 }), "an append")
 		w.mirror.isDown = isDown

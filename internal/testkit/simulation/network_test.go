@@ -35,12 +35,24 @@ type message struct {
 	respond  func(*protocolpb.Response, error)
 }
 
+// getAppend returns the request's append, or for a pull one with its epoch and head, or else nil.
+func (m message) getAppend() *protocolpb.Append {
+	if pull := m.request.GetPull(); pull != nil {
+		return &protocolpb.Append{Epoch: pull.Epoch, Head: pull.Head}
+	}
+	return m.request.GetAppend()
+}
+
 // getPayload returns the entries of an append, compressed or not.
 func getPayload(request *protocolpb.Request) []byte {
-	if blocks := request.GetAppend().GetChunk().GetBlocks(); len(blocks) > 0 {
+	return getChunkContent(request.GetAppend().GetChunk())
+}
+
+func getChunkContent(chunk *protocolpb.Chunk) []byte {
+	if blocks := chunk.GetBlocks(); len(blocks) > 0 {
 		return blocks
 	}
-	return request.GetAppend().GetChunk().GetEntries()
+	return chunk.GetEntries()
 }
 
 // transmit runs deliver after a latency, or twice, or never.
@@ -111,6 +123,9 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 		return
 	}
 	m := message{from: p.host, to: to, request: request, respond: func(response *protocolpb.Response, err error) {
+		if content := getChunkContent(response.GetChunk()); len(content) > 0 && w.drawChance(w.network.faultRate) {
+			content[w.random.IntN(len(content))] ^= 1
+		}
 		w.transmitBetween(to, p.host, func() { finish(response, err) })
 	}}
 	if w.network.intercept == nil || !w.network.intercept(m) {

@@ -39,7 +39,7 @@ func TestSecondFailureDuringTakeover(t *testing.T) {
 		w := newWorld(seed, 5, 5)
 		w.createShard()
 		sequencer, faultTarget := w.hosts[0], drawElement(w, w.hosts[1:])
-		w.holdMessages(func(m message) bool { return m.from == sequencer && m.request.GetAppend() != nil && w.drawChance(0.4) })
+		w.holdMessages(func(m message) bool { return m.from == sequencer && m.getAppend() != nil && w.drawChance(0.4) })
 		for range 3 {
 			sequencer.submitNew()
 			w.runFor(20*time.Millisecond + w.drawDuration(100*time.Millisecond))
@@ -80,7 +80,7 @@ func TestRoundTripsFromDetectionToReceipt(t *testing.T) {
 		sequencer, successor := w.hosts[0], w.hosts[1]
 		successor.responseDelay, w.hosts[2].isLockBlocked = roundTrip, true
 		w.holdMessages(func(m message) bool {
-			return isTailUnequal && m.from == sequencer && m.to == w.hosts[2] && m.request.GetAppend() != nil
+			return isTailUnequal && m.from == sequencer && m.to == w.hosts[2] && m.getAppend() != nil
 		})
 		w.expectReceipts(1)
 		w.pause(time.Minute, sequencer)

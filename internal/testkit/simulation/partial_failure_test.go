@@ -50,7 +50,7 @@ func (w *world) expectSuccessorWithin(timeout time.Duration, previous *host) {
 	w.expect(w.runUntil(timeout, isReplaced), fmt.Sprintf("a successor of %s within %v", previous.name, timeout))
 }
 
-func isWrite(m message) bool { return m.request.GetAppend() != nil || m.request.GetFence() != nil }
+func isWrite(m message) bool { return m.getAppend() != nil || m.request.GetFence() != nil }
 
 func TestSequencerWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 	t.Parallel()

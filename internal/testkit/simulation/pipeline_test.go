@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 )
 
 func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
@@ -16,9 +20,10 @@ func TestPipelineIsBoundedAndSurvivesReorderingAndLoss(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const submissionCount = 12
 			w, a, _, _ := startSchedule(t, 3)
+			a.process.machine.Limits.PipelineDepth = 3
 			w.runFor(50 * time.Millisecond)
 			epoch, expectedCount := a.getStatus().Epoch, w.checker.receiptCount+submissionCount
-			held := w.holdMessages(func(m message) bool { return m.request.GetAppend() != nil })
+			held := w.holdMessages(func(m message) bool { return m.getAppend() != nil })
 			for range submissionCount {
 				a.submitNew()
 				w.runFor(5 * time.Millisecond)
@@ -47,12 +52,34 @@ func TestDistanceDelaysNoRound(t *testing.T) {
 	w.expectReceipts(1)
 	sequencer := w.findSequencer()
 	w.runUntil(time.Second, func() bool { return sequencer.process.pendingSubmitCount == 0 })
-	held := w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	held := w.holdMessages(func(m message) bool { return m.to == c && m.getAppend() != nil })
 	for range submissionCount {
 		sequencer.submitNew()
 		w.runFor(roundTrip / 10)
 	}
 	w.expect(len(*held) == submissionCount, "an append for each submission")
+}
+
+// Each fsync takes 150 ms, and so does a swap. An append waits for the fsync in progress and then for its own.
+func TestSlowStepsDelayNoBatch(t *testing.T) {
+	t.Parallel()
+	const syncDelay = 150 * time.Millisecond
+	w, a, _, _ := startSchedule(t, 3)
+	a.process.machine.Limits = machine.DefaultLimits
+	w.network.intercept = func(m message) bool {
+		if m.getAppend() != nil {
+			w.schedule(syncDelay, m.deliver) // A simulated write also takes what arrives during its latency.
+		}
+		return m.getAppend() != nil
+	}
+	for _, h := range w.hosts {
+		h.syncDelay = syncDelay
+	}
+	w.lock.syncDelay = syncDelay
+	a.submitFor(2 * time.Second)
+	latencies, _ := a.measureCommits(200, 10*time.Millisecond)
+	require.Len(t, latencies, 200)
+	require.Less(t, slices.Max(latencies), 4*syncDelay)
 }
 
 func TestCallerCompletesThePublicationOnlyIfThatMakesAMajority(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"navarretrust.example/tilelog/internal/testkit/testutil"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
 
 // B adopts an uncommitted entry, and C's epoch replaces that entry on B's member before the member
@@ -26,9 +26,10 @@ func TestRestartedTakeoverDiscardsKeysOfReplacedTail(t *testing.T) {
 	dropMessages(func(m message) bool {
 		fence := m.request.GetFence()
 		switch {
-		case m.request.GetAppend() != nil:
+		case m.getAppend() != nil:
 			if m.from == b && m.to == d {
-				testutil.Must(d.process.replicas.Handle(m.request)) // Only the response is lost.
+				m.respond = func(*protocolpb.Response, error) {} // Only the response is lost.
+				m.deliver()
 			}
 			return m.from == b || m.to != b
 		case m.from != b:
@@ -63,7 +64,7 @@ func TestRestartedTakeoverDiscardsKeysOfReplacedTail(t *testing.T) {
 
 	w.lock.value = record
 	b.process.machine.Resign() // A node that is no standby polls before its claim, so B's counter exceeds C's.
-	dropMessages(func(m message) bool { return m.from == b && m.to == b || m.from != b && m.request.GetAppend() != nil })
+	dropMessages(func(m message) bool { return m.from == b && m.to == b || m.from != b && m.getAppend() != nil })
 	w.expect(w.runUntil(time.Second, func() bool { return w.getRecord().Epoch.Counter > b.getReplica().Head().Epoch.Counter }), "a third claim")
 	w.expect(w.getRecord().Epoch.Owner == b.name, "the third claim to be B's")
 	b.submit(serial, 0)

@@ -25,7 +25,7 @@ func TestReaderOfFormerWriteSetCoversSuccessorReceipts(t *testing.T) {
 	d, e, reader := w.hosts[3], w.hosts[4], w.hosts[5]
 	formerHead := a.getReplica().Head()
 	w.holdMessages(func(m message) bool {
-		if m.to == b && m.request.GetAppend() != nil {
+		if m.to == b && m.getAppend() != nil {
 			return m.from.getStatus().Head.Membership.Next != nil || w.getLockRecord().Head.Membership.Next != nil || !slices.Contains(w.getLockRecord().Head.Membership.Current, "B")
 		}
 		return m.request.GetPublish() != nil && slices.Contains(w.hosts[:3], m.to) && !slices.Contains(w.getLockRecord().Head.Membership.Current, "A")
@@ -59,7 +59,7 @@ func TestReadsCoverReceiptsDuringWriteSetChange(t *testing.T) {
 		appendDelays, publicationDelays := map[*host]time.Duration{}, map[*host]time.Duration{}
 		w.network.intercept = func(m message) bool {
 			switch {
-			case m.request.GetAppend() != nil:
+			case m.getAppend() != nil:
 				w.schedule(appendDelays[m.to], m.deliver)
 			case m.request.GetPublish() != nil:
 				w.schedule(publicationDelays[m.to], m.deliver)

@@ -48,10 +48,10 @@ func TestQueueDelayIsOnlyTheWaitForOtherWork(t *testing.T) {
 		}},
 		"backlog of the links to the members": {isQueueing: true, slowDown: func(w *world) {
 			w.network.intercept = func(m message) bool {
-				if m.request.GetAppend() != nil {
+				if m.getAppend() != nil {
 					w.schedule(delay, m.deliver)
 				}
-				return m.request.GetAppend() != nil
+				return m.getAppend() != nil
 			}
 		}},
 	} {

@@ -6,7 +6,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
-	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // submitFor submits a new entry every 10 ms.
@@ -30,7 +29,7 @@ func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
 	var maxInterval time.Duration
 	appendTime := w.elapsed
 	w.network.intercept = func(m message) bool {
-		if m.to == sequencer && len(m.request.GetAppend().GetHead()) > 0 {
+		if m.to == sequencer && len(m.getAppend().GetHead()) > 0 {
 			maxInterval, appendTime = max(maxInterval, w.elapsed-appendTime), w.elapsed
 		}
 		return false
@@ -43,21 +42,6 @@ func TestRenewalSuspendsAppendsOnlyForFences(t *testing.T) {
 	w.expect(len(w.takeoverTimes[machine.CauseNewMemberBoot]) >= 10, "a renewal after each restart")
 	t.Log("longest interval between appends:", maxInterval)
 	w.expect(maxInterval < 4*roundTrip, "less than 4 round trips between appends")
-}
-
-func TestRenewalWaitsUpToThreeSecondsForSlowCommits(t *testing.T) {
-	t.Parallel()
-	w := startWorld(t, 5, 5)
-	sequencer, epoch := w.hosts[0], w.getRecord().Epoch
-	sequencer.responseDelay = 130 * time.Millisecond
-	sequencer.submitFor(time.Second)
-	w.hosts[3].restart()
-	sequencer.submitFor(time.Second)
-	w.hosts[4].restart()
-	sequencer.submitFor(2 * time.Second)
-	w.expect(w.getRecord().Epoch == epoch, "no renewal within 3s")
-	sequencer.submitFor(2 * time.Second)
-	w.expect(w.getRecord().Epoch.Counter == epoch.Counter+1 && len(w.takeoverTimes[machine.CauseNewMemberBoot]) == 1, "one renewal for both members")
 }
 
 func TestMembersThatStartTogetherShareRenewal(t *testing.T) {
@@ -89,70 +73,6 @@ func TestLongCatchUpFollowsSlowFirstCommit(t *testing.T) {
 	w.hosts[3].crash()
 	member.start()
 	w.expect(w.runUntil(10*time.Second, member.getReplica().IsFollowing), "the member to follow the log")
-}
-
-func TestSlowCommitsHalveRateOfCatchUp(t *testing.T) {
-	t.Parallel()
-	const roundTrip = 130 * time.Millisecond
-	w := startWorld(t, 5, 5)
-	sequencer, member := w.hosts[0], w.hosts[4]
-	member.crash()
-	sequencer.responseDelay = roundTrip
-	sequencer.submitFor(4 * time.Second)
-	readCount := 0
-	w.network.intercept = func(m message) bool {
-		if m.request.GetReadTail() != nil {
-			readCount++
-		}
-		return false
-	}
-	// A chunk takes two round trips.
-	countChunks := func() int {
-		readCount = 0
-		sequencer.submitFor(20 * roundTrip)
-		return readCount
-	}
-	member.start()
-	sequencer.submitFor(6 * time.Second)
-	pacedCount := countChunks()
-	sequencer.submitFor(3 * time.Second)
-	if laterCount := countChunks(); pacedCount == 0 || pacedCount > 5 || laterCount < 9 {
-		t.Errorf("%d chunks after 6s and %d after 11.6s, expected 1 to 5 and at least 9", pacedCount, laterCount)
-	}
-}
-
-func TestShardsCatchUpConcurrentlyOnlyWhileChunksAreFast(t *testing.T) {
-	t.Parallel()
-	for chunkDuration, expectedCount := range map[time.Duration]int{50 * time.Millisecond: 4, 400 * time.Millisecond: 1} {
-		t.Run(chunkDuration.String(), func(t *testing.T) {
-			w := startShardedWorld(t, 7)
-			sequencer, member := w.hosts[0], w.hosts[4]
-			member.crash()
-			for serial := range 100 {
-				leaf, issuer := newLeaf(serial)
-				submissions := newSubmissions(leaf, ct.TreeSize(serial))
-				for _, signer := range w.signers[1:] {
-					sequencer.process.machine.Submit(signer.Name, "", submissions, []ct.Issuer{issuer}, func(machine.Answer, error) {})
-				}
-				w.runFor(30 * time.Millisecond)
-			}
-			pendingCount, maxCount := 0, 0
-			w.network.intercept = func(m message) bool {
-				isChunk := m.request.GetAppend().GetEpoch().GetCounter() > 1 && m.request.GetAppend().Head == nil
-				if isChunk {
-					pendingCount++
-					maxCount = max(maxCount, pendingCount)
-					w.schedule(chunkDuration, func() { pendingCount--; m.deliver() })
-				}
-				return isChunk
-			}
-			member.start()
-			w.runFor(3 * time.Second)
-			if maxCount != expectedCount {
-				t.Errorf("at most %d chunks were in flight, expected %d", maxCount, expectedCount)
-			}
-		})
-	}
 }
 
 func TestResignationDuringRenewalHandsOver(t *testing.T) {

@@ -55,6 +55,12 @@ func (h *host) receiveRound(messages []message) {
 		}
 	}
 	p.After(0, func() {
+		if requests[0].GetPull() != nil {
+			p.replicas.HandlePull(requests[0], p.CallMember, func(response *protocolpb.Response, err error) {
+				p.After(0, func() { sendResults([]replica.Result{{Response: response, Err: err}}) })
+			})
+			return
+		}
 		// onResponse may restart the host, so it must not run within the journal's write.
 		p.replicas.HandleRound(requests, func(results []replica.Result) { p.After(0, func() { sendResults(results) }) })
 		w.checker.checkReplica(p)

@@ -126,7 +126,7 @@ func TestSchedule02PausedSequencerMeetsRolledBackMemberAndLock(t *testing.T) {
 func TestSchedule03RetransmittedBatchDoesNotRecoverMember(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
-	held := w.holdMessages(func(m message) bool { return m.to == b && m.request.GetAppend() != nil })
+	held := w.holdMessages(func(m message) bool { return m.to == b && m.getAppend() != nil })
 	w.expectReceipts(2)
 	w.setPartition(true, b, a, c)
 	b.restart()
@@ -236,7 +236,7 @@ func TestSupersededOriginalFormsNoQuorumWithLaggingMember(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := startSchedule(t, 3)
 	w.setPartition(true, b, a, c)
-	w.holdMessages(func(m message) bool { return m.from == a && m.to == c && m.request.GetAppend() != nil })
+	w.holdMessages(func(m message) bool { return m.from == a && m.to == c && m.getAppend() != nil })
 	b.staleLock = &lock{value: w.lock.value}
 	clone := w.addClone(b)
 	a.usesClones = true
@@ -301,7 +301,7 @@ func TestSchedule10ForgedTailIsIgnored(t *testing.T) {
 		if m.to == c && m.request.GetFence() != nil {
 			response.Reports[0].Head, response.Content = forged.Encoded, frontier.Encode()
 		}
-		w.expect(testutil.Must(protocol.ParseHead(m.request.GetAppend().GetHead())).Root != forged.Root, "no head over the forged tail")
+		w.expect(testutil.Must(protocol.ParseHead(m.getAppend().GetHead())).Root != forged.Root, "no head over the forged tail")
 	}
 	w.setPartition(true, a, b, c)
 	w.expectNoSignature()

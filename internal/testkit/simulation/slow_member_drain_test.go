@@ -11,7 +11,7 @@ func TestDrainEndsBesideASlowMemberThatStays(t *testing.T) {
 	w := startWorld(t, 4, 3)
 	slow, drained := w.hosts[2], w.hosts[1]
 	w.network.intercept = func(m message) bool {
-		isDelayed := m.to == slow && m.request.GetAppend() != nil
+		isDelayed := m.to == slow && m.getAppend() != nil
 		if isDelayed {
 			w.schedule(400*time.Millisecond, m.deliver)
 		}

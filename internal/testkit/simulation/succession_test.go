@@ -97,7 +97,7 @@ func TestMemberThatMissedTheFirstHeadIsNotStale(t *testing.T) {
 	w := newWorld(1, 3, 3)
 	defer w.close()
 	a, c := w.hosts[0], w.hosts[2]
-	w.holdMessages(func(m message) bool { return m.to == c && m.request.GetAppend() != nil })
+	w.holdMessages(func(m message) bool { return m.to == c && m.getAppend() != nil })
 	w.createShard()
 	w.expectReceipts(3)
 	a.rollBack(vfs.NewCrashableMem())
@@ -119,8 +119,8 @@ func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
 			w.watchesReadiness, w.nodes[2].Draining = true, true
 			d := w.hosts[3]
 			held := w.holdMessages(func(m message) bool {
-				head := testutil.Must(protocol.ParseHead(m.request.GetAppend().GetHead()))
-				return head.Membership.Next != nil && m.to != d || m.request.GetAppend() != nil && m.to == d && d.process.isReady
+				head := testutil.Must(protocol.ParseHead(m.getAppend().GetHead()))
+				return head.Membership.Next != nil && m.to != d || m.getAppend() != nil && m.to == d && d.process.isReady
 			})
 			w.expect(w.runUntil(time.Minute, func() bool { return d.getReplica().Head().Exists() }), "a head on D")
 			earlier := d.snapshotDisk()
@@ -130,7 +130,7 @@ func TestNodeThatWasReadyBeforeJoiningIsNotStale(t *testing.T) {
 			d.start()
 			w.expectReady(d)
 			w.releaseMessages(held)
-			w.holdMessages(func(m message) bool { return m.to == d && m.request.GetAppend() != nil })
+			w.holdMessages(func(m message) bool { return m.to == d && m.getAppend() != nil })
 			w.expectWriteSet("A", "B", "D")
 			b.restoreDisk(vfs.NewCrashableMem())
 			w.restartAllHosts()
@@ -144,7 +144,7 @@ func TestImportSignsNothingWhileOneMemberLacksItsFirstHead(t *testing.T) {
 	t.Parallel()
 	s := startImport(1)
 	signed := s.checker.lastSigned
-	s.holdMessages(func(m message) bool { return m.to == s.hosts[2] && len(m.request.GetAppend().GetHead()) > 0 })
+	s.holdMessages(func(m message) bool { return m.to == s.hosts[2] && len(m.getAppend().GetHead()) > 0 })
 	s.expect(s.runCutover(s.hosts[0]) != nil, "the cutover to fail")
 	s.runFor(10 * time.Second)
 	s.expect(s.checker.lastSigned == signed, "no signature by a standby either")
@@ -157,7 +157,7 @@ func TestImportCountsNoAcknowledgementOfEmptiedMember(t *testing.T) {
 	t.Parallel()
 	s := startImport(1)
 	b, signed := s.hosts[1], s.checker.lastSigned
-	held := s.holdMessages(func(m message) bool { return m.to != b && len(m.request.GetAppend().GetHead()) > 0 })
+	held := s.holdMessages(func(m message) bool { return m.to != b && len(m.getAppend().GetHead()) > 0 })
 	s.startCutover(s.hosts[0], func(error) {})
 	s.expect(s.runUntil(time.Minute, func() bool { return b.getReplica().Head().Exists() }), "the first head on B")
 	s.runFor(10 * time.Millisecond)

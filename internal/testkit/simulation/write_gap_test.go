@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -119,7 +120,7 @@ func TestRenewalDiscardsWindowOfLostBatch(t *testing.T) {
 	t.Parallel()
 	w, a, _, c := startSchedule(t, 3)
 	epoch := a.getStatus().Epoch
-	w.holdMessages(func(m message) bool { return m.request.GetAppend().GetEpoch().GetCounter() == uint64(epoch.Counter) })
+	w.holdMessages(func(m message) bool { return m.getAppend().GetEpoch().GetCounter() == uint64(epoch.Counter) })
 	a.submit(1000, 0)
 	c.restart()
 	w.runFor(time.Second)
@@ -151,7 +152,8 @@ func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 		held := w.holdMessages(func(m message) bool {
 			return m.to == late && m.request.GetFence() != nil || m.to == faultTarget && len(m.request.GetFence().GetBindings()) > 0
 		})
-		w.expect(w.runUntil(time.Second, func() bool { return len(*held) == 2 }), "the second fence")
+		isSecondFence := func(m message) bool { return m.to == faultTarget }
+		w.expect(w.runUntil(time.Second, func() bool { return slices.ContainsFunc(*held, isSecondFence) }), "the second fence")
 		if isSilent {
 			w.pause(time.Minute, faultTarget)
 		} else {
@@ -160,25 +162,4 @@ func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 		w.releaseMessages(held)
 		w.expectTakeoverWithin(250 * time.Millisecond)
 	}
-}
-
-func TestCatchUpFollowsFirstCommitAndReadsLocalMember(t *testing.T) {
-	t.Parallel()
-	w, a, _, c := startSchedule(t, 3)
-	readCount := 0
-	w.network.intercept = func(m message) bool {
-		if m.request.GetReadTail() != nil {
-			readCount++
-			w.expect(a.getStatus().IsServing, "the copy to follow the first commit")
-			w.expect(m.to == a, "the local member as the source")
-		}
-		return false
-	}
-	for range 10 {
-		c.crash()
-		w.expectReceipts(3)
-		c.start()
-		w.runFor(time.Second)
-	}
-	w.expect(readCount >= 10, "a copy after each return")
 }

@@ -966,11 +966,15 @@ func (x *IssuerCursor) GetOffset() int64 {
 
 // CopyProgress is what a member holds of a copy that has not reached a head.
 type CopyProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StagedSize    uint64                 `protobuf:"varint,1,opt,name=staged_size,json=stagedSize,proto3" json:"staged_size,omitempty"`
-	IssuerCursor  *IssuerCursor          `protobuf:"bytes,2,opt,name=issuer_cursor,json=issuerCursor,proto3" json:"issuer_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	StagedSize   uint64                 `protobuf:"varint,1,opt,name=staged_size,json=stagedSize,proto3" json:"staged_size,omitempty"`
+	IssuerCursor *IssuerCursor          `protobuf:"bytes,2,opt,name=issuer_cursor,json=issuerCursor,proto3" json:"issuer_cursor,omitempty"`
+	// For pull: its head is accepted and durable.
+	HasAcceptedHead bool `protobuf:"varint,3,opt,name=has_accepted_head,json=hasAcceptedHead,proto3" json:"has_accepted_head,omitempty"`
+	// For pull: the last read of the source failed.
+	HasSourceFailed bool `protobuf:"varint,4,opt,name=has_source_failed,json=hasSourceFailed,proto3" json:"has_source_failed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyProgress) Reset() {
@@ -1017,6 +1021,20 @@ func (x *CopyProgress) GetIssuerCursor() *IssuerCursor {
 	return nil
 }
 
+func (x *CopyProgress) GetHasAcceptedHead() bool {
+	if x != nil {
+		return x.HasAcceptedHead
+	}
+	return false
+}
+
+func (x *CopyProgress) GetHasSourceFailed() bool {
+	if x != nil {
+		return x.HasSourceFailed
+	}
+	return false
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for poll and watch_promises.
@@ -1028,9 +1046,10 @@ type Request struct {
 	//	*Request_Poll
 	//	*Request_Fence
 	//	*Request_Append
-	//	*Request_ReadTail
+	//	*Request_Pull
 	//	*Request_Publish
 	//	*Request_StoreRestriction
+	//	*Request_ReadTail
 	//	*Request_Query
 	//	*Request_WriteBackNote
 	//	*Request_ReadIssuerFingerprint
@@ -1120,10 +1139,10 @@ func (x *Request) GetAppend() *Append {
 	return nil
 }
 
-func (x *Request) GetReadTail() *ReadTail {
+func (x *Request) GetPull() *Pull {
 	if x != nil {
-		if x, ok := x.Operation.(*Request_ReadTail); ok {
-			return x.ReadTail
+		if x, ok := x.Operation.(*Request_Pull); ok {
+			return x.Pull
 		}
 	}
 	return nil
@@ -1142,6 +1161,15 @@ func (x *Request) GetStoreRestriction() []byte {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_StoreRestriction); ok {
 			return x.StoreRestriction
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadTail() *ReadTail {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadTail); ok {
+			return x.ReadTail
 		}
 	}
 	return nil
@@ -1218,8 +1246,8 @@ type Request_Append struct {
 	Append *Append `protobuf:"bytes,5,opt,name=append,proto3,oneof"`
 }
 
-type Request_ReadTail struct {
-	ReadTail *ReadTail `protobuf:"bytes,6,opt,name=read_tail,json=readTail,proto3,oneof"`
+type Request_Pull struct {
+	Pull *Pull `protobuf:"bytes,13,opt,name=pull,proto3,oneof"`
 }
 
 type Request_Publish struct {
@@ -1228,6 +1256,11 @@ type Request_Publish struct {
 
 type Request_StoreRestriction struct {
 	StoreRestriction []byte `protobuf:"bytes,21,opt,name=store_restriction,json=storeRestriction,proto3,oneof"`
+}
+
+type Request_ReadTail struct {
+	// Only sequencers and storage nodes may send this.
+	ReadTail *ReadTail `protobuf:"bytes,6,opt,name=read_tail,json=readTail,proto3,oneof"`
 }
 
 type Request_Query struct {
@@ -1262,11 +1295,13 @@ func (*Request_Fence) isRequest_Operation() {}
 
 func (*Request_Append) isRequest_Operation() {}
 
-func (*Request_ReadTail) isRequest_Operation() {}
+func (*Request_Pull) isRequest_Operation() {}
 
 func (*Request_Publish) isRequest_Operation() {}
 
 func (*Request_StoreRestriction) isRequest_Operation() {}
+
+func (*Request_ReadTail) isRequest_Operation() {}
 
 func (*Request_Query) isRequest_Operation() {}
 
@@ -1500,6 +1535,93 @@ func (x *Append) GetHead() []byte {
 	return nil
 }
 
+// Pull makes a member with accepts_blocks read a prefix of some entries from another, and stage each chunk like an Append.
+type Pull struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Epoch        *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Source       string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	SourceBootId uint64                 `protobuf:"fixed64,3,opt,name=source_boot_id,json=sourceBootId,proto3" json:"source_boot_id,omitempty"`
+	Read         *ReadTail              `protobuf:"bytes,4,opt,name=read,proto3" json:"read,omitempty"`
+	// The timeout of each read of the source.
+	TimeoutNanoseconds int64 `protobuf:"varint,5,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	// Empty, or the head at the end of read. The member accepts it if one chunk has all entries.
+	Head          []byte `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pull) Reset() {
+	*x = Pull{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pull) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pull) ProtoMessage() {}
+
+func (x *Pull) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pull.ProtoReflect.Descriptor instead.
+func (*Pull) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Pull) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *Pull) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Pull) GetSourceBootId() uint64 {
+	if x != nil {
+		return x.SourceBootId
+	}
+	return 0
+}
+
+func (x *Pull) GetRead() *ReadTail {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Pull) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *Pull) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 // ReadTail asks for a prefix of the entries [start, end), committed or not. If
 // start is trimmed, it yields all issuers and then the base, page by page.
 type ReadTail struct {
@@ -1509,13 +1631,15 @@ type ReadTail struct {
 	IssuerCursor *IssuerCursor          `protobuf:"bytes,4,opt,name=issuer_cursor,json=issuerCursor,proto3" json:"issuer_cursor,omitempty"`
 	// The chunk may have blocks.
 	AcceptsBlocks bool `protobuf:"varint,5,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
+	// No commit waits for the copy, so both members let receipts go first.
+	IsBackground  bool `protobuf:"varint,6,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1651,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1664,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1571,6 +1695,13 @@ func (x *ReadTail) GetAcceptsBlocks() bool {
 	return false
 }
 
+func (x *ReadTail) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1579,7 +1710,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1722,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1735,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 // ReadSealed asks for the size below which the member has trimmed its entries, as Response.start.
@@ -1618,7 +1749,7 @@ type ReadSealed struct {
 
 func (x *ReadSealed) Reset() {
 	*x = ReadSealed{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1761,7 @@ func (x *ReadSealed) String() string {
 func (*ReadSealed) ProtoMessage() {}
 
 func (x *ReadSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1774,7 @@ func (x *ReadSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSealed.ProtoReflect.Descriptor instead.
 func (*ReadSealed) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadSealed) GetTilePath() string {
@@ -1672,7 +1803,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1815,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1828,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1758,7 +1889,7 @@ type Response struct {
 	// One per shard for poll; one for fence, append, query and read_issuer.
 	Reports []*Report `protobuf:"bytes,4,rep,name=reports,proto3" json:"reports,omitempty"`
 	Chunk   *Chunk    `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	// For fence.
+	// For fence and pull.
 	CopyProgress *CopyProgress `protobuf:"bytes,15,opt,name=copy_progress,json=copyProgress,proto3" json:"copy_progress,omitempty"`
 	// A tile, an issuer, key records, or for fence the frontier of the tail.
 	Content []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
@@ -1766,7 +1897,7 @@ type Response struct {
 	Start uint64 `protobuf:"varint,7,opt,name=start,proto3" json:"start,omitempty"`
 	// For read_keys: the member receives heartbeats and does not lag.
 	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
-	// For poll: this boot accepts Chunk.blocks.
+	// For poll: this boot accepts Chunk.blocks and pull, and answers a storage node's read_tail.
 	AcceptsBlocks bool `protobuf:"varint,9,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
 	// For append: the time to verify its round, and to await the fsync in progress and the next one.
 	ServiceNanoseconds *int64 `protobuf:"varint,10,opt,name=service_nanoseconds,json=serviceNanoseconds,proto3,oneof" json:"service_nanoseconds,omitempty"`
@@ -1778,7 +1909,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1921,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1934,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -1915,7 +2046,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2058,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2071,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -2054,7 +2185,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2197,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,20 +2316,23 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\rissuer_cursor\x18\x06 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"?\n" +
 	"\fIssuerCursor\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"w\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xcf\x01\n" +
 	"\fCopyProgress\x12\x1f\n" +
 	"\vstaged_size\x18\x01 \x01(\x04R\n" +
 	"stagedSize\x12F\n" +
-	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\"\xed\x05\n" +
+	"\rissuer_cursor\x18\x02 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\x12*\n" +
+	"\x11has_accepted_head\x18\x03 \x01(\bR\x0fhasAcceptedHead\x12*\n" +
+	"\x11has_source_failed\x18\x04 \x01(\bR\x0fhasSourceFailed\"\x9e\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12/\n" +
 	"\x04poll\x18\x03 \x01(\v2\x19.tilelog.protocol.v1.PollH\x00R\x04poll\x122\n" +
 	"\x05fence\x18\x04 \x01(\v2\x1a.tilelog.protocol.v1.FenceH\x00R\x05fence\x125\n" +
-	"\x06append\x18\x05 \x01(\v2\x1b.tilelog.protocol.v1.AppendH\x00R\x06append\x12<\n" +
-	"\tread_tail\x18\x06 \x01(\v2\x1d.tilelog.protocol.v1.ReadTailH\x00R\breadTail\x12;\n" +
+	"\x06append\x18\x05 \x01(\v2\x1b.tilelog.protocol.v1.AppendH\x00R\x06append\x12/\n" +
+	"\x04pull\x18\r \x01(\v2\x19.tilelog.protocol.v1.PullH\x00R\x04pull\x12;\n" +
 	"\apublish\x18\a \x01(\v2\x1f.tilelog.protocol.v1.CheckpointH\x00R\apublish\x12-\n" +
-	"\x11store_restriction\x18\x15 \x01(\fH\x00R\x10storeRestriction\x122\n" +
+	"\x11store_restriction\x18\x15 \x01(\fH\x00R\x10storeRestriction\x12<\n" +
+	"\tread_tail\x18\x06 \x01(\v2\x1d.tilelog.protocol.v1.ReadTailH\x00R\breadTail\x122\n" +
 	"\x05query\x18\b \x01(\v2\x1a.tilelog.protocol.v1.QueryH\x00R\x05query\x12(\n" +
 	"\x0fwrite_back_note\x18\t \x01(\fH\x00R\rwriteBackNote\x128\n" +
 	"\x17read_issuer_fingerprint\x18\v \x01(\fH\x00R\x15readIssuerFingerprint\x12<\n" +
@@ -2226,12 +2360,20 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x06Append\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
+	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"\xee\x01\n" +
+	"\x04Pull\x120\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12$\n" +
+	"\x0esource_boot_id\x18\x03 \x01(\x06R\fsourceBootId\x121\n" +
+	"\x04read\x18\x04 \x01(\v2\x1d.tilelog.protocol.v1.ReadTailR\x04read\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x05 \x01(\x03R\x12timeoutNanoseconds\x12\x12\n" +
+	"\x04head\x18\x06 \x01(\fR\x04head\"\xc6\x01\n" +
 	"\bReadTail\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12F\n" +
 	"\rissuer_cursor\x18\x04 \x01(\v2!.tilelog.protocol.v1.IssuerCursorR\fissuerCursor\x12%\n" +
-	"\x0eaccepts_blocks\x18\x05 \x01(\bR\racceptsBlocks\"\a\n" +
+	"\x0eaccepts_blocks\x18\x05 \x01(\bR\racceptsBlocks\x12#\n" +
+	"\ris_background\x18\x06 \x01(\bR\fisBackground\"\a\n" +
 	"\x05Query\")\n" +
 	"\n" +
 	"ReadSealed\x12\x1b\n" +
@@ -2300,7 +2442,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
@@ -2320,14 +2462,15 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(*Poll)(nil),         // 15: tilelog.protocol.v1.Poll
 	(*Fence)(nil),        // 16: tilelog.protocol.v1.Fence
 	(*Append)(nil),       // 17: tilelog.protocol.v1.Append
-	(*ReadTail)(nil),     // 18: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 19: tilelog.protocol.v1.Query
-	(*ReadSealed)(nil),   // 20: tilelog.protocol.v1.ReadSealed
-	(*ReadKeys)(nil),     // 21: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 22: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 23: tilelog.protocol.v1.Report
-	nil,                  // 24: tilelog.protocol.v1.Promises.EpochsEntry
-	(*Poll_Shard)(nil),   // 25: tilelog.protocol.v1.Poll.Shard
+	(*Pull)(nil),         // 18: tilelog.protocol.v1.Pull
+	(*ReadTail)(nil),     // 19: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 20: tilelog.protocol.v1.Query
+	(*ReadSealed)(nil),   // 21: tilelog.protocol.v1.ReadSealed
+	(*ReadKeys)(nil),     // 22: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 23: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 24: tilelog.protocol.v1.Report
+	nil,                  // 25: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 26: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
@@ -2343,38 +2486,41 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	15, // 10: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
 	16, // 11: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
 	17, // 12: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	18, // 13: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	18, // 13: tilelog.protocol.v1.Request.pull:type_name -> tilelog.protocol.v1.Pull
 	8,  // 14: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	19, // 15: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	21, // 16: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	20, // 17: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
-	14, // 18: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
-	24, // 19: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
-	25, // 20: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 21: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 22: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 23: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	10, // 24: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	11, // 25: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 26: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	23, // 27: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	10, // 28: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	12, // 29: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	14, // 30: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
-	1,  // 31: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 32: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	8,  // 33: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 34: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 35: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 36: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 37: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	13, // 38: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	22, // 39: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	39, // [39:40] is the sub-list for method output_type
-	38, // [38:39] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 15: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	20, // 16: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	22, // 17: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	21, // 18: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
+	14, // 19: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
+	25, // 20: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	26, // 21: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 22: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 23: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 24: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	10, // 25: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	1,  // 26: tilelog.protocol.v1.Pull.epoch:type_name -> tilelog.protocol.v1.Epoch
+	19, // 27: tilelog.protocol.v1.Pull.read:type_name -> tilelog.protocol.v1.ReadTail
+	11, // 28: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 29: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	24, // 30: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	10, // 31: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	12, // 32: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	14, // 33: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 34: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	7,  // 35: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	8,  // 36: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	4,  // 37: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 38: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 39: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 40: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	13, // 41: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	23, // 42: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2386,9 +2532,10 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_Poll)(nil),
 		(*Request_Fence)(nil),
 		(*Request_Append)(nil),
-		(*Request_ReadTail)(nil),
+		(*Request_Pull)(nil),
 		(*Request_Publish)(nil),
 		(*Request_StoreRestriction)(nil),
+		(*Request_ReadTail)(nil),
 		(*Request_Query)(nil),
 		(*Request_WriteBackNote)(nil),
 		(*Request_ReadIssuerFingerprint)(nil),
@@ -2396,14 +2543,14 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_ReadSealed)(nil),
 		(*Request_WatchPromises)(nil),
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,38 +4,47 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
+// maxConcurrentPulls is the number of shards that one member copies at once, unless a majority needs it for more.
+const maxConcurrentPulls = 4
+
+var errSourceFailed = errors.New("the source of a copy has failed")
+
 // isCopyDeferred keeps a returned member's catch-up from delaying commits. Unless a majority
-// needs f, its copy follows the first publication and any pause, and few shards copy at once.
+// needs f, its copy follows the first publication, and few shards copy at once.
 func (r *replicator) isCopyDeferred(f *follower) bool {
-	holderTimeout, firstCommitTimeout, isPaused := standbyStagger, crashTimeout, false
+	firstCommitTimeout := crashTimeout
 	if r.isFarBehind(f) {
-		// A long copy cannot replace a holder soon, and would slow a busy one further.
-		holderTimeout, firstCommitTimeout = silenceTimeout, heartbeatTimeout
-		isPaused = r.env.Now().Before(r.machine.peers[f.name].nextCopyTime)
+		firstCommitTimeout = heartbeatTimeout
 	}
-	holdsTail := func(name topology.NodeName) bool {
+	isFirstCommit := !r.published.Exists() && r.env.Now().Sub(r.committer.lastBatchTime) < firstCommitTimeout
+	return r.hasMajorityWithout(f) && (isFirstCommit || r.machine.countPulls(f.name) >= maxConcurrentPulls)
+}
+
+// hasMajorityWithout reports whether a majority other than f answers and holds the committed and the adopted entries.
+func (r *replicator) hasMajorityWithout(f *follower) bool {
+	holderTimeout := standbyStagger
+	if r.isFarBehind(f) {
+		holderTimeout = silenceTimeout // A long copy cannot replace a holder soon, and would slow a busy one further.
+	}
+	return r.head.Membership.HasMajority(func(name topology.NodeName) bool {
 		other := r.findFollower(name)
 		return other != nil && other != f && other.isBound && other.verifiedSize >= r.head.CommittedSize && other.verifiedSize >= r.adopted.Size &&
 			!r.machine.isSilent(name, holderTimeout)
-	}
-	isFirstCommit := !r.published.Exists() && r.env.Now().Sub(r.committer.lastBatchTime) < firstCommitTimeout
-	return r.head.Membership.HasMajority(holdsTail) && (isFirstCommit || isPaused || r.machine.countCopies(f.name) > r.machine.peers[f.name].extraCopyCount)
+	})
 }
 
-// countCopies returns the number of shards with a chunk in flight to member.
-func (m *Machine) countCopies(member topology.NodeName) (count int) {
-	isCopying := func(f *follower) bool { return f.name == member && f.isCopying && f.replicationCount > 0 }
+// countPulls returns the number of shards that member is copying.
+func (m *Machine) countPulls(member topology.NodeName) (count int) {
+	isPulling := func(f *follower) bool { return f.name == member && f.pendingPull != nil }
 	for _, s := range m.shards {
-		if s.term != nil && slices.ContainsFunc(s.term.replicator.followers, isCopying) {
+		if s.term != nil && slices.ContainsFunc(s.term.replicator.followers, isPulling) {
 			count++
 		}
 	}
@@ -47,25 +56,6 @@ func (r *replicator) isFarBehind(f *follower) bool {
 	const maxLagMilliseconds = 2000
 	report, isKnown := r.getReport(f.name)
 	return isKnown && report.Head.Timestamp+maxLagMilliseconds < max(r.adopted.Timestamp, r.published.Timestamp)
-}
-
-// isCopyPaced is true while commits are slow, but only soon after member's return, so
-// that it also catches up under lasting overload.
-func (r *replicator) isCopyPaced(member topology.NodeName) bool {
-	return r.machine.hasSlowCommits() && r.env.Now().Sub(r.machine.peers[member].returnTime) < policy.OutageTimeout
-}
-
-// paceCopies follows each chunk. A fast one lets another shard copy to member concurrently, so that
-// transfer, verification and fsync overlap. Paced copies run at half their rate.
-func (r *replicator) paceCopies(member topology.NodeName, chunkDuration time.Duration) {
-	const maxExtraCopyCount = 3
-	p := r.machine.peers[member]
-	if p.extraCopyCount = min(p.extraCopyCount+1, maxExtraCopyCount); chunkDuration-r.machine.distance > slowCommitLatency || r.machine.hasSlowCommits() {
-		p.extraCopyCount = 0
-	}
-	if r.isCopyPaced(member) {
-		p.nextCopyTime = r.env.Now().Add(chunkDuration)
-	}
 }
 
 // listSources returns the other followers that hold the entries up to end. It omits the
@@ -86,69 +76,120 @@ func (r *replicator) hasBetterSource(f *follower, end ct.TreeSize) bool {
 	return len(sources) > 0 && !slices.Contains(sources, f.source)
 }
 
-// copyChunk relays one chunk of [f.nextSize, end) from another follower. The
+// selectSource prefers the source whose issuers f has begun to copy, then f's zone, and then a node other
+// than the sequencer's. Once that source has been replaced, the choice is random, in case it is faulty.
+func (r *replicator) selectSource(f *follower, sources []*follower) *follower {
+	if f.hasHadSource {
+		return sources[r.env.Random()%uint64(len(sources))]
+	}
+	f.hasHadSource = true
+	zone := r.machine.findZone(f.name)
+	computeCost := func(source *follower) (cost int) {
+		if uint64(source.bootID) == f.issuerCursor.GetBootId() {
+			return -1
+		}
+		if r.machine.findZone(source.name) != zone {
+			cost += 2
+		}
+		if source.name == r.machine.Name {
+			cost++
+		}
+		return cost
+	}
+	return slices.MinFunc(sources, func(a, b *follower) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+}
+
+func (m *Machine) findZone(name topology.NodeName) string {
+	nodes := m.Environment.Nodes()
+	if index := slices.IndexFunc(nodes, func(node topology.Node) bool { return node.Name == name }); index >= 0 {
+		return nodes[index].Zone
+	}
+	return ""
+}
+
+// startPull makes f copy from another follower that holds the entries up to minSize. The
 // source is not trusted: f verifies the staged entries against the next head.
-func (r *replicator) copyChunk(f *follower, end ct.TreeSize) {
-	if sources := r.listSources(f, end); !slices.Contains(sources, f.source) {
-		if len(sources) == 0 {
-			r.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
-			return
-		}
-		f.source = sources[r.env.Random()%uint64(len(sources))]
-		// The local member saves a round trip. Later choices are random, in case it is faulty.
-		if local := r.findFollower(r.machine.Name); !f.hasHadSource && slices.Contains(sources, local) {
-			f.source = local
-		}
-		hasCursor := func(source *follower) bool { return uint64(source.bootID) == f.issuerCursor.GetBootId() }
-		if index := slices.IndexFunc(sources, hasCursor); !f.hasHadSource && index >= 0 {
-			f.source = sources[index]
-		}
-		f.hasHadSource = true
+func (r *replicator) startPull(f *follower, minSize ct.TreeSize) {
+	sources := r.listSources(f, minSize)
+	if len(sources) == 0 {
+		r.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
+		return
 	}
-	// The oldest retained batch may be freed during the copy, so aim beyond it.
-	if len(r.committer.batches) > 0 && end == r.committer.batches[0].start {
-		end = f.source.verifiedSize
+	if !slices.Contains(sources, f.source) {
+		f.source = r.selectSource(f, sources)
 	}
-	f.isCopying = true
-	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor, AcceptsBlocks: f.acceptsBlocks}
-	f.pendingRead = read
-	startTime := r.env.Now()
-	r.readTail(f, read, func(response *protocolpb.Response, err error) {
-		if f.pendingRead != read {
-			return // Another source has replaced it.
+	// The oldest retained batch may be freed during the copy, so it aims at all that the source holds.
+	end, readTimeout := f.source.verifiedSize, r.machine.extendTimeout(callTimeout)
+	head := r.findHead(end)
+	pull := &protocolpb.Pull{
+		Epoch: r.epoch.Encode(), Source: string(f.source.name), SourceBootId: uint64(f.source.bootID), TimeoutNanoseconds: int64(readTimeout),
+		Read: &protocolpb.ReadTail{
+			Start: uint64(f.nextSize), End: uint64(end), IssuerCursor: f.issuerCursor, AcceptsBlocks: f.acceptsBlocks,
+			IsBackground: r.published.Exists() && r.hasMajorityWithout(f),
+		},
+		Head: head.Encoded,
+	}
+	f.pendingPull = pull
+	finish := func(response *protocolpb.Response, err error) {
+		if f.pendingPull == pull { // Otherwise another source has replaced it.
+			r.finishPull(f, head, response, err)
 		}
-		f.pendingRead, f.hasAbandonedRead = nil, false
-		chunk := response.GetChunk()
-		leaves, parseErr := ct.ParseLeaves(chunk.GetEntries())
-		if err := errors.Join(err, parseErr); err != nil {
-			f.source = nil
-			r.finishCall(&f.replicationCount, err)
+	}
+	if f.acceptsBlocks && f.source.acceptsBlocks {
+		r.callFollowerWithin(readTimeout+2*protocol.PullDuration, f, &protocolpb.Request{Operation: &protocolpb.Request_Pull{Pull: pull}}, finish)
+	} else {
+		r.emulatePull(f, pull, finish)
+	}
+}
+
+// findHead returns the term's newest head of size in memory, which may not exist.
+func (r *replicator) findHead(size ct.TreeSize) protocol.Head {
+	for _, b := range slices.Backward(r.committer.batches) {
+		if b.head.Size == size {
+			return b.head
+		}
+	}
+	return protocol.Head{}
+}
+
+func (r *replicator) finishPull(f *follower, head protocol.Head, response *protocolpb.Response, err error) {
+	f.pendingPull, f.hasAbandonedPull = nil, false
+	progress := response.GetCopyProgress()
+	if err == nil {
+		f.nextSize, f.issuerCursor = ct.TreeSize(progress.GetStagedSize()), progress.GetIssuerCursor()
+	}
+	if err != nil || progress.GetHasSourceFailed() {
+		f.source = nil
+		err = cmp.Or(err, errSourceFailed)
+	}
+	if !r.finishWrite(f, response, err, false) {
+		return
+	}
+	f.copyStepCount++
+	if progress.GetHasAcceptedHead() {
+		r.recordAcceptedHead(f, head, response)
+	}
+}
+
+// emulatePull copies one chunk through this node. A rolling upgrade needs it: the release with WAL format 2 neither pulls nor answers a storage node.
+func (r *replicator) emulatePull(f *follower, pull *protocolpb.Pull, finish func(*protocolpb.Response, error)) {
+	r.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: pull.Read}}, func(response *protocolpb.Response, err error) {
+		next, parseErr := protocol.AdvanceRead(pull.Read, response.GetChunk())
+		if err := errors.Join(err, parseErr); err != nil || f.pendingPull != pull {
+			finish(nil, err)
 			return
 		}
-		// In a takeover, the last chunk carries the first head, which saves an fsync and a round trip.
-		count := uint64(len(leaves)) + chunk.GetBlockEntryCount()
-		if !r.published.Exists() && count > 0 && ct.TreeSize(chunk.Start+count) == r.committer.batches[0].head.Size && f.acceptedTimestamp == 0 {
-			r.sendHead(f, &protocolpb.Chunk{Start: chunk.Start, Entries: chunk.Entries, Blocks: chunk.Blocks, Issuers: chunk.Issuers}, r.committer.batches[0].head)
-			return
-		}
-		next := &protocolpb.ReadTail{
-			Start: chunk.GetStart() + count, End: read.End, IssuerCursor: cmp.Or(chunk.GetIssuerCursor(), f.issuerCursor), AcceptsBlocks: f.acceptsBlocks,
-		}
-		// Only a long copy gains from reading ahead, and a paced one would read during its pauses.
-		if next.Start < next.End && f.source != nil && r.isFarBehind(f) && !r.isCopyPaced(f.name) {
-			f.readAhead = r.startTailRead(f.source, next)
-		}
-		r.sendAppend(f, chunk, protocol.Head{}, func() {
-			f.nextSize, f.issuerCursor = ct.TreeSize(next.Start), next.IssuerCursor
-			f.copiedChunkCount++
-			r.paceCopies(f.name, r.env.Now().Sub(startTime))
+		operation := protocol.NewPulledAppend(pull, response.Chunk, next)
+		r.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
+			progress := &protocolpb.CopyProgress{StagedSize: next.Start, IssuerCursor: next.IssuerCursor, HasAcceptedHead: len(operation.Append.Head) > 0}
+			finish(&protocolpb.Response{Refusal: response.GetRefusal(), CopyProgress: progress}, err)
 		})
 	})
 }
 
-func (r *replicator) countCopiedChunks() (count int) {
+func (r *replicator) countCopySteps() (count int) {
 	for _, f := range r.followers {
-		count += f.copiedChunkCount
+		count += f.copyStepCount
 	}
 	return count
 }

@@ -14,6 +14,9 @@ import (
 	"navarretrust.example/tilelog/internal/format/tree"
 )
 
+// retentionDuration exceeds that of a pull, so that the retained batches continue where a member's last pull has ended.
+const retentionDuration = 2 * time.Second
+
 // committer is the part of a term that orders submissions into batches, and commits and publishes those.
 type committer struct {
 	*term
@@ -78,7 +81,7 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (c *committer) commitDurableBatches() {
-	if c.isCommitWithheld || len(c.swaps) >= c.machine.getPipelineDepth() || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
+	if c.isCommitWithheld || len(c.swaps) >= c.machine.Limits.PipelineDepth || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
 		return
 	}
 	last := &c.record
@@ -145,7 +148,7 @@ func (c *committer) recordCommitTimes() {
 // publishCheckpoint sends the newest checkpoint to a follower that has recovered.
 func (c *committer) publishCheckpoint(f *follower) {
 	checkpoint := c.checkpoint
-	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount >= c.machine.getPipelineDepth() {
+	if f.acceptedTimestamp == 0 || max(f.checkpointTimestamp, f.sentCheckpointTimestamp) >= checkpoint.Timestamp || f.publicationCount >= c.machine.Limits.PipelineDepth {
 		return
 	}
 	f.publicationCount, f.sentCheckpointTimestamp = f.publicationCount+1, checkpoint.Timestamp
@@ -196,15 +199,21 @@ func (c *committer) releasePublishedBatches() {
 	for _, b := range c.batches[c.publishedCount:end] {
 		b.answerRequests()
 		c.published = b.head
-		c.machine.recordCommitLatency(c.env.Now().Sub(b.times.Dequeued))
+		c.machine.recordStepDuration(b.times)
 		c.publishedCount++
 		c.unpublishedBytes, c.retainedBytes = c.unpublishedBytes-b.length, c.retainedBytes+b.length
 	}
-	for c.publishedCount > 0 && (c.machine.sumRetainedBytes() > c.machine.Limits.RetainedBytes || c.replicator.isAcceptedByAll(c.batches[0].head)) {
+	for c.publishedCount > 0 && !c.isWorthRetaining(c.batches[0]) {
 		c.retainedBytes -= c.batches[0].length
 		c.batches[0] = nil
 		c.batches, c.publishedCount = c.batches[1:], c.publishedCount-1
 	}
+}
+
+// isWorthRetaining reports whether a follower lacks the published batch b, and lags so little that it should not pull it.
+func (c *committer) isWorthRetaining(b *batch) bool {
+	return !c.replicator.isAcceptedByAll(b.head) && c.env.Now().Sub(b.times.Committed) < retentionDuration &&
+		c.machine.sumRetainedBytes() <= c.machine.Limits.RetainedBytes
 }
 
 func (c *committer) isPublished(head protocol.Head) bool {

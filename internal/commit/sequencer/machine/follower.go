@@ -21,8 +21,9 @@ type follower struct {
 	hasRestarted bool
 	// isBound means that it has promised the epoch and holds the term's bindings.
 	isBound bool
-	// frontier is that of the tail that it reported to a fence.
-	frontier []byte
+	// frontier and fencedHead are those of the tail that it reported to a fence.
+	frontier   []byte
+	fencedHead protocol.Head
 
 	// verifiedSize is the prefix of the term's log that it is known to hold, and
 	// nextSize the end of what it has staged beyond that.
@@ -30,18 +31,16 @@ type follower struct {
 	// stagedSize is the end of what it reported to have staged, until a copy resumes there.
 	stagedSize ct.TreeSize
 	// source supplies the entries that it lacks, and the issuers after issuerCursor.
-	source           *follower
-	issuerCursor     *protocolpb.IssuerCursor
-	hasHadSource     bool
-	copiedChunkCount int
-	// pendingRead is the unanswered call to source, or nil. Only one per chunk is abandoned,
+	source       *follower
+	issuerCursor *protocolpb.IssuerCursor
+	// hasHadSource lasts until it accepts a head.
+	hasHadSource bool
+	// copyStepCount counts its successful pulls.
+	copyStepCount int
+	// pendingPull is unanswered, or nil. No two in a row are abandoned,
 	// because on a slow link each read may delay its source's polls.
-	pendingRead      *protocolpb.ReadTail
-	hasAbandonedRead bool
-	// readAhead is the read of the chunk after the one that it is storing, or nil.
-	readAhead *tailRead
-	// isCopying means that the last replication call is a copy.
-	isCopying bool
+	pendingPull      *protocolpb.Pull
+	hasAbandonedPull bool
 
 	acceptedTimestamp, checkpointTimestamp, sentCheckpointTimestamp ct.Timestamp
 	// pendingTime is when the first call since its last durable write was sent, or zero.

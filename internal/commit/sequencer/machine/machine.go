@@ -25,13 +25,15 @@ type Limits struct {
 	// BatchInterval is the least mean time between two rounds. It must be
 	// at least a millisecond, or timestamps would advance faster than the clock.
 	BatchInterval time.Duration
+	// PipelineDepth bounds the calls in flight at each step, and the batches that are not yet durable.
+	PipelineDepth int
 	// QueueBytes bounds the submissions of a shard that await a batch, each for at most queueTimeout.
 	QueueBytes int
 	// BatchBytes bounds a batch and an append. A full batch waits for no round.
 	BatchBytes int
 	// UnpublishedBytes bounds a shard's unpublished batches.
 	UnpublishedBytes int
-	// RetainedBytes bounds the published batches that all shards together keep for lagging members.
+	// RetainedBytes bounds the published batches that all shards together keep for lagging members, each for at most retentionDuration.
 	RetainedBytes int
 	// Window is the recent keys that a shard retains at least, and LoadedWindow those that a takeover reads.
 	Window, LoadedWindow WindowLimit
@@ -46,10 +48,11 @@ type WindowLimit struct {
 // DefaultLimits are those of production. The durations in the comments are for 100,000 entries/s.
 var DefaultLimits = Limits{
 	BatchInterval:    14 * time.Millisecond,
-	QueueBytes:       96 << 20,  // 2 s
-	BatchBytes:       4 << 20,   // 80 ms
-	UnpublishedBytes: 64 << 20,  // 1.3 s
-	RetainedBytes:    128 << 20, // 2.7 s
+	PipelineDepth:    8,
+	QueueBytes:       96 << 20, // 2 s
+	BatchBytes:       4 << 20,  // 80 ms
+	UnpublishedBytes: 64 << 20, // 1.3 s
+	RetainedBytes:    64 << 20, // 1.3 s
 	Window:           WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 16, MaxKeyCount: 400_000},
 	LoadedWindow:     WindowLimit{Duration: time.Second, MinKeyCount: 1 << 14, MaxKeyCount: ct.SegmentSize},
 }

@@ -38,15 +38,11 @@ type peer struct {
 	// returnTime is that of the first success since the last failure.
 	returnTime time.Time
 	// downTime is when the membership table last listed the failing node as down.
-	downTime time.Time
-	// nextCopyTime delays the next chunk of a catch-up that no commit waits for.
-	nextCopyTime time.Time
-	// extraCopyCount shards may copy to it beside the first one.
-	extraCopyCount int
-	bootID         protocol.BootID
-	acceptsBlocks  bool
-	clock          time.Time
-	reports        map[ct.ShardName]protocol.Report
+	downTime      time.Time
+	bootID        protocol.BootID
+	acceptsBlocks bool
+	clock         time.Time
+	reports       map[ct.ShardName]protocol.Report
 }
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }

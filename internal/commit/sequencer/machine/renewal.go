@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// maxRenewalDelay bounds the wait for slow commits to end. Clients that were blocked on
-	// a failed node tend to retry in a burst as it returns.
-	maxRenewalDelay = 3 * time.Second
 	// joinDelay lets members that start together share one renewal.
 	joinDelay = 300 * time.Millisecond
 	// appendStallTimeout is how long a renewal waits for a batch to become durable without the new boots.
@@ -83,14 +80,10 @@ func (s *shard) advanceRenewal() {
 }
 
 func (t *term) computeRenewalDelay() time.Duration {
-	switch members := t.head.Membership.Current; {
-	case t.machine.hasSlowCommits():
-		return maxRenewalDelay
-	case members.Count(t.machine.isReachable) < len(members):
+	if members := t.head.Membership.Current; members.Count(t.machine.isReachable) < len(members) {
 		return joinDelay
-	default:
-		return 0
 	}
+	return 0
 }
 
 // advancePredecessor publishes the last batches of the renewed term, and then closes it.

@@ -23,8 +23,12 @@ type replicator struct {
 // callFollower sends request to the follower's boot. A refusal becomes an error,
 // and a refused epoch ends the term. callback does not run once the term has ended.
 func (r *replicator) callFollower(f *follower, request *protocolpb.Request, callback func(*protocolpb.Response, error)) {
+	r.callFollowerWithin(r.machine.extendTimeout(callTimeout), f, request, callback)
+}
+
+func (r *replicator) callFollowerWithin(timeout time.Duration, f *follower, request *protocolpb.Request, callback func(*protocolpb.Response, error)) {
 	request.Shard, request.BootId = string(r.signer.Name), uint64(f.bootID)
-	r.env.CallMember(f.name, request, r.machine.extendTimeout(callTimeout), func(response *protocolpb.Response, err error) {
+	r.env.CallMember(f.name, request, timeout, func(response *protocolpb.Response, err error) {
 		if r.err != nil {
 			return
 		}
@@ -96,12 +100,24 @@ func (r *replicator) sendFence(f *follower, callback func(protocol.Report, error
 		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, r.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
 			f.stagedSize, f.issuerCursor = ct.TreeSize(response.CopyProgress.GetStagedSize()), response.CopyProgress.GetIssuerCursor()
-			if f.mismatchCount == 0 && r.adopted.Exists() && report.Head.TreeHead == r.adopted.TreeHead && report.Head.Checksum == r.adopted.Checksum {
-				f.verifiedSize, f.nextSize = r.adopted.Size, r.adopted.Size // It answered after the quorum, and needs no copy.
-			}
+			f.fencedHead = report.Head
+			r.compareFencedHead(f)
 		}
 		callback(report, err)
 	})
+}
+
+// bindFollower fences a follower that is outside the takeover's quorum, or has refused an append.
+func (r *replicator) bindFollower(f *follower) {
+	f.replicationCount++
+	r.sendFence(f, func(_ protocol.Report, err error) { r.finishCall(&f.replicationCount, err) })
+}
+
+// compareFencedHead spares f a copy if it has reported the adopted tail.
+func (r *replicator) compareFencedHead(f *follower) {
+	if f.isBound && f.mismatchCount == 0 && r.adopted.Exists() && f.fencedHead.TreeHead == r.adopted.TreeHead && f.fencedHead.Checksum == r.adopted.Checksum {
+		f.verifiedSize, f.nextSize = r.adopted.Size, r.adopted.Size
+	}
 }
 
 // replicate sends f the next thing that it lacks: the fence, entries that are no
@@ -117,18 +133,19 @@ func (r *replicator) replicate(f *follower) {
 	if f.pendingTime.IsZero() {
 		f.pendingTime = r.env.Now()
 	}
-	if f.pendingRead != nil && !f.hasAbandonedRead && r.hasBetterSource(f, ct.TreeSize(f.pendingRead.End)) {
-		f.replicationCount, f.pendingRead, f.hasAbandonedRead = 0, nil, true
+	if f.pendingPull != nil && !f.hasAbandonedPull && r.hasBetterSource(f, ct.TreeSize(f.pendingPull.Read.End)) {
+		f.replicationCount, f.pendingPull, f.hasAbandonedPull = 0, nil, true
 	}
 	if f.replicationCount > 0 {
 		r.extendPipeline(f)
 		return
 	}
-	f.replicationCount, f.sentTimestamp, f.isCopying = 1, 0, false
+	f.sentTimestamp = 0
 	if !f.isBound {
-		r.sendFence(f, func(_ protocol.Report, err error) { r.finishCall(&f.replicationCount, err) })
+		r.bindFollower(f)
 		return
 	}
+	f.replicationCount = 1
 	if f.stagedSize <= r.adopted.Size {
 		f.nextSize, f.stagedSize = max(f.nextSize, f.stagedSize), 0
 	}
@@ -146,13 +163,13 @@ func (r *replicator) replicate(f *follower) {
 	case r.isCopyDeferred(f):
 		f.replicationCount, f.pendingTime = 0, time.Time{}
 	default:
-		r.copyChunk(f, batches[0].start)
+		r.startPull(f, batches[0].start)
 	}
 }
 
 // extendPipeline transfers further batches while f still writes the earlier ones.
 func (r *replicator) extendPipeline(f *follower) {
-	if f.sentTimestamp == 0 || f.replicationCount >= r.machine.getPipelineDepth() {
+	if f.sentTimestamp == 0 || f.replicationCount >= r.machine.Limits.PipelineDepth {
 		return
 	}
 	index := len(r.committer.batches)
@@ -190,40 +207,42 @@ func (r *replicator) sendBatches(f *follower, batches []*batch) {
 		chunk.Entries, _ = block.Decompress(chunk.Blocks) // After an error, the member refuses the head.
 		chunk.Blocks = nil
 	}
-	r.sendHead(f, chunk, head)
-}
-
-// sendHead sends chunk, which ends with head.
-func (r *replicator) sendHead(f *follower, chunk *protocolpb.Chunk, head protocol.Head) {
 	f.sentTimestamp = head.Timestamp
-	r.sendAppend(f, chunk, head, func() {
-		if head.Timestamp > f.acceptedTimestamp { // Responses arrive in any order.
-			f.verifiedSize, f.nextSize, f.acceptedTimestamp, f.mismatchCount = head.Size, head.Size, head.Timestamp, 0
-		}
-	})
-}
-
-func (r *replicator) sendAppend(f *follower, chunk *protocolpb.Chunk, head protocol.Head, onSuccess func()) {
 	isPipelined := f.replicationCount > 1
 	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: r.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
 	r.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
-		if r.finishCall(&f.replicationCount, err) {
-			f.pendingTime = time.Time{}
-			delete(r.stalls, f.name)
-			onSuccess()
-			r.committer.recordAppendDelay(f, response)
-			return
-		}
-		// The pipeline drains, and restarts from the accepted head. A pipelined append
-		// may be refused only because its predecessor was lost.
-		f.sentTimestamp = 0
-		if !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
-			// A new fence tells from where to copy again.
-			f.isBound, f.source = false, nil
-			f.mismatchCount++
-			if r.head.Membership.IntersectsEveryMajority(r.keepsRefusing) {
-				r.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
-			}
+		if r.finishWrite(f, response, err, isPipelined) {
+			r.recordAcceptedHead(f, head, response)
 		}
 	})
+}
+
+func (r *replicator) recordAcceptedHead(f *follower, head protocol.Head, response *protocolpb.Response) {
+	if head.Timestamp <= f.acceptedTimestamp {
+		return // Responses arrive in any order.
+	}
+	f.verifiedSize, f.nextSize, f.acceptedTimestamp = head.Size, head.Size, head.Timestamp
+	f.mismatchCount, f.source, f.hasHadSource = 0, nil, false
+	r.committer.recordAppendDelay(f, response)
+}
+
+// finishWrite ends an append or a pull, and reports whether it succeeded.
+func (r *replicator) finishWrite(f *follower, response *protocolpb.Response, err error, isPipelined bool) bool {
+	if r.finishCall(&f.replicationCount, err) {
+		f.pendingTime = time.Time{}
+		delete(r.stalls, f.name)
+		return true
+	}
+	// The pipeline drains, and restarts from the accepted head. A pipelined append
+	// may be refused only because its predecessor was lost.
+	f.sentTimestamp = 0
+	if !isPipelined && response.GetRefusal() == protocolpb.Refusal_REFUSAL_MISMATCH {
+		// A new fence tells from where to copy again.
+		f.isBound, f.source = false, nil
+		f.mismatchCount++
+		if r.head.Membership.IntersectsEveryMajority(r.keepsRefusing) {
+			r.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
+		}
+	}
+	return false
 }

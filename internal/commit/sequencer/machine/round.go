@@ -11,26 +11,18 @@ import (
 // an idle shard less than a second old.
 const idleInterval = 850 * time.Millisecond
 
-// slowCommitLatency is the latency, beyond that of the distance, above which renewals and catch-ups yield to commits.
-const slowCommitLatency = 300 * time.Millisecond
-
-// commitRoundTripCount is for the append, the swap and the publication.
-const commitRoundTripCount = 3
-
 // roundTimer makes all shards cut their batches at the same moments. Their calls then
 // coincide, and the environment can merge them. No shard waits for another's result.
 type roundTimer struct {
 	isRoundScheduled bool
 	// nextRoundTime is the earliest time of the next round.
 	nextRoundTime time.Time
-	// commitLatency is a moving mean of the time from a batch's cut to its publication.
-	commitLatency time.Duration
+	// stepDuration is a moving mean of the longest of each batch's append, swap and publication.
+	stepDuration time.Duration
 	// distance is the shortest round trip in which a majority of the polled nodes answers.
 	distance time.Duration
 	// forwardInterval is that of the submit nodes. More than two rounds in it would save little latency.
 	forwardInterval time.Duration
-	// slowCommitTime is when a commit last took over slowCommitLatency.
-	slowCommitTime time.Time
 }
 
 func (m *Machine) refreshDistance() {
@@ -43,11 +35,6 @@ func (m *Machine) refreshDistance() {
 	if slices.Sort(roundTrips); len(roundTrips) > 0 {
 		m.distance = roundTrips[len(roundTrips)/2]
 	}
-}
-
-// getPipelineDepth bounds the calls in flight at each step, and the batches that are not yet durable.
-func (m *Machine) getPipelineDepth() int {
-	return policy.ComputePipelineDepth(m.distance, m.Limits.BatchInterval)
 }
 
 func (m *Machine) getNextRoundTime() time.Time {
@@ -66,7 +53,7 @@ func (m *Machine) scheduleRound() {
 func (m *Machine) runRound() {
 	m.isRoundScheduled = false
 	minInterval := max(m.Limits.BatchInterval, m.forwardInterval/2)
-	m.nextRoundTime = policy.ComputeNextRoundTime(m.Environment.Now(), m.nextRoundTime, minInterval, m.commitLatency-commitRoundTripCount*m.distance)
+	m.nextRoundTime = policy.ComputeNextRoundTime(m.Environment.Now(), m.nextRoundTime, minInterval, m.stepDuration-m.distance)
 	for _, s := range m.shards {
 		if t := s.term; t != nil && t.committer.isBatchDue(idleInterval/2) {
 			t.committer.mayCutBatch = true
@@ -94,21 +81,15 @@ func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
 		return false
 	}
 	if len(c.queue) > 0 {
-		oldest := len(c.batches) - c.machine.getPipelineDepth()
+		oldest := len(c.batches) - c.machine.Limits.PipelineDepth
 		return oldest < c.publishedCount || c.replicator.isDurable(c.batches[oldest].head)
 	}
 	return c.publishedCount == len(c.batches) && (c.env.Now().Sub(c.lastBatchTime) >= maxIdleDuration || c.renewal != nil || c.isMembershipChangeDue())
 }
 
-// recordCommitLatency bounds each sample, so that a single stall changes the mean little.
-func (m *Machine) recordCommitLatency(latency time.Duration) {
+// recordStepDuration follows a batch's publication. It bounds each sample, so that a single stall changes the mean little.
+func (m *Machine) recordStepDuration(times BatchTimes) {
 	const window = 16
-	m.commitLatency += (min(latency, 2*m.commitLatency+pollInterval) - m.commitLatency) / window
-	if latency-commitRoundTripCount*m.distance > slowCommitLatency {
-		m.slowCommitTime = m.Environment.Now()
-	}
-}
-
-func (m *Machine) hasSlowCommits() bool {
-	return m.Environment.Now().Sub(m.slowCommitTime) < 2*time.Second
+	slowest := max(times.Durable.Sub(times.Dequeued), times.Committed.Sub(times.Durable), m.Environment.Now().Sub(times.Committed))
+	m.stepDuration += (min(slowest, 2*m.stepDuration+pollInterval) - m.stepDuration) / window
 }

@@ -7,7 +7,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 )
@@ -201,11 +200,12 @@ func (s *shard) newEpoch() protocol.Epoch {
 
 // claimEpoch swaps the record to a new epoch.
 func (t *takeover) claimEpoch() error {
+	const maxConflictCount = 3
 	epoch := t.newEpoch()
 	for previous, conflictCount := t.record.Epoch, 0; t.record.Epoch != epoch; conflictCount++ {
 		// Repeated conflicts mean that the previous sequencer still commits, and may
 		// always be faster. A fence stops it, and is safe without a claim, as after a rollback of the lock.
-		if conflictCount > policy.MinPipelineDepth {
+		if conflictCount > maxConflictCount {
 			t.epoch = epoch
 			t.replicator.startFenceRound(t.replicator.followers)
 		}
@@ -252,6 +252,12 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 			return nil, err
 		}
 		second, startTime := t.replicator.startFenceRound(t.replicator.filterFollowers(reports.Contains)), t.env.Now()
+		// The others count in no quorum. Binding them now saves a round trip if a member of the quorum lacks the tail.
+		for _, f := range t.replicator.followers {
+			if !reports.Contains(f.name) && f.replicationCount == 0 {
+				t.replicator.bindFollower(f)
+			}
+		}
 		// If a member fails between the rounds, the second is repeated with those that answered the first one late.
 		isRepeatDue := func() bool {
 			return !t.hasQuorum(second.reports) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(startTime) >= pollInterval)
@@ -326,6 +332,9 @@ func (t *takeover) adoptTail(reports protocol.Reports, adopted protocol.Head) er
 		t.committer.window = t.inheritedWindow
 	}
 	t.inheritedWindow = nil
+	for _, f := range t.replicator.followers {
+		t.replicator.compareFencedHead(f)
+	}
 	return nil
 }
 
@@ -348,10 +357,10 @@ func (t *takeover) awaitService() error {
 // progress, or a claim of a generation is pending.
 func (t *takeover) waitWhileCopying(condition func() bool) error {
 	for !condition() {
-		progress := t.replicator.countCopiedChunks()
+		progress := t.replicator.countCopySteps()
 		claim := t.committer.claim
 		hasProgressed := t.waitUntil(2*callTimeout, func() bool {
-			return condition() || t.replicator.countCopiedChunks() > progress || t.committer.claim != claim
+			return condition() || t.replicator.countCopySteps() > progress || t.committer.claim != claim
 		})
 		if !hasProgressed && (!claim.isPending || t.err != nil) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")

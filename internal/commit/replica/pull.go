@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// maxPullBytes bounds what one pull adds to the journal's queue.
+const maxPullBytes = 12 << 20
+
+var errPullReplaced = errors.New("a later pull has replaced this one")
+
+// CallMember sends request to another member without blocking. callback runs once, after it has returned.
+type CallMember func(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
+
+// pull copies entries from another member. It turns each chunk into an Append of the sequencer's epoch, so
+// it can do nothing that a delayed append could not. The next read overlaps a chunk's verification and fsync.
+type pull struct {
+	replica    *Replica
+	request    *protocolpb.Request
+	callMember CallMember
+	deadline   time.Time
+
+	// mutex orders the chunks, and guards the remaining fields.
+	mutex sync.Mutex
+	// read asks for what follows the staged chunks, which have byteCount bytes.
+	read      *protocolpb.ReadTail
+	byteCount int
+	// respond is nil once the pull has ended.
+	respond func(*protocolpb.Response, error)
+}
+
+// HandlePull executes a request with a Pull. respond runs once, on any goroutine, and must not block.
+func (s *Set) HandlePull(request *protocolpb.Request, callMember CallMember, respond func(*protocolpb.Response, error)) {
+	replica := s.Get(ct.ShardName(request.Shard))
+	switch {
+	case request.BootId != uint64(s.options.BootID):
+		respond(&protocolpb.Response{BootId: uint64(s.options.BootID), Refusal: protocolpb.Refusal_REFUSAL_BOOT_ID}, nil)
+		return
+	case replica == nil:
+		respond(nil, fmt.Errorf("shard %q is not configured on node %s", request.Shard, s.options.Name))
+		return
+	}
+	p := &pull{
+		replica: replica, request: request, callMember: callMember, deadline: s.options.MonotonicClock().Add(protocol.PullDuration),
+		read: request.GetPull().GetRead(), respond: respond,
+	}
+	replica.latestPull.Store(p)
+	// Waiting here and not before the response bounds the journal's queue, and yet a slow disk's timeout discards no progress.
+	s.journal.Sync(func(error) { p.startRead(request.GetPull().GetRead()) })
+}
+
+func (p *pull) startRead(read *protocolpb.ReadTail) {
+	pull := p.request.GetPull()
+	request := &protocolpb.Request{Shard: p.request.Shard, BootId: pull.SourceBootId, Operation: &protocolpb.Request_ReadTail{ReadTail: read}}
+	p.callMember(topology.NodeName(pull.Source), request, time.Duration(pull.TimeoutNanoseconds), p.handleChunk)
+}
+
+func (p *pull) handleChunk(response *protocolpb.Response, readErr error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.respond == nil {
+		return
+	}
+	set, chunk := p.replica.set, response.GetChunk()
+	next, parseErr := protocol.AdvanceRead(p.read, chunk)
+	switch {
+	case p.replica.latestPull.Load() != p:
+		p.takeResponder()(nil, errPullReplaced)
+	case readErr != nil || parseErr != nil || response.Refusal != protocolpb.Refusal_REFUSAL_NONE || chunk == nil:
+		progress := &protocolpb.CopyProgress{StagedSize: p.read.GetStart(), IssuerCursor: p.read.GetIssuerCursor(), HasSourceFailed: true}
+		p.takeResponder()(&protocolpb.Response{BootId: uint64(set.options.BootID), CopyProgress: progress}, nil)
+	default:
+		p.read = next
+		p.byteCount += proto.Size(chunk)
+		hasMore := next.Start < next.End && p.byteCount < maxPullBytes && set.options.MonotonicClock().Before(p.deadline)
+		if hasMore {
+			p.startRead(next)
+		}
+		p.stageChunk(chunk, hasMore)
+	}
+}
+
+// stageChunk appends the chunk that p.read follows. It ends the pull, unless that succeeds and hasMore.
+func (p *pull) stageChunk(chunk *protocolpb.Chunk, hasMore bool) {
+	set, operation := p.replica.set, protocol.NewPulledAppend(p.request.GetPull(), chunk, p.read)
+	applied := set.applyRound([]*protocolpb.Request{{Shard: p.request.Shard, BootId: p.request.BootId, Operation: operation}})
+	result, hasHead := applied.results[0], len(operation.Append.Head) > 0
+	isStaged := result.Err == nil && result.Response.Refusal == protocolpb.Refusal_REFUSAL_NONE
+	if isStaged {
+		result.Response.CopyProgress = &protocolpb.CopyProgress{StagedSize: p.read.Start, IssuerCursor: p.read.IssuerCursor, HasAcceptedHead: hasHead}
+	}
+	if isStaged && !hasHead {
+		set.journal.Sync(func(error) {}) // The record with the head follows in the journal, and fails if this one does.
+		if !hasMore {
+			p.takeResponder()(result.Response, nil)
+		}
+		return
+	}
+	respond := p.takeResponder()
+	set.journal.Sync(func(err error) {
+		durable := set.finishRound(applied, err)[0]
+		respond(durable.Response, durable.Err)
+	})
+}
+
+func (p *pull) takeResponder() (respond func(*protocolpb.Response, error)) {
+	respond, p.respond = p.respond, nil
+	return respond
+}
