@@ -313,7 +313,7 @@ func (n *node) openRoots(c *components) (err error) {
 	return nil
 }
 
-// startPublicServer precedes the reading of the data directory, so that requests are held
+// startPublicServer precedes the reading of the data directory, so that requests get a 503
 // meanwhile. After a refused connection, a CT client backs off exponentially.
 func (n *node) startPublicServer(c *components) error {
 	if !n.config.ServesPublic() {
@@ -321,6 +321,7 @@ func (n *node) startPublicServer(c *components) error {
 	}
 	c.refusals = refusal.NewWriter(n.metrics)
 	c.publicServer = public.NewServer(c.refusals)
+	c.publicServer.RegisterMetrics(n.metrics)
 	c.publicServer.SetPrefixes(public.NewPrefixes(n.config))
 	c.publicServer.Clients = admission.Identifier{TrustedProxies: n.config.TrustedProxies}
 	if err := n.openPublicTLS(c); err != nil {

@@ -90,6 +90,5 @@ func (n *node) serveFromPeers(ctx context.Context, fault error) error {
 	c.publicServer.RefuseSubmissions(errReadOnly)
 	c.followCluster(ctx, *n.startupStep.Load())
 	c.publicServer.SetHandlers(c.publicHandlers)
-	c.publicServer.EndStartup()
 	return nil
 }

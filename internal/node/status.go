@@ -62,9 +62,6 @@ func (n *node) reportState(ctx context.Context, c *components) {
 		elapsed := time.Since(lastReady)
 		interval := min(recoveringPollInterval+elapsed/50, readyPollInterval)
 		if state.IsServing() {
-			if c.publicServer != nil {
-				c.publicServer.EndStartup()
-			}
 			if state != loggedState {
 				slog.Info("node is " + string(state))
 			}

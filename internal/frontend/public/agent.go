@@ -9,11 +9,11 @@ import (
 // no HTTP request, TLS record or PROXY protocol header, so the check shares the public port.
 const agentRequest = "?weight\n\n"
 
-// answerAgentCheck reads the connection's first bytes into bufferedInput, as a Read of readLength would. If they are
+// answerAgentCheck reads the connection's first bytes into bufferedInput. If they are
 // agentRequest, it sends the node's weight and returns io.EOF.
-func (s *socket) answerAgentCheck(readLength int) error {
+func (s *socket) answerAgentCheck() error {
 	if len(s.bufferedInput) == 0 {
-		buffer := make([]byte, max(readLength, len(agentRequest)))
+		buffer := make([]byte, helloBytes)
 		length, err := s.TCPConn.Read(buffer)
 		if err != nil {
 			return err

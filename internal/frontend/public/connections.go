@@ -11,11 +11,15 @@ import (
 )
 
 const (
-	// The connection limits allow about 256 MiB, at 32 KiB per connection, or 64 KiB with TLS.
-	maxPlainConnections = 8192
-	maxTLSConnections   = 4096
-	// MaxMemoryBytes is that estimate.
-	MaxMemoryBytes = maxPlainConnections * 32 << 10
+	// MaxMemoryBytes bounds the estimated memory of all connections. With TLS it holds about 26,000 that carry submissions.
+	MaxMemoryBytes = 512 << 20
+	// connectionBytes covers a connection's stack and state. Its larger buffers count on top of that.
+	connectionBytes = 16 << 10
+	// maxConnections fill MaxMemoryBytes.
+	maxConnections = MaxMemoryBytes / connectionBytes
+	// The shares of reads refer to the connections that fill MaxMemoryBytes with the buffers of downloads, or of HTTP/2.
+	plainReadCapacity, tlsReadCapacity = MaxMemoryBytes / (connectionBytes + downloadBytes), MaxMemoryBytes / (connectionBytes + http2Bytes)
+	downloadBytes, http2Bytes          = 48 << 10, 112 << 10
 	// maxStreams is the number of submissions that can be in flight.
 	maxStreams = 8192
 	// stallTimeout outlasts four consecutive TCP retransmission timeouts.
@@ -28,10 +32,7 @@ const (
 	unreservedReadPercent, reservedReadCount = 65, 8
 )
 
-var (
-	errEvicted   = refusal.ConnectionLimit.Errorf("too many connections or streams are open")
-	errReadLimit = refusal.ConnectionLimit.Errorf("too many reads are in progress")
-)
+var errReadLimit = refusal.ConnectionLimit.Errorf("too many reads are in progress")
 
 // requestKind is that of a slot's current or latest request.
 type requestKind int
@@ -50,7 +51,7 @@ const (
 // node works on its request, or while its response progresses. Otherwise it waits for
 // the client, and a full pool may evict it by closing its connection.
 type limiter struct {
-	refusals *refusal.Writer
+	drops *dropReporter
 	// handlerCount covers all HTTP/2 handlers, even those that have no slot yet, or no longer.
 	handlerCount atomic.Int64
 	// readHandlerCount is the part of handlerCount that is no submission.
@@ -63,11 +64,15 @@ type limiter struct {
 
 type pool struct {
 	limit, count int
+	// extraBytes is the sum over the slots.
+	extraBytes int
+	// readCapacity, if below limit, replaces it in the shares of reads.
+	readCapacity int
 	// readCount is the number of slots that a read protects, and the sum of peerReadCounts.
 	readCount      int
 	peerReadCounts map[admission.Client]int
-	// evictable lists the unprotected *slot values by their latest request, oldest first.
-	evictable [requestKindCount]list.List
+	// evictable holds the unprotected slots by their latest request.
+	evictable [requestKindCount]evictionOrder
 }
 
 type slot struct {
@@ -87,19 +92,26 @@ type slot struct {
 	latestKind       requestKind
 	// position is nil while the slot is protected, and once isRemoved.
 	position  *list.Element
+	sequence  uint64
 	isRemoved bool
-	// isDouble makes the slot count twice towards its pool's limit.
-	isDouble bool
+	// extraBytes is a connection's memory beyond connectionBytes.
+	extraBytes int
 	// stallTimer is set while a download is being sent.
 	stallTimer *time.Timer
 }
 
-func newLimiter(refusals *refusal.Writer, connectionLimit, streamLimit int) *limiter {
+func newLimiter(drops *dropReporter, connectionLimit, streamLimit int) *limiter {
 	return &limiter{
-		refusals:    refusals,
-		connections: pool{limit: connectionLimit, peerReadCounts: map[admission.Client]int{}},
-		streams:     pool{limit: streamLimit, peerReadCounts: map[admission.Client]int{}},
+		drops:       drops,
+		connections: pool{limit: connectionLimit, readCapacity: plainReadCapacity, peerReadCounts: map[admission.Client]int{}},
+		streams:     pool{limit: streamLimit, readCapacity: streamLimit, peerReadCounts: map[admission.Client]int{}},
 	}
+}
+
+func (l *limiter) limitReads(readCapacity int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections.readCapacity = readCapacity
 }
 
 // addConnection returns nil if the pool is full and all its slots are protected.
@@ -114,66 +126,86 @@ func (s *slot) addStream() *slot {
 
 func (l *limiter) addSlot(added *slot) *slot {
 	l.mutex.Lock()
-	var evicted *slot
-	isFull := added.pool.count >= added.pool.limit
-	if isFull {
-		evicted = added.pool.removeEvictable()
-	}
-	if isFull && evicted == nil {
-		added = nil
+	added.pool.count++
+	evicted := added.pool.removeExcess()
+	isRefused := added.pool.isOverLimit()
+	if isRefused {
+		added.pool.count--
 	} else {
-		added.pool.count++
 		added.updatePosition(noRequest)
 	}
 	l.mutex.Unlock()
-	if isFull {
-		l.refusals.Count(refusal.OtherEndpoint, errEvicted)
-	}
-	if evicted != nil {
-		evicted.evict()
+	l.evictSlots(evicted)
+	if isRefused {
+		l.drops.reportDrop(connectionLimit, added.peer)
+		return nil
 	}
 	return added
 }
 
-// doubleWeight accounts for the goroutines and buffers of an HTTP/2 connection. It must be called at most once.
-func (s *slot) doubleWeight() {
+// setExtraBytes may evict any unprotected connection, s included.
+func (s *slot) setExtraBytes(extraBytes int) {
 	s.limiter.mutex.Lock()
-	var evicted *slot
-	if s.isDouble = !s.isRemoved; s.isDouble {
-		if s.pool.count++; s.pool.count > s.pool.limit {
-			evicted = s.pool.removeEvictable()
-		}
+	if !s.isRemoved {
+		s.pool.extraBytes += extraBytes - s.extraBytes
+		s.extraBytes = extraBytes
 	}
+	evicted := s.pool.removeExcess()
 	s.limiter.mutex.Unlock()
-	if evicted != nil {
-		s.limiter.refusals.Count(refusal.OtherEndpoint, errEvicted)
-		evicted.evict()
+	s.limiter.evictSlots(evicted)
+}
+
+func (l *limiter) evictSlots(evicted []*slot) {
+	for _, occupied := range evicted {
+		l.drops.reportDrop(connectionLimit, occupied.peer)
+		occupied.evict()
 	}
 }
 
-// removeEvictable takes the oldest slot of the most numerous kind, so that pollers
+func (p *pool) isOverLimit() bool {
+	return p.count > p.limit || p.count*connectionBytes+p.extraBytes > MaxMemoryBytes
+}
+
+func (p *pool) removeExcess() (removed []*slot) {
+	for p.isOverLimit() {
+		next := p.removeEvictable()
+		if next == nil {
+			break
+		}
+		removed = append(removed, next)
+	}
+	return removed
+}
+
+// removeEvictable takes a slot of the most numerous kind, so that pollers
 // displace neither a CA's idle connections nor those that have yet to send a request.
 func (p *pool) removeEvictable() *slot {
 	longest := &p.evictable[0]
 	for kind := range p.evictable {
-		if p.evictable[kind].Len() > longest.Len() {
+		if p.evictable[kind].count > longest.count {
 			longest = &p.evictable[kind]
 		}
 	}
-	if longest.Len() == 0 {
-		return nil
+	next := longest.getNext()
+	if next != nil {
+		next.removeFromPool()
 	}
-	oldest := longest.Front().Value.(*slot)
-	oldest.removeFromPool()
-	return oldest
+	return next
 }
 
 func (p *pool) admitsRead(s *slot) bool {
-	peerLimit := p.limit * peerReadPercent / 100
-	if p.readCount >= p.limit*unreservedReadPercent/100 {
+	capacity := min(p.limit, p.readCapacity)
+	peerLimit := capacity * peerReadPercent / 100
+	if p.readCount >= capacity*unreservedReadPercent/100 {
 		peerLimit = min(peerLimit, reservedReadCount)
 	}
-	return s.protectionCounts[readRequest] > 0 || p.readCount < p.limit*readPercent/100 && p.peerReadCounts[s.peer] < peerLimit
+	return s.protectionCounts[readRequest] > 0 || p.readCount < capacity*readPercent/100 && p.peerReadCounts[s.peer] < peerLimit
+}
+
+func (l *limiter) countConnections() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connections.count
 }
 
 func (l *limiter) countReadingConnections() int {
@@ -280,9 +312,7 @@ func (s *slot) removeFromPool() {
 	if !s.isRemoved {
 		s.isRemoved = true
 		s.pool.count--
-		if s.isDouble {
-			s.pool.count--
-		}
+		s.pool.extraBytes -= s.extraBytes
 		s.updatePosition(s.latestKind)
 	}
 }
@@ -290,10 +320,10 @@ func (s *slot) removeFromPool() {
 // updatePosition makes an evictable slot the newest of kind, and unlists any other.
 func (s *slot) updatePosition(kind requestKind) {
 	if s.position != nil {
-		s.pool.evictable[s.latestKind].Remove(s.position)
+		s.pool.evictable[s.latestKind].remove(s)
 	}
-	s.latestKind, s.position = kind, nil
+	s.latestKind = kind
 	if !s.isRemoved && s.protectionCounts == [requestKindCount]int{} {
-		s.position = s.pool.evictable[kind].PushBack(s)
+		s.pool.evictable[kind].add(s)
 	}
 }

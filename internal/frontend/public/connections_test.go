@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // evictionLog records the names of the connections that a limiter evicts.
@@ -20,7 +19,7 @@ type evictionLog struct {
 }
 
 func newEvictionLog(connectionLimit, streamLimit int) *evictionLog {
-	return &evictionLog{limiter: newLimiter(refusal.NewWriter(nil), connectionLimit, streamLimit)}
+	return &evictionLog{limiter: newLimiter(newDropReporter(), connectionLimit, streamLimit)}
 }
 
 // openConnection derives the peer's address from the first letter of name.
@@ -40,6 +39,33 @@ func TestPollersDisplaceOnlyPollers(t *testing.T) {
 		completeRequest(log.openConnection(name), readRequest)
 	}
 	require.Equal(t, []string{"p1", "p2"}, log.names)
+}
+
+func TestFloodDisplacesOnlyItsOwnAddress(t *testing.T) {
+	log := newEvictionLog(5, 0)
+	for _, name := range []string{"c1", "c2", "f1", "f2", "f3", "f4", "f5"} {
+		log.openConnection(name)
+	}
+	require.Equal(t, []string{"f1", "f2"}, log.names)
+}
+
+func TestLargeBuffersCountTowardsTheMemoryLimit(t *testing.T) {
+	log := newEvictionLog(maxConnections, 0)
+	log.openConnection("ca")
+	for _, name := range []string{"f1", "f2", "f3"} {
+		log.openConnection(name).setExtraBytes(MaxMemoryBytes / 3)
+	}
+	require.Equal(t, []string{"f1"}, log.names)
+}
+
+// Two nodes that hold the worst day's 24,000 submissions a second for HoldTimeout have 18,000 each.
+func TestConnectionsOfAFailoverFit(t *testing.T) {
+	const recordBufferBytes = 8 << 10
+	log := newEvictionLog(maxConnections, 0)
+	for range 18_000 {
+		log.openConnection("ca").setExtraBytes(recordBufferBytes)
+	}
+	require.Empty(t, log.names)
 }
 
 func TestReadsLeaveSlotsToOtherPeersAndToSubmissions(t *testing.T) {
@@ -74,7 +100,7 @@ func TestRandomOperationsLeakNoSlot(t *testing.T) {
 	slots := []*slot{log.openConnection("a")}
 	for range 20000 {
 		var added *slot
-		switch chosen := slots[max(0, len(slots)-1-random.IntN(24))]; random.IntN(7) {
+		switch chosen := slots[max(0, len(slots)-1-random.IntN(24))]; random.IntN(8) {
 		case 0:
 			added = log.openConnection("abc"[random.IntN(3):])
 		case 1:
@@ -91,6 +117,8 @@ func TestRandomOperationsLeakNoSlot(t *testing.T) {
 			chosen.unprotect()
 		case 6:
 			chosen.release()
+		case 7:
+			chosen.setExtraBytes(random.IntN(MaxMemoryBytes / 4))
 		}
 		if added != nil {
 			slots = append(slots, added)
@@ -104,6 +132,7 @@ func TestRandomOperationsLeakNoSlot(t *testing.T) {
 		require.Nil(t, emptied.removeEvictable())
 		require.Zero(t, emptied.count)
 		require.Zero(t, emptied.readCount)
+		require.Zero(t, emptied.extraBytes)
 		require.Empty(t, emptied.peerReadCounts)
 	}
 }

@@ -1,16 +1,12 @@
 package public
 
 import (
-	"context"
 	"errors"
 	"io"
 	"os"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/frontend/read"
 )
 
@@ -20,7 +16,11 @@ func (s *socket) Write(buffer []byte) (total int, err error) {
 	if s.batch.collect(buffer) {
 		return len(buffer), nil
 	}
-	s.releaseHandshakeSlot() // A handshake ends its computation with an answer or an alert.
+	s.unansweredBytes.Store(0)
+	if s.handshake != nil {
+		s.handshake.pauseClock()
+		defer s.handshake.resumeClock()
+	}
 	for {
 		count, err := s.TCPConn.Write(buffer[total:])
 		total += count
@@ -39,15 +39,10 @@ func (s *socket) ReadFrom(source io.Reader) (int64, error) {
 }
 
 // hasSentWithin reports whether the client's receive window admitted data within the last interval.
-func (s *socket) hasSentWithin(interval time.Duration) (hasSent bool) {
-	raw, _ := s.SyscallConn() // It fails only for a nil connection.
-	// This fails only for a closed connection.
-	_ = raw.Control(func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		// Retransmissions to a dead client get no acknowledgment.
-		hasSent = err == nil && time.Duration(max(info.Last_data_sent, info.Last_ack_recv))*time.Millisecond < interval
-	})
-	return hasSent
+func (s *socket) hasSentWithin(interval time.Duration) bool {
+	info := s.readTCPInfo()
+	// Retransmissions to a dead client get no acknowledgment.
+	return info.State != 0 && time.Duration(max(info.Last_data_sent, info.Last_ack_recv))*time.Millisecond < interval
 }
 
 // observedString is a shared response body that counts as a download if it needs several writes.
@@ -62,15 +57,4 @@ func (o observedString) Read(buffer []byte) (int, error) {
 		o.observer.ObserveProgress()
 	}
 	return o.reader.Read(buffer)
-}
-
-// WaitForReads returns once no read is queued or progressing. It continues a Shutdown that timed out.
-func (s *Server) WaitForReads(ctx context.Context) error {
-	const pollInterval = 20 * time.Millisecond
-	for slots := s.servingLimiter.Load(); slots != nil && slots.countReadingConnections() > 0; {
-		if !wait.Sleep(ctx, pollInterval) {
-			return ctx.Err()
-		}
-	}
-	return nil
 }

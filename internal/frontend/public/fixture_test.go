@@ -178,7 +178,6 @@ func newFixture(test testing.TB) *fixture { return newProtocolFixture(test, plai
 func newProtocolFixture(test testing.TB, protocol string, routes map[string]http.Handler, edits ...func(*submit.Options)) *fixture {
 	f, handlers := newStartingFixture(test, protocol, routes, edits...)
 	f.server.SetHandlers(handlers)
-	f.server.EndStartup()
 	return f
 }
 
@@ -203,6 +202,7 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 	}
 	f.submit = submit.NewHandler(options)
 	f.server = NewServer(refusals)
+	f.server.RegisterMetrics(f.metrics)
 	handlers := Handlers{
 		Submit: f.submit,
 		Read:   read.NewHandler(read.Options{Logs: []*ct.Log{f.Signer.Log}, Tiles: reader, Refusals: refusals, Registerer: f.metrics}),

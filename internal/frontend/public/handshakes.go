@@ -1,59 +1,118 @@
 package public
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
 	"net"
+	"net/http"
+	"slices"
+	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/crypto/acme"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
-const (
-	// acceptQueueLength connections take about 1 s at maxHandshakePause, which is half of a CA's timeout.
-	acceptQueueLength = 512
-	// handshakePauseFactor converts the scheduler's delay into the pause before a handshake.
-	handshakePauseFactor = 4
-	// minHandshakePause is the resolution of an idle runtime's timers.
-	minHandshakePause, maxHandshakePause = time.Millisecond, 2 * time.Millisecond
-)
+// helloBytes holds a ClientHello with a post-quantum key share.
+const helloBytes = 2 << 10
 
-// pacedListener gives open connections precedence over TLS handshakes. While the processors are busy it accepts
-// slowly, and the kernel drops the SYNs that exceed a short queue. Those cost neither side a key exchange, and
-// a stall leaves few abandoned connections. See journal/handshake-admission.md.
-type pacedListener struct{ *net.TCPListener }
-
-func paceHandshakes(tcp *net.TCPListener) (*pacedListener, error) {
-	raw, _ := tcp.SyscallConn() // It fails only for a nil listener.
-	return &pacedListener{tcp}, controlSocket(raw, func(descriptor int) error { return unix.Listen(descriptor, acceptQueueLength) })
-}
-
-// countQueuedConnections returns 0 once the listener is closed.
-func (l pacedListener) countQueuedConnections() (count int) {
-	raw, _ := l.SyscallConn() // It fails only for a nil listener.
-	_ = raw.Control(func(descriptor uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			count = int(info.Unacked) // For a listener, Linux stores the length of the accept queue here.
+// adaptTLSConfig returns a copy of config for *socket connections. It prefers X25519 to a post-quantum
+// key exchange, which would add a third to a handshake's CPU time, to keep a public log's data secret.
+func adaptTLSConfig(config *tls.Config) *tls.Config {
+	adapted, classical := config.Clone(), config.Clone()
+	classical.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
+	adapted.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto}) {
+			getSocket(hello.Conn).handshake.skipMeasurement() // A challenge's certificate is fetched from other nodes.
 		}
-	})
-	return count
-}
-
-// Accept skips the connections that their clients have closed.
-func (l pacedListener) Accept() (net.Conn, error) {
-	start := time.Now()
-	admission.YieldToNetwork()
-	if pause := handshakePauseFactor * time.Since(start); pause >= minHandshakePause {
-		time.Sleep(min(pause, maxHandshakePause))
+		if slices.Contains(hello.SupportedCurves, tls.X25519) {
+			return classical, nil
+		}
+		return nil, nil //nolint:nilnil // This selects adapted.
 	}
-	for {
-		connection, err := l.AcceptTCP()
-		if err != nil {
-			return nil, err
-		}
-		if !(&socket{TCPConn: connection}).isDisconnected() {
-			return connection, nil
-		}
-		_ = connection.Close() // Nothing was written.
+	return adapted
+}
+
+// serveTLS passes an established connection to a new goroutine, which frees the large stack of the handshake.
+func (s *Server) serveTLS(client *socket) {
+	connection := tls.Server(client, s.TLSConfig)
+	client.isEncrypted = true
+	client.handshake = &handshake{budget: s.handshakes, drops: s.drops, client: client}
+	_ = client.SetDeadline(time.Now().Add(readTimeout)) // If it fails, so does the handshake.
+	err := connection.HandshakeContext(context.Background())
+	client.handshake.endStep()
+	client.handshake = nil
+	switch {
+	case err != nil:
+		s.serveConnection(client, func(net.Conn) { explainHandshakeError(err) })
+	case connection.ConnectionState().NegotiatedProtocol == "h2":
+		go s.serveConnection(connection, s.serveHTTP2)
+	default:
+		go s.serveConnection(connection, s.serveHTTP1)
 	}
 }
+
+// explainHandshakeError answers a plain HTTP request. Other failures are routine on a public listener.
+func explainHandshakeError(err error) {
+	slog.Debug("a public TLS handshake failed", "error", err)
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		response := http.Response{StatusCode: http.StatusBadRequest, ProtoMajor: 1, Body: io.NopCloser(strings.NewReader("this port requires HTTPS\n"))}
+		_ = response.Write(notTLS.Conn) // An error means that the client has gone.
+	}
+}
+
+// handshake charges the computation of one TLS handshake to a budget. A step begins when input has arrived and
+// ends at the next read from the network. So a slow client costs nothing, and every message counts.
+type handshake struct {
+	budget *handshakeBudget
+	drops  *dropReporter
+	client *socket
+
+	hasStarted, isInStep bool
+	// clockTime is when the step last began to compute, and duration is what it had computed until then.
+	clockTime time.Time
+	duration  time.Duration
+}
+
+// beginStep waits for the client's turn. It fails if the client has gone by then.
+func (h *handshake) beginStep() error {
+	client := h.client
+	// Unlike peer, remoteAddress follows a PROXY protocol header.
+	source := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: client.remoteAddress})
+	if queued := h.budget.requestTurn(source, h.hasStarted); queued != nil {
+		ctx, cancel := context.WithDeadline(client.clientContext, client.getReadDeadline())
+		defer cancel()
+		client.startDisconnectPolling()
+		defer client.stopDisconnectPolling()
+		if !h.budget.waitForTurn(ctx, queued) {
+			h.drops.reportDrop(handshakeLimit, source)
+			return net.ErrClosed
+		}
+	}
+	// A started handshake is finished, since a client may close its side after a request that follows at once.
+	isAbandoned := !h.hasStarted && client.isDisconnected()
+	h.hasStarted, h.isInStep = true, true
+	h.clockTime, h.duration = time.Now(), 0
+	if isAbandoned {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (h *handshake) endStep() {
+	if h.isInStep {
+		h.isInStep = false
+		h.budget.chargeStep(h.duration + time.Since(h.clockTime))
+	}
+}
+
+// skipMeasurement leaves the current step at its estimated cost.
+func (h *handshake) skipMeasurement() { h.isInStep = false }
+
+// pauseClock excludes a write, in which the goroutine may lose its processor, until resumeClock.
+func (h *handshake) pauseClock()  { h.duration += time.Since(h.clockTime) }
+func (h *handshake) resumeClock() { h.clockTime = time.Now() }

@@ -3,37 +3,160 @@ package public
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-func TestStallLeavesFewConnectionsAndAcceptSkipsAbandonedOnes(t *testing.T) {
+// handshakeFixture serves TLS, and counts the handshakes that have computed their key exchange.
+type handshakeFixture struct {
+	*fixture
+	exchangeCount atomic.Int64
+}
+
+// newHandshakeFixture has a budget that grows only by grantSteps.
+func newHandshakeFixture(t *testing.T, curves ...tls.CurveID) *handshakeFixture {
+	certificate := httptest.NewTLSServer(nil)
+	certificate.Close()
+	f := &handshakeFixture{fixture: &fixture{test: t, server: NewServer(refusal.NewWriter(nil)), metrics: prometheus.NewRegistry()}}
+	f.tlsConfig = certificate.Client().Transport.(*http.Transport).TLSClientConfig
+	f.server.handshakes = newHandshakeBudget(1)
+	f.server.handshakes.addCredit(-time.Hour)
+	f.server.RegisterMetrics(f.metrics)
+	f.server.TLSConfig = &tls.Config{CurvePreferences: curves, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		f.exchangeCount.Add(1)
+		return &certificate.TLS.Certificates[0], nil
+	}}
 	tcp := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}}))
-	defer tcp.Close()
-	paced := testutil.Must(paceHandshakes(tcp))
-	var newest net.Conn
-	for count := 0; ; count++ {
-		connection, err := (&net.Dialer{Timeout: 500 * time.Millisecond}).DialContext(t.Context(), "tcp", tcp.Addr().String())
-		if err != nil && count >= acceptQueueLength {
-			break
-		}
-		require.NoError(t, err)
-		require.LessOrEqual(t, count, acceptQueueLength)
-		if newest != nil {
-			require.NoError(t, newest.Close())
-		}
-		newest = connection
+	t.Cleanup(func() { _ = tcp.Close() })
+	f.address = tcp.Addr().String()
+	go func() { testutil.Must(0, f.server.Serve(tcp)) }()
+	return f
+}
+
+// grantSteps lets stepCount waiters compute.
+func (f *handshakeFixture) grantSteps(stepCount int) {
+	budget := f.server.handshakes
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.credit = time.Duration(stepCount) * estimatedStepDuration
+	budget.grantTurns()
+	budget.credit = -time.Hour
+}
+
+func (f *handshakeFixture) waitForWaiters(count int) {
+	f.waitUntil(fmt.Sprint(count, " handshakes wait"), func() bool { return f.sumMetric("tilelog_http_waiting_handshakes") == float64(count) })
+}
+
+// startHandshake connects from 127.0.0.host. The channel receives the client's result.
+func (f *handshakeFixture) startHandshake(host byte, curves ...tls.CurveID) (*tls.Conn, <-chan error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, host}}}
+	client := tls.Client(testutil.Must(dialer.DialContext(f.test.Context(), "tcp", f.address)),
+		&tls.Config{RootCAs: f.tlsConfig.RootCAs, ServerName: "127.0.0.1", CurvePreferences: curves})
+	f.test.Cleanup(func() { _ = client.NetConn().Close() })
+	result := make(chan error, 1)
+	go func() { result <- client.HandshakeContext(f.test.Context()) }()
+	return client, result
+}
+
+func TestConnectionFloodDelaysNoOtherAddress(t *testing.T) {
+	const floodCount = 600
+	f := newHandshakeFixture(t)
+	for range floodCount {
+		connection := testutil.Must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, 2}}}).DialContext(t.Context(), "tcp", f.address))
+		defer connection.Close()
+		testutil.Must(connection.Write([]byte{22})) // A handshake record begins.
 	}
-	defer newest.Close()
-	accepted := testutil.Must(paced.Accept())
-	defer accepted.Close()
-	require.Equal(t, newest.LocalAddr().String(), accepted.RemoteAddr().String())
+	f.waitForWaiters(floodCount)
+	_, result := f.startHandshake(3)
+	f.waitForWaiters(floodCount + 1)
+	f.grantSteps(2)
+	require.NoError(t, <-result)
+}
+
+func TestAbandonedHandshakeCostsNoKeyExchange(t *testing.T) {
+	f := newHandshakeFixture(t)
+	client, _ := f.startHandshake(1)
+	f.waitForWaiters(1)
+	require.NoError(t, client.NetConn().Close())
+	f.grantSteps(1)
+	f.waitUntil("the connection is closed", func() bool { return f.sumMetric("tilelog_http_connections") == 0 })
+	require.Zero(t, f.exchangeCount.Load())
+}
+
+func TestHandshakeThatGetsNoTurnIsReported(t *testing.T) {
+	f := newHandshakeFixture(t)
+	client, _ := f.startHandshake(1)
+	f.waitForWaiters(1)
+	require.NoError(t, client.NetConn().Close())
+	f.waitUntil("the drop is counted", func() bool { return f.sumMetric("tilelog_http_dropped_connections_total") == 1 })
+	f.waitForWaiters(0)
+}
+
+// See journal/bug-hello-retry-bypasses-handshake-slots.md.
+func TestKeyExchangeWaitsForATurnAfterAHelloRetryRequest(t *testing.T) {
+	f := newHandshakeFixture(t, tls.CurveP384)
+	client, result := f.startHandshake(1, tls.CurveP256, tls.CurveP384)
+	f.waitForWaiters(1)
+	f.grantSteps(1)
+	f.waitForWaiters(1)
+	require.Zero(t, f.exchangeCount.Load())
+	for len(result) == 0 { // The second hello may arrive apart from the record that precedes it.
+		f.grantSteps(1)
+		time.Sleep(time.Millisecond)
+	}
+	require.NoError(t, <-result)
+	require.True(t, client.ConnectionState().HelloRetryRequest)
+}
+
+func TestClientsOfOneTCPProxyHaveTheirOwnQueues(t *testing.T) {
+	f := newHandshakeFixture(t)
+	proxy := testutil.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IP{127, 0, 0, 1}}))
+	defer proxy.Close()
+	for _, address := range []string{"192.0.2.1:1", "192.0.2.1:2", "192.0.2.2:1"} {
+		client := newSocket(testutil.Must(net.DialTCP("tcp", nil, proxy.Addr().(*net.TCPAddr))))
+		defer client.Close()
+		client.remoteAddress = address // A PROXY protocol header does this.
+		require.NoError(t, client.SetReadDeadline(time.Now().Add(time.Hour)))
+		go func() {
+			_ = (&handshake{budget: f.server.handshakes, drops: f.server.drops, client: client}).beginStep()
+		}() // It fails once the test ends.
+	}
+	f.waitForWaiters(3)
+	f.server.handshakes.mutex.Lock()
+	defer f.server.handshakes.mutex.Unlock()
+	require.Len(t, f.server.handshakes.queues, 2)
+}
+
+func TestKeyExchangeIsX25519UnlessTheClientLacksIt(t *testing.T) {
+	f := newProtocolFixture(t, tlsHTTP1, nil)
+	for expected, curves := range map[tls.CurveID][]tls.CurveID{tls.X25519: nil, tls.X25519MLKEM768: {tls.X25519MLKEM768}, tls.CurveP256: {tls.CurveP256}} {
+		dialer := tls.Dialer{Config: &tls.Config{RootCAs: f.tlsConfig.RootCAs, CurvePreferences: curves}}
+		client := testutil.Must(dialer.DialContext(t.Context(), "tcp", f.address)).(*tls.Conn)
+		defer client.Close()
+		require.Equal(t, expected, client.ConnectionState().CurveID)
+		require.False(t, client.ConnectionState().HelloRetryRequest)
+	}
+}
+
+func TestSessionIsResumed(t *testing.T) {
+	f := newProtocolFixture(t, tlsHTTP1, nil)
+	f.client.Transport.(*http.Transport).TLSClientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	for _, expected := range []bool{false, true} {
+		require.Equal(t, expected, f.expectSuccess("GET", "/2027h1/checkpoint", "").TLS.DidResume)
+		f.client.CloseIdleConnections()
+	}
 }
 
 // writeOnlyConnection abandons a handshake once the server's answer begins, and stays open.

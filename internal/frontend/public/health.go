@@ -29,9 +29,7 @@ type HealthOptions struct {
 
 // getWeight may precede SetHandlers. A starting node asks for the least traffic.
 func (r *router) getWeight() int {
-	select {
-	case <-r.handlersSet:
-	default:
+	if !r.hasHandlers.Load() {
 		return weight.Min
 	}
 	if r.Health.GetWeight == nil {

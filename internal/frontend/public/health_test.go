@@ -93,7 +93,6 @@ func TestWeightIsServedAsHeaderAndToAgentCheck(t *testing.T) {
 		require.Equal(t, "1%\n", checkAgent(), "a starting node over %s", protocol)
 		handlers.Health.GetWeight = func() int { return 37 }
 		f.server.SetHandlers(handlers)
-		f.server.EndStartup()
 		require.Equal(t, "37%\n", checkAgent(), protocol)
 		require.Zero(t, f.sumMetric("tilelog_http_refusals_total"), protocol)
 		for _, path := range []string{"/health", "/health/read"} {

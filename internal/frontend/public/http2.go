@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -81,19 +82,34 @@ func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
 }
 
 // serveHTTP2 returns once connection is closed.
-func (s *Server) serveHTTP2(connection net.Conn) error {
-	if err := connection.SetReadDeadline(time.Now().Add(readTimeout)); err != nil {
-		return err
+func (s *Server) serveHTTP2(connection net.Conn) {
+	if errors.Join(connection.SetReadDeadline(time.Now().Add(readTimeout)), connection.SetWriteDeadline(time.Time{})) != nil {
+		return
 	}
-	getSocket(connection).slot.doubleWeight()
+	getSocket(connection).reserveMemory(http2Bytes)
 	source := &acceptedListener{connection: &http2Connection{Conn: &headerTimer{Conn: connection, remainingLength: prefaceLength}, client: getSocket(connection)}}
 	// Serve returns http.ErrServerClosed during Shutdown even if it is already serving connection.
-	if err := s.http2.Serve(source); !source.isAccepted {
-		return err
+	if _ = s.http2.Serve(source); source.isAccepted {
+		<-getSocket(connection).clientContext.Done()
 	}
-	<-getSocket(connection).clientContext.Done()
-	return nil
 }
+
+// acceptedListener returns one connection, and then net.ErrClosed.
+type acceptedListener struct {
+	connection net.Conn
+	isAccepted bool
+}
+
+func (l *acceptedListener) Accept() (net.Conn, error) {
+	if l.isAccepted {
+		return nil, net.ErrClosed
+	}
+	l.isAccepted = true
+	return l.connection, nil
+}
+
+func (l *acceptedListener) Addr() net.Addr { return l.connection.LocalAddr() }
+func (*acceptedListener) Close() error     { return nil }
 
 // serveStream holds a slot until the response has been sent.
 func (s *Server) serveStream(response http.ResponseWriter, request *http.Request) {
@@ -121,14 +137,18 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 		}
 	}
 	request.Header = fields
-	writer := &http2Response{response, stream, request.Body}
-	deadline, client := time.Now().Add(admission.HoldTimeout), connection.client
+	writer := &http2Response{ResponseWriter: response, stream: stream, requestBody: request.Body}
+	now := time.Now()
+	timing := admission.Timing{HeaderTime: now, Deadline: now.Add(admission.HoldTimeout)}
 	if isOversized {
 		allowAnyOrigin(writer)
 		s.router.refusals.Write(writer, refusal.OtherEndpoint, errHeaderTooLarge)
-	} else if s.recordResponse(client, s.router.serveRequest(writer, request, stream)) {
+	} else {
+		s.router.serveRequest(writer, request, stream, timing)
+	}
+	if request.Method == http.MethodPost && s.recordSubmission(connection.client, writer.status) {
 		// Closing the connection would cost the peer all its streams. A late refusal costs it one.
-		wait.Sleep(request.Context(), time.Until(deadline))
+		wait.Sleep(request.Context(), time.Until(timing.Deadline))
 	}
 	// net/http would otherwise wait for the client after the slot has been released.
 	writer.startResponse()
@@ -139,11 +159,18 @@ type http2Response struct {
 	http.ResponseWriter
 	stream      *slot
 	requestBody io.Closer
+	// status is 0 until WriteHeader.
+	status int
 }
 
 var _ read.ProgressObserver = (*http2Response)(nil)
 
 func (r *http2Response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func (r *http2Response) WriteHeader(status int) {
+	r.status = status
+	r.ResponseWriter.WriteHeader(status)
+}
 
 func (r *http2Response) startResponse() {
 	r.stream.startResponse()

@@ -2,76 +2,92 @@ package public
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"strings"
 	"time"
 
-	"navarretrust.example/tilelog/internal/frontend/admission"
+	"golang.org/x/sync/errgroup"
+
+	"navarretrust.example/tilelog/internal/base/descriptors"
+	"navarretrust.example/tilelog/internal/base/wait"
 )
 
-const acceptRetryDelay = 100 * time.Millisecond
+const (
+	acceptRetryDelay     = 100 * time.Millisecond
+	shutdownPollInterval = 20 * time.Millisecond
+)
 
-// listener accepts TCP connections as *socket values, or with tlsConfig as tlsConnection values.
-type listener struct {
-	net.Listener
-	tlsConfig *tls.Config
-	clients   admission.Identifier
-	getWeight func() int
-}
-
-// Accept retries errors such as EMFILE, on which fasthttp would stop serving.
-func (l listener) Accept() (net.Conn, error) {
+// Serve accepts TCP connections until Shutdown, and then returns nil. They use at most
+// half of the process's file descriptors; commits need the rest. tcp must not use Multipath TCP.
+//
+// It accepts at once, because the kernel's queue cannot tell one address from another.
+func (s *Server) Serve(tcp net.Listener) error {
+	s.openCount.Add(1)
+	defer s.openCount.Add(-1)
+	defer context.AfterFunc(s.shutdownContext, func() { _ = tcp.Close() })() // An error means that it is already closed.
+	descriptors.GrowTable(2 * maxConnections)
+	s.throttle.setPassShares = (&synFilter{listener: tcp}).setPassShares
+	if s.TLSConfig != nil {
+		s.TLSConfig = adaptTLSConfig(s.TLSConfig)
+		s.limiter.limitReads(tlsReadCapacity)
+	}
 	for {
-		connection, err := l.Listener.Accept()
-		if err == nil {
-			accepted := newSocket(connection.(*net.TCPConn))
-			accepted.isTrustedProxy = l.clients.IsTrustedProxy(accepted.remoteAddress)
-			accepted.mayHaveProxyHeader = accepted.isTrustedProxy
-			accepted.getAgentWeight = l.getWeight
-			connection = accepted
-			if l.tlsConfig != nil {
-				connection = tlsConnection{tls.Server(connection, l.tlsConfig)}
-			}
-			return connection, nil
+		switch connection, err := tcp.Accept(); {
+		case err == nil:
+			s.startConnection(newSocket(connection.(*net.TCPConn)))
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default: // Errors such as EMFILE are transient.
+			slog.Debug("accepting a public connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
 		}
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
+	}
+}
+
+func (s *Server) startConnection(client *socket) {
+	if !client.acquireSlot(s.limiter) {
+		return
+	}
+	client.isTrustedProxy = s.Clients.IsTrustedProxy(client.remoteAddress)
+	client.mayHaveProxyHeader = client.isTrustedProxy
+	client.getAgentWeight = s.router.getWeight
+	s.openCount.Add(1)
+	go func() {
+		if s.TLSConfig == nil {
+			s.serveConnection(client, s.serveHTTP1)
+		} else {
+			s.serveTLS(client)
 		}
-		slog.Debug("accepting a public connection failed", "error", err)
-		time.Sleep(acceptRetryDelay)
+	}()
+}
+
+// serveConnection closes connection once serve has returned.
+func (s *Server) serveConnection(connection net.Conn, serve func(net.Conn)) {
+	defer s.openCount.Add(-1)
+	defer connection.Close()
+	serve(connection)
+}
+
+// Shutdown closes the listener and idle connections, and waits for the others.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.startShutdown()
+	var group errgroup.Group
+	group.Go(func() error { return s.http2.Shutdown(ctx) })
+	group.Go(func() error { return pollUntil(ctx, func() bool { return s.openCount.Load() == 0 }) })
+	return group.Wait()
+}
+
+// WaitForReads returns once no read is queued or progressing. It continues a Shutdown that timed out.
+func (s *Server) WaitForReads(ctx context.Context) error {
+	return pollUntil(ctx, func() bool { return s.limiter.countReadingConnections() == 0 })
+}
+
+func pollUntil(ctx context.Context, isDone func() bool) error {
+	for !isDone() {
+		if !wait.Sleep(ctx, shutdownPollInterval) {
+			return ctx.Err()
+		}
 	}
+	return nil
 }
-
-type tlsConnection struct{ *tls.Conn }
-
-// Handshake answers a plain HTTP request, where fasthttp would only close the connection.
-func (c tlsConnection) Handshake() error {
-	err := c.HandshakeContext(context.Background())
-	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
-		response := http.Response{StatusCode: http.StatusBadRequest, ProtoMajor: 1, Body: io.NopCloser(strings.NewReader("this port requires HTTPS\n"))}
-		_ = response.Write(notTLS.Conn) // An error means that the client has gone.
-	}
-	return err
-}
-
-// acceptedListener returns one connection, and then net.ErrClosed.
-type acceptedListener struct {
-	connection net.Conn
-	isAccepted bool
-}
-
-func (l *acceptedListener) Accept() (net.Conn, error) {
-	if l.isAccepted {
-		return nil, net.ErrClosed
-	}
-	l.isAccepted = true
-	return l.connection, nil
-}
-
-func (l *acceptedListener) Addr() net.Addr { return l.connection.LocalAddr() }
-func (*acceptedListener) Close() error     { return nil }

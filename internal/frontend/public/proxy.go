@@ -18,15 +18,15 @@ type proxyState struct {
 	bufferedInput []byte
 }
 
-// Read consumes the header, so that a slow proxy does not delay Accept.
-func (s *socket) Read(buffer []byte) (int, error) {
+// readInput consumes the header, so that a slow proxy does not delay Accept.
+func (s *socket) readInput(buffer []byte) (int, error) {
 	if s.mayHaveProxyHeader {
 		if err := s.readProxyHeader(); err != nil {
 			return 0, err
 		}
 	}
 	if s.getAgentWeight != nil {
-		if err := s.answerAgentCheck(len(buffer)); err != nil {
+		if err := s.answerAgentCheck(); err != nil {
 			return 0, err
 		}
 	}
@@ -34,7 +34,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return s.TCPConn.Read(buffer)
 	}
 	length := copy(buffer, s.bufferedInput)
-	s.bufferedInput = s.bufferedInput[length:]
+	if s.bufferedInput = s.bufferedInput[length:]; len(s.bufferedInput) == 0 {
+		s.bufferedInput = nil
+	}
 	return length, nil
 }
 

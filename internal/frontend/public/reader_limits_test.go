@@ -24,7 +24,7 @@ func TestNoGetRequestDisplacesAnIdleSubmitter(t *testing.T) {
 	for _, path := range []string{getRootsPath, "/health/tiles", addChainPath} {
 		t.Run(path, func(t *testing.T) {
 			f := newProtocolFixture(t, plainHTTP1, map[string]http.Handler{"/limit": http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-				slots := getSocket(response.(*http1Response).exchange.Conn()).slot.limiter
+				slots := response.(*http1Response).connection.client.slot.limiter
 				slots.mutex.Lock()
 				defer slots.mutex.Unlock()
 				slots.connections.limit = connectionLimit
@@ -45,7 +45,7 @@ func TestNoGetRequestDisplacesAnIdleSubmitter(t *testing.T) {
 }
 
 func TestReaderWithManyAddressesLeavesSlotsToOthers(t *testing.T) {
-	log := newEvictionLog(maxTLSConnections, 0)
+	log := newEvictionLog(maxConnections, 0)
 	for address := range byte(20) {
 		for connection := log.openConnection(string(address)); connection.protect(readRequest); {
 			connection = log.openConnection(string(address))
@@ -61,7 +61,6 @@ func TestReadLimitCoversRootsAndDocuments(t *testing.T) {
 			Logs: []*ct.Log{f.Signer.Log}, Tiles: f.NewReader(), ClientLimit: traffic.Limit{RequestsPerSecond: 1},
 		})
 		f.server.SetHandlers(handlers)
-		f.server.EndStartup()
 		f.expectSuccess("GET", path, "")
 		testutil.WaitUntil(t, readTimeout, fmt.Sprint(path, " gets 429"), func() bool {
 			return f.sendRequest("GET", path, "").StatusCode == http.StatusTooManyRequests

@@ -7,14 +7,11 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -39,6 +36,7 @@ var (
 	anyOrigin = []string{"*"}
 
 	errHeaderTooLarge = refusal.HeaderTooLarge.Errorf("the request header exceeds %d bytes", maxHeaderBytes)
+	errStarting       = refusal.Unavailable.Errorf("the node is starting")
 	errNoSubmitRole   = refusal.RoleMissing.Errorf("this node does not have the submit role")
 	errNoReadRole     = refusal.RoleMissing.Errorf("this node does not have the read role")
 )
@@ -55,84 +53,56 @@ type Handlers struct {
 	Health     HealthOptions
 }
 
-// Server serves the same handlers with net/http for HTTP/2 and with fasthttp, which
-// costs less CPU, for HTTP/1. See journal/http-server.md.
+// Server serves the same handlers with net/http for HTTP/2 and with fasthttp's parser, which
+// costs less CPU, for HTTP/1. It answers an overload with 503 and keeps the connection, except for a dropCause.
 type Server struct {
 	// TLSConfig, if set before Serve, enables TLS and HTTP/2.
 	TLSConfig *tls.Config
 	// Clients, if set before Serve, names the peers that may send a PROXY protocol header.
 	Clients admission.Identifier
 
-	router   router
-	limiter  *limiter
-	throttle admission.Throttle
-	// paced is set before the first connection, if the server uses TLS.
-	paced *pacedListener
-	http1 *fasthttp.Server
-	http2 *http.Server
-	// servingLimiter publishes limiter to goroutines that Serve did not start.
-	servingLimiter atomic.Pointer[limiter]
+	router     router
+	limiter    *limiter
+	handshakes *handshakeBudget
+	throttle   throttle
+	drops      *dropReporter
+	http2      *http.Server
+
+	// openCount covers the listener and the connections.
+	openCount       atomic.Int64
+	shutdownContext context.Context
+	startShutdown   context.CancelFunc
 }
 
-// NewServer returns a server that is not yet listening. It may serve before SetHandlers.
+// NewServer returns a server that is not yet listening. Until SetHandlers, it refuses every request.
 func NewServer(refusals *refusal.Writer) *Server {
-	s := &Server{router: router{refusals: refusals, handlersSet: make(chan struct{})}}
-	// Failed TLS handshakes are routine on a public listener.
-	logger := slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
-	s.http1 = s.newHTTP1Server(logger)
-	s.http2 = s.newHTTP2Server(logger)
+	s := &Server{router: router{refusals: refusals}, handshakes: newHandshakeBudget(runtime.GOMAXPROCS(0)), drops: newDropReporter()}
+	s.limiter = newLimiter(s.drops, int(min(maxConnections, descriptors.GetLimit()/2)), maxStreams)
+	s.http2 = s.newHTTP2Server(slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug))
+	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
 	return s
 }
 
-// Serve accepts TCP connections until Shutdown, and then returns nil. They use at most
-// half of the process's file descriptors; commits need the rest. tcp must not use Multipath TCP.
-func (s *Server) Serve(tcp net.Listener) error {
-	connectionLimit := uint64(maxPlainConnections)
-	if s.TLSConfig != nil {
-		connectionLimit = maxTLSConnections
-	}
-	s.limiter = newLimiter(s.router.refusals, int(min(connectionLimit, descriptors.GetLimit()/2)), maxStreams)
-	s.servingLimiter.Store(s.limiter)
-	s.throttle.SetPassShares = (&synFilter{listener: tcp}).setPassShares
-	s.http1.NextProto("h2", s.serveHTTP2)
-	if s.TLSConfig != nil {
-		var err error
-		if s.paced, err = paceHandshakes(tcp.(*net.TCPListener)); err != nil {
-			return err
-		}
-		return s.http1.Serve(listener{s.paced, limitHandshakes(s.TLSConfig, newHandshakeQueue()), s.Clients, s.router.getWeight})
-	}
-	return s.http1.Serve(listener{tcp, nil, s.Clients, s.router.getWeight})
+// SetHandlers must be called at most once.
+func (s *Server) SetHandlers(handlers Handlers) {
+	s.router.Handlers = handlers
+	s.router.hasHandlers.Store(true)
 }
 
-// recordResponse reports whether the connection is throttled. A trusted HTTP proxy never is: it can
+// recordSubmission reports whether the connection is throttled. A trusted HTTP proxy never is: it can
 // refuse its clients itself, and needs new connections for its health checks.
-func (s *Server) recordResponse(client *socket, shedding admission.Shedding) bool {
-	if isHTTPProxy := client.isTrustedProxy && client.sourceAddress == nil; isHTTPProxy && shedding != admission.Served {
+func (s *Server) recordSubmission(client *socket, status int) bool {
+	isRefused := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
+	isHTTPProxy := client.isTrustedProxy && client.sourceAddress == nil
+	if !isRefused || isHTTPProxy || !s.throttle.recordRefusal(client.peer, client.hasLostPackets()) {
 		return false
 	}
-	return s.throttle.RecordResponse(client.peer, client.isTrustedProxy, shedding)
-}
-
-// recordConnection never counts a trusted proxy's connections as a flood.
-func (s *Server) recordConnection(client *socket) {
-	queueLength := 0
-	if s.paced != nil && !client.isTrustedProxy {
-		queueLength = s.paced.countQueuedConnections()
-	}
-	s.throttle.RecordConnection(client.peer, client.isTrustedProxy, queueLength)
+	s.drops.reportDrop(fullLink, client.peer)
+	return true
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.
 func (s *Server) RefuseSubmissions(reason error) { s.router.submissionRefusal.Store(&reason) }
-
-// Shutdown closes the listener and idle connections, and waits for the others.
-func (s *Server) Shutdown(ctx context.Context) error {
-	var group errgroup.Group
-	group.Go(func() error { return s.http2.Shutdown(ctx) })
-	group.Go(func() error { return s.http1.ShutdownWithContext(ctx) })
-	return group.Wait()
-}
 
 // router replaces http.ServeMux, which redirects non-canonical paths. Some
 // monitors refuse redirects.
@@ -140,14 +110,13 @@ type router struct {
 	Handlers
 	refusals *refusal.Writer
 	prefixes Prefixes
-	// Closing handlersSet publishes Handlers, and precedes isStarted.
-	handlersSet chan struct{}
-	isStarted   atomic.Bool
+	// Setting hasHandlers publishes Handlers.
+	hasHandlers atomic.Bool
 
 	submissionRefusal atomic.Pointer[error]
 }
 
-func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot) admission.Shedding {
+func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot, timing admission.Timing) {
 	allowAnyOrigin(response)
 	fullPath := r.prefixes.ResolvePath(request.Host, request.URL.Path)
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
@@ -159,19 +128,21 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		occupied.protect(healthRequest)
 	case !occupied.protect(readRequest):
 		r.refusals.Write(response, refusal.OtherEndpoint, errReadLimit)
-		return admission.NotShed
+		return
 	}
 	if reason := r.submissionRefusal.Load(); reason != nil && isSubmission {
 		r.refusals.Write(response, refusal.OtherEndpoint, *reason)
-		return admission.NotShed
+		return
 	}
-	timing, err := r.awaitHandlers(getHeaderTime(response))
-	if err == nil && !isHealthCheck {
+	var err error
+	if !r.hasHandlers.Load() {
+		err = errStarting
+	} else if !isHealthCheck {
 		err = r.admitRequest(request, fullPath, timing)
 	}
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
-		return admission.NotShed
+		return
 	}
 	switch {
 	// OPTIONS is the default method of HAProxy's checks.
@@ -186,11 +157,10 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 	case isHealthCheck:
 		r.serveHealth(response, request, fullPath)
 	case isSubmission:
-		return r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
+		r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
 		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
-	return admission.NotShed
 }
 
 // admitRequest applies the checks that belong to no single handler.

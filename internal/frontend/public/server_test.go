@@ -120,10 +120,16 @@ func TestHTTP1Framing(t *testing.T) {
 		{formatPost(len(body), body) + preflight, []int{200, 204}},
 		{post + fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body) + preflight, []int{200, 204}},
 		{post + fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d\r\n\r\n%s", len(body), body), []int{100, 200}},
+		{post + fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nDigest: x\r\n\r\n", len(body), body) + preflight, []int{200, 204}},
+		{post + "Transfer-Encoding: chunked\r\n\r\nzz\r\n", []int{400}},
+		{post + "Content-Length: 1\r\nContent-Length: 2\r\n\r\n", []int{400}},
 		{post + "Expect: 100-continue\r\nContent-Length: 524289\r\n\r\n", []int{413}},
 		// An unread body is not a request.
 		{strings.Replace(formatPost(len(preflight), preflight), "2027", "1999", 1) + formatPadded(100), []int{404, 200}},
 		{fmt.Sprintf("GET /2027h1/checkpoint HTTP/1.1\r\nHost: log\r\nContent-Length: %d\r\n\r\n", len(preflight)) + preflight + formatPadded(100), []int{200, 200}},
+		{fmt.Sprintf("OPTIONS / HTTP/1.1\r\nHost: log\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(preflight), preflight) + formatPadded(100), []int{204, 200}},
+		{formatPadded(usualHeaderBytes) + formatPadded(usualHeaderBytes+1) + preflight, []int{200, 200, 204}},
+		{"GET /health/read HTTP/1.0\r\nConnection: keep-alive\r\n\r\n" + preflight, []int{200, 204}},
 		// HAProxy's checks have no Host.
 		{"GET /health/read HTTP/1.0\r\n\r\n", []int{200}},
 		{"GET http://log/2027h1/checkpoint HTTP/1.1\r\nHost: log\r\n\r\n", []int{200}},
@@ -139,19 +145,17 @@ func TestHTTP1Framing(t *testing.T) {
 	}
 }
 
-func TestHTTP1HandlerReceivesForwardedHopsAndHeaderTime(t *testing.T) {
+func TestHTTP1HandlerReceivesForwardedHops(t *testing.T) {
 	t.Parallel()
-	const bodyDelay = 700 * time.Millisecond
 	f := newProtocolFixture(t, plainHTTP1, map[string]http.Handler{"/test": http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		fmt.Fprint(response, request.Header["X-Forwarded-For"], time.Since(getHeaderTime(response)) >= bodyDelay)
+		fmt.Fprint(response, request.Header["X-Forwarded-For"], " ", string(testutil.Must(io.ReadAll(request.Body))))
 	})})
 	connection := f.sendRaw("POST /test HTTP/1.1\r\nHost: log\r\nx-forwarded-for: a, b\r\nX-Forwarded-For: c\r\n" +
 		"Connection: close\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
 	responses := bufio.NewReader(connection)
 	require.Equal(t, http.StatusContinue, readStatus(responses))
-	time.Sleep(bodyDelay)
 	testutil.Must(io.WriteString(connection, "x"))
-	require.Contains(t, string(testutil.Must(io.ReadAll(responses))), "[a, b c] true")
+	require.Contains(t, string(testutil.Must(io.ReadAll(responses))), "[a, b c] x")
 }
 
 func TestPlainRequestToTLSPortIsExplained(t *testing.T) {
@@ -165,7 +169,7 @@ func TestPlainRequestToTLSPortIsExplained(t *testing.T) {
 func TestContinueIsSentAfterThePreviousWriteDeadline(t *testing.T) {
 	sockets := make(chan net.Conn, 1)
 	f := newProtocolFixture(t, plainHTTP1, map[string]http.Handler{"/test": http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		sockets <- response.(*http1Response).exchange.Conn()
+		sockets <- response.(*http1Response).connection
 	})})
 	connection := f.sendRaw("GET /test HTTP/1.1\r\nHost: log\r\n\r\n")
 	responses := bufio.NewReader(connection)

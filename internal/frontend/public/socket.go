@@ -2,6 +2,7 @@ package public
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -22,6 +23,8 @@ const (
 	// disconnectPollInterval exceeds the duration of a healthy request, which
 	// therefore costs no poll.
 	disconnectPollInterval = 400 * time.Millisecond
+	// maxTLSMessageBytes is the most that crypto/tls buffers for one message.
+	maxTLSMessageBytes = 64 << 10
 )
 
 var processStart = time.Now()
@@ -36,8 +39,15 @@ type socket struct {
 	proxyState
 	// getAgentWeight is set until the connection's first bytes have been read.
 	getAgentWeight func() int
-	// handshakeQueue is set while the connection holds one of its slots.
-	handshakeQueue atomic.Pointer[admission.Queue]
+	isEncrypted    bool
+	// handshake is set until the TLS handshake has ended.
+	handshake *handshake
+	// unansweredBytes have been read since the last write.
+	unansweredBytes atomic.Int64
+	// reservedBytes is the largest argument of reserveMemory.
+	reservedBytes atomic.Int64
+	// reorderedCount is the kernel's count of packets that arrived out of order, as of the last refusal.
+	reorderedCount atomic.Uint32
 	// slot is nil if the connection was refused.
 	slot *slot
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
@@ -59,7 +69,7 @@ func newSocket(connection *net.TCPConn) *socket {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &socket{TCPConn: connection, remoteAddress: connection.RemoteAddr().String(), clientContext: ctx, cancel: cancel}
 	s.peer = admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
-	s.disconnectTimer = time.AfterFunc(disconnectPollInterval, func() {
+	s.disconnectTimer = time.AfterFunc(time.Hour, func() {
 		switch {
 		case !s.isWatched.Load():
 		case s.isDisconnected():
@@ -68,6 +78,7 @@ func newSocket(connection *net.TCPConn) *socket {
 			s.disconnectTimer.Reset(disconnectPollInterval)
 		}
 	})
+	s.disconnectTimer.Stop()
 	return s
 }
 
@@ -78,11 +89,11 @@ func getSocket(connection net.Conn) *socket {
 	return connection.(*socket)
 }
 
-// acquireSlot closes the connection if no slot is available.
-func (s *socket) acquireSlot(slots *limiter) {
+// acquireSlot closes the connection, and reports false, if no slot is available.
+func (s *socket) acquireSlot(slots *limiter) bool {
 	if s.slot = slots.addConnection(s.peer, s.abort); s.slot == nil {
 		s.abort()
-		return
+		return false
 	}
 	s.slot.hasSentWithin = s.hasSentWithin
 	raw, _ := s.SyscallConn() // It fails only for a nil connection.
@@ -90,6 +101,58 @@ func (s *socket) acquireSlot(slots *limiter) {
 	_ = raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	})
+	return true
+}
+
+// reserveMemory accounts for buffers of byteCount, which the connection may retain until it is closed.
+func (s *socket) reserveMemory(byteCount int) {
+	if int64(byteCount) > s.reservedBytes.Load() && s.slot != nil {
+		s.reservedBytes.Store(int64(byteCount))
+		s.slot.setExtraBytes(byteCount)
+	}
+}
+
+func (s *socket) Read(buffer []byte) (length int, err error) {
+	if s.isEncrypted {
+		s.reserveMemory(max(len(buffer), int(min(s.unansweredBytes.Load(), maxTLSMessageBytes))))
+	}
+	startsStep := s.handshake != nil && len(s.bufferedInput) == 0
+	if startsStep {
+		s.handshake.endStep()
+	}
+	length, err = s.readInput(buffer)
+	s.unansweredBytes.Add(int64(length))
+	if startsStep && err == nil {
+		if err := s.handshake.beginStep(); err != nil {
+			return 0, err
+		}
+	}
+	return length, err
+}
+
+// readTCPInfo returns zero values for a closed connection.
+func (s *socket) readTCPInfo() (info unix.TCPInfo) {
+	raw, _ := s.SyscallConn() // It fails only for a nil connection.
+	_ = raw.Control(func(descriptor uintptr) {
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
+		}
+	})
+	return info
+}
+
+// inspectInput returns for how long the newest input has waited, in the kernel and for a processor. A client that has
+// closed only its side may still read, and so gets disconnectPollInterval, as it would during its request.
+func (s *socket) inspectInput() (delay time.Duration, isAbandoned bool) {
+	info := s.readTCPInfo()
+	delay = time.Duration(info.Last_data_recv) * time.Millisecond
+	return delay, info.State != unix.BPF_TCP_ESTABLISHED && (info.State != unix.BPF_TCP_CLOSE_WAIT || delay >= disconnectPollInterval)
+}
+
+// hasLostPackets reports whether a gap in the client's packets has occurred since the previous call.
+func (s *socket) hasLostPackets() bool {
+	count := s.readTCPInfo().Rcv_ooopack
+	return s.reorderedCount.Swap(count) < count
 }
 
 // abort returns once the file descriptor is free. It discards unsent bytes, which
@@ -105,11 +168,11 @@ func (s *socket) abort() {
 func (s *socket) ObserveProgress() {
 	s.isDownloading.Store(true)
 	s.slot.observeProgress()
+	s.reserveMemory(downloadBytes)
 	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the next write.
 }
 
 func (s *socket) Close() error {
-	s.releaseHandshakeSlot()
 	s.cancel()
 	if s.slot != nil {
 		defer s.slot.release()
@@ -118,7 +181,7 @@ func (s *socket) Close() error {
 		// Some clients read the response only after they have sent the whole request.
 		deadline := time.Now().Add(lingerDuration)
 		_ = s.SetReadDeadline(deadline) // If it fails, so does the read.
-		if _, err := io.CopyN(io.Discard, s, maxDiscardedBytes); err == nil {
+		if _, err := io.CopyN(io.Discard, s.TCPConn, maxDiscardedBytes); err == nil {
 			time.Sleep(time.Until(deadline))
 		}
 	}
@@ -132,6 +195,10 @@ func (s *socket) getReadDeadline() time.Time {
 func (s *socket) SetReadDeadline(deadline time.Time) error {
 	s.readDeadline.Store(int64(deadline.Sub(processStart)))
 	return s.TCPConn.SetReadDeadline(deadline)
+}
+
+func (s *socket) SetDeadline(deadline time.Time) error {
+	return errors.Join(s.SetReadDeadline(deadline), s.SetWriteDeadline(deadline))
 }
 
 func (s *socket) startDisconnectPolling() {

@@ -36,7 +36,7 @@ func TestSYNFilterDropsAShareOfOnePeersAttempts(t *testing.T) {
 			target := netip.AddrPortFrom(source, tcp.Addr().(*net.TCPAddr).AddrPort().Port())
 			peer, otherPeer := admission.Client(netip.MustParseAddr(c.peer)), admission.Client(netip.MustParseAddr(c.otherPeer))
 			filter, shares := synFilter{listener: tcp}, map[admission.Client]float64{otherPeer: 0}
-			for i := range admission.MaxThrottledPeers - 2 {
+			for i := range maxThrottledPeers - 2 {
 				shares[admission.Client(netip.AddrFrom16([16]byte{0xfd, byte(i)}))] = 0
 			}
 

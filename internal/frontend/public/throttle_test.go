@@ -2,103 +2,118 @@ package public
 
 import (
 	"context"
-	"io"
-	"net"
 	"net/http"
 	"net/netip"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/commit/sequencer"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
-	"navarretrust.example/tilelog/internal/frontend/submit"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// startStorm reports refusals of address until the test ends, and returns once it is throttled.
-func startStorm(t *testing.T, f *fixture, address string) {
-	require.Positive(t, f.submitCalls.Load()) // This load orders the reports after Serve's setup of the throttle.
-	var isThrottled atomic.Bool
-	go func() {
-		client := &socket{peer: admission.Client(netip.MustParseAddr(address))}
-		for wait.Sleep(t.Context(), 10*time.Millisecond) {
-			for range 100 {
-				isThrottled.Store(f.server.recordResponse(client, admission.ShedAtSaturation))
+func runThrottleTest(t *testing.T, check func(*testing.T, *throttle)) {
+	synctest.Test(t, func(t *testing.T) {
+		tested := &throttle{setPassShares: func(map[admission.Client]float64) error { return nil }}
+		check(t, tested)
+		time.Sleep(20 * time.Second)
+		require.Zero(t, tested.countThrottledPeers(), "the throttle outlasts its cause")
+	})
+}
+
+// refuseRequests takes one throttleInterval, and returns how many of the connections are closed.
+func refuseRequests(tested *throttle, peer admission.Client, count, lossCount int) (closedCount int) {
+	for index := range count {
+		if tested.recordRefusal(peer, index < lossCount) {
+			closedCount++
+		}
+	}
+	time.Sleep(throttleInterval)
+	synctest.Wait()
+	return closedCount
+}
+
+func TestRefusalsWithoutLastingLossAreNotThrottled(t *testing.T) {
+	runThrottleTest(t, func(t *testing.T, tested *throttle) {
+		for name, phase := range map[string]struct{ intervalCount, refusalCount, lossCount int }{
+			"a storm": {100, 5000, 0}, "a burst's loss": {4, 5000, 5000}, "a little loss": {100, 5000, 100}, "a lossy client with few refusals": {100, 5, 5},
+		} {
+			for range phase.intervalCount {
+				require.Zero(t, refuseRequests(tested, newPeer(1), phase.refusalCount, phase.lossCount), name)
+				require.Zero(t, tested.countThrottledPeers(), name)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// In this model, a backlog of retries exceeds a link's capacity, and nothing commits until the throttle drops enough
+// of them. No request is late, and few show their loss. See journal/bug-retries-fill-slow-links.md.
+func TestRetriesThatFillALinkWithoutLateRequestsAreThrottled(t *testing.T) {
+	const offeredCount, linkCount, intervalCount = 500, 125, 120
+	runThrottleTest(t, func(t *testing.T, tested *throttle) {
+		freeCount := 0
+		for range intervalCount {
+			share, isThrottled := tested.passShares[newPeer(1)]
+			require.NotContains(t, tested.passShares, newPeer(2))
+			tested.recordRefusal(newPeer(2), true)
+			if sentCount := int(share * offeredCount); isThrottled && sentCount < linkCount {
+				freeCount++
+				refuseRequests(tested, newPeer(1), sentCount, 0)
+			} else {
+				refuseRequests(tested, newPeer(1), linkCount, linkCount/5)
 			}
 		}
-	}()
-	require.Eventually(t, isThrottled.Load, time.Minute, time.Millisecond)
+		require.Greater(t, freeCount, intervalCount*2/3)
+	})
 }
 
-func TestSaturatedNodeThrottlesTheRefusedAddress(t *testing.T) {
-	for protocol, isThrottled := range map[string]func(*http.Response, time.Duration) bool{
-		plainHTTP1: func(response *http.Response, _ time.Duration) bool { return response.Close },
-		tlsHTTP2:   func(_ *http.Response, latency time.Duration) bool { return latency >= admission.HoldTimeout },
+// See journal/bug-overload-drops-connections.md.
+func TestNodeAcceptsEveryConnectionInARetryStorm(t *testing.T) {
+	t.Parallel()
+	f, body := newFixture(t), newPrecertificateBody()
+	f.server.RefuseSubmissions(refusal.QueueDelay.Errorf("overloaded"))
+	for startTime := time.Now(); time.Since(startTime) < 16*throttleInterval; {
+		actual := f.sendRequest(http.MethodPost, addPreChainPath, body)
+		require.Equal(t, http.StatusServiceUnavailable, actual.StatusCode)
+		require.False(t, actual.Close)
+	}
+	require.Equal(t, attemptCount, countConnections(t, netip.MustParseAddrPort(f.address)))
+	require.Zero(t, f.sumMetric("tilelog_http_dropped_connections_total"))
+}
+
+func TestAddressThatFillsALinkLosesItsRefusedConnections(t *testing.T) {
+	t.Parallel()
+	for protocol, isThrottled := range map[string]func(reply, time.Duration) bool{
+		plainHTTP1: func(actual reply, _ time.Duration) bool { return actual.Close },
+		tlsHTTP2:   func(_ reply, latency time.Duration) bool { return latency >= admission.HoldTimeout },
 	} {
 		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
 			f, body := newProtocolFixture(t, protocol, nil), newPrecertificateBody()
-			f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody())
-			startStorm(t, f, "127.0.0.3")
-			f.setSubmit(func(context.Context) (sequencer.Result, error) {
-				time.Sleep(admission.HoldTimeout / 3) // The window stays small.
-				return sequencer.Result{Outcome: sequencer.Committed}, nil
-			})
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			f.expectSuccess(http.MethodPost, addPreChainPath, body) // The requests below reuse its connection.
+			require.Positive(t, f.submitCalls.Load())               // This load orders the reports after Serve's setup of the throttle.
+			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
-			var clients sync.WaitGroup
-			for range 100 {
-				clients.Go(func() {
-					for ctx.Err() == nil {
-						startTime := time.Now()
-						response, err := f.client.Do(testutil.Must(http.NewRequestWithContext(ctx, http.MethodPost, f.url+addPreChainPath, strings.NewReader(body))))
-						if err != nil {
-							continue
-						}
-						message, _ := io.ReadAll(response.Body)
-						response.Body.Close()
-						if strings.HasPrefix(string(message), string(refusal.QueueDelay.Cause)) && isThrottled(response, time.Since(startTime)) {
-							cancel()
-						}
-					}
-				})
-			}
-			clients.Wait()
-			require.ErrorIs(t, ctx.Err(), context.Canceled, "no refusal was throttled")
+			go func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+					f.server.throttle.recordRefusal(admission.Client(netip.MustParseAddr("127.0.0.1")), true)
+				}
+			}()
+			f.waitUntil("the address is throttled", func() bool { return f.sumMetric("tilelog_http_throttled_addresses") == 1 })
+			require.False(t, f.expectSuccess(http.MethodPost, addPreChainPath, body).Close, "a served connection stays open")
 
-			otherAddress := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-			f.client.CloseIdleConnections()
-			f.client.Transport = &http.Transport{TLSClientConfig: f.tlsConfig.Clone(), DialContext: otherAddress.DialContext}
-			f.overrideSubmit.Store(nil)
-			f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody())
+			f.server.RefuseSubmissions(refusal.QueueDelay.Errorf("overloaded"))
+			testutil.WaitUntil(t, time.Minute, "a refusal is throttled", func() bool {
+				startTime := time.Now()
+				actual := f.sendRequest(http.MethodPost, addPreChainPath, body)
+				require.Equal(t, http.StatusServiceUnavailable, actual.StatusCode)
+				return isThrottled(actual, time.Since(startTime))
+			})
+			require.Positive(t, f.sumMetric("tilelog_http_dropped_connections_total"))
 		})
 	}
-}
-
-// outageSequencer makes the handler refuse at the first failure.
-type outageSequencer struct{ submit.Sequencer }
-
-func (outageSequencer) IsInOutage(ct.ShardName) bool { return true }
-
-// A refusal after a wait for credit takes almost HoldTimeout even without the throttle. This one is immediate.
-func TestThrottleDelaysAnImmediateRefusalOverHTTP2(t *testing.T) {
-	f := newProtocolFixture(t, tlsHTTP2, nil, func(options *submit.Options) { options.Sequencer = outageSequencer{options.Sequencer} })
-	f.expectSuccess(http.MethodPost, addPreChainPath, newPrecertificateBody()) // The requests below reuse its connection.
-	f.setSubmit(func(context.Context) (sequencer.Result, error) {
-		return sequencer.Result{Outcome: sequencer.Retry}, nil
-	})
-	startStorm(t, f, "127.0.0.1")
-	body := newPrecertificateBody()
-	testutil.WaitUntil(t, time.Minute, "a refusal is delayed until its deadline", func() bool {
-		startTime := time.Now()
-		require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodPost, addPreChainPath, body).StatusCode)
-		return time.Since(startTime) >= admission.HoldTimeout
-	})
 }
