@@ -355,7 +355,6 @@ func (n *node) openPublicAPI(c *components) error {
 		c.tasks["open links"] = func(ctx context.Context) error { return c.keepLinksOpen(ctx, sequencers) }
 		c.submissions = submit.NewHandler(submit.Options{
 			GetNodeCount:  sequencers.CountSubmitNodes,
-			GetDistance:   c.pool.GetDistance,
 			Shards:        n.listSubmitShards(),
 			Roots:         c.roots.Store(),
 			Index:         c.index,
@@ -365,14 +364,13 @@ func (n *node) openPublicAPI(c *components) error {
 			Tiles:         c.tiles,
 			Clients:       clients,
 			ClientLimit:   traffic.Limit{RequestsPerSecond: n.config.ClientLimits.SubmissionsPerSecond, Exempt: n.config.ClientLimits.Exempt},
-			Congestion:    &c.congestion,
+			Scheduler:     c.scheduler,
 			Refusals:      c.refusals,
 			Registerer:    n.metrics,
 			ReadKeys:      c.writeSets.ReadKeys,
 			FindIssuers:   c.writeSets.FindIssuers,
 
 			GetLatestCheckpoint: c.writeSets.LatestCheckpoint,
-			GetDiskLatency:      (&diskLatencyMeter{syncDisk: n.syncLatencyProbe}).getLatency,
 		})
 	}
 	c.publicHandlers = public.Handlers{

@@ -18,6 +18,8 @@ const (
 	Repair
 	// Verification reads local files for their checksums.
 	Verification
+	// Duplicates answers resubmissions of old entries.
+	Duplicates
 	classCount
 )
 
@@ -37,6 +39,7 @@ var classes = [classCount]struct {
 	Mirror:       {"mirror", 4, 25_000},
 	Repair:       {"repair", 4, 16_000},
 	Verification: {"verification", 4, 48_000},
+	Duplicates:   {"duplicates", 0.25, 1_000},
 }
 
 func (c Class) String() string { return classes[c].name }

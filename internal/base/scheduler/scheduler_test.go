@@ -147,7 +147,9 @@ func TestEveryClassOutrunsTheLogWhileReceiptsAreLate(t *testing.T) {
 				counters = append(counters, m.startClient(class, 2, negligibleCost))
 			}
 			for class, rate := range measureRates(counters...) {
-				require.Greater(t, rate, 3.5*growthRate, Class(class))
+				if Class(class) != Duplicates { // The log does not depend on them.
+					require.Greater(t, rate, 3.5*growthRate, Class(class))
+				}
 				require.Less(t, rate, max(classes[class].minimumRate, classes[class].growthMultiple*growthRate)*1.05, Class(class))
 			}
 		})

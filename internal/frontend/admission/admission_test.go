@@ -132,32 +132,27 @@ func TestReputationRecovers(t *testing.T) {
 
 func TestQueueHoldsABurstButNotAnOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := NewQueue(0, time.Second, time.Second)
-		enqueue := func(priority Priority, count int) {
-			for range count {
-				go func() { _ = queue.Acquire(t.Context(), priority, clientA) }()
+		queue := NewFairQueue[int](time.Second)
+		// offerLoad serves one value per millisecond, and returns the number of refusals.
+		offerLoad := func(valuesPerMillisecond int, duration time.Duration) (refusalCount int) {
+			for range duration.Milliseconds() {
+				for range valuesPerMillisecond {
+					if _, err := queue.Push(0, 0, clientA); err != nil {
+						refusalCount++
+					}
+				}
+				queue.Pop()
+				time.Sleep(time.Millisecond)
 			}
-			synctest.Wait()
+			return refusalCount
 		}
-		enqueue(1, 1)
-		time.Sleep(400 * time.Millisecond)
-		enqueue(0, 2*defaultOverloadLength)
-		enqueue(1, 2*defaultOverloadLength)
-		require.NoError(t, queue.CheckBacklog(1, clientA))
-		time.Sleep(200 * time.Millisecond)
-		require.ErrorIs(t, queue.CheckBacklog(1, clientA), ErrQueueDelay)
-		require.NoError(t, queue.CheckBacklog(0, clientA))
-		require.NoError(t, queue.CheckBacklog(1, clientB))
-
-		// Without the oldest waiter, only the recent refusal explains another.
-		for range 2*defaultOverloadLength + 1 {
-			queue.Release()
-		}
-		require.ErrorIs(t, queue.CheckBacklog(1, clientA), ErrQueueDelay)
-		for range defaultOverloadLength + 1 {
-			queue.Release()
-		}
-		require.NoError(t, queue.CheckBacklog(1, clientA))
+		require.Zero(t, offerLoad(450, time.Millisecond)+offerLoad(1, time.Second), "a burst that takes 450 ms")
+		offerLoad(3, 3*time.Second)
+		require.InDelta(t, 2000, offerLoad(3, time.Second), 20)
+		require.InDelta(t, standingDelay.Milliseconds(), queue.Len(), 20)
+		require.NoError(t, queue.CheckBacklog(0, clientB))
+		offerLoad(0, 2*standingDelay)
+		require.Zero(t, offerLoad(450, time.Millisecond)+offerLoad(1, time.Second), "a burst after the overload")
 	})
 }
 

@@ -11,7 +11,7 @@ type Queue struct {
 	maxDelays []time.Duration
 
 	mutex sync.Mutex
-	// freeSlots > 0 implies that there is no waiter. It is negative while removed slots are in use.
+	// freeSlots > 0 implies that there is no waiter.
 	freeSlots int
 	// Closing a waiter's channel grants it a slot.
 	waiters *FairQueue[chan struct{}]
@@ -71,25 +71,12 @@ func (q *Queue) Release() {
 	}
 }
 
-// resize is count calls of Release, or removes slots if count is negative.
-func (q *Queue) resize(count, overloadLength int) {
-	q.mutex.Lock()
-	q.freeSlots += min(count, 0)
-	q.waiters.overloadLength = overloadLength
-	q.mutex.Unlock()
-	for range count {
-		q.Release()
-	}
-}
-
 // reassignSlot returns the channel of the waiter that now owns a released slot, or nil.
 func (q *Queue) reassignSlot() chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.freeSlots >= 0 {
-		if granted, isFound := q.waiters.Pop(); isFound {
-			return granted
-		}
+	if granted, isFound := q.waiters.Pop(); isFound {
+		return granted
 	}
 	q.freeSlots++
 	return nil

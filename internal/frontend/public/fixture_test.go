@@ -25,7 +25,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/certificate"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/read"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
 	"navarretrust.example/tilelog/internal/frontend/roots"
@@ -190,12 +189,11 @@ func newStartingFixture(test testing.TB, protocol string, routes map[string]http
 		metrics: prometheus.NewRegistry(),
 	}
 	reader, refusals := f.NewReader(), refusal.NewWriter(f.metrics)
-	congestion := new(admission.Congestion)
 	options := submit.Options{
 		Shards:      []submit.Shard{{Signer: f.Signer}},
 		GetSettings: getSettings, GetLatestCheckpoint: f.LatestCheckpoint, ReadKeys: f.readKeys, FindIssuers: f.findIssuers,
 		Roots: f.roots, Index: f.backend, Sequencer: f.backend, Tiles: reader, Refusals: refusals, Registerer: f.metrics,
-		Congestion: congestion, DescribeShard: f.describeShard, GetDistance: func() time.Duration { return 0 },
+		DescribeShard: f.describeShard,
 	}
 	for _, edit := range edits {
 		edit(&options)

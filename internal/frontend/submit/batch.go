@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/chain"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -18,11 +20,16 @@ const maxForwardBytes = 2 << 20
 func (p *pipeline) runBatch() {
 	// Jobs stay in the queue, where they are ordered and shed, until a processor is free.
 	slot := p.processors.acquireSlot(stageVerify)
-	jobs := p.takeBatch()
+	batch := p.takeBatch()
+	for _, expired := range batch.Expired {
+		expired.finish(admission.ErrQueueDelay)
+	}
+	jobs := batch.Started
 	isUrgent := len(jobs) > 0 && jobs[0].priority <= priorityPrecertificate
 	endPhaseOfJobs(jobs, phaseBatchWait)
 	unverified, unsigned := splitJobs(jobs)
 	verified := p.verifyJobs(unverified)
+	p.releaseCredits(len(jobs) - len(verified))
 	for i, duplicate := range unsigned {
 		duplicate.signer.signReceipts(unsigned[i : i+1])
 	}
@@ -108,7 +115,15 @@ func groupForForwarding(jobs []*job) (groups []forwardGroup) {
 
 // forwardJobs submits the entries, signs the receipts of the committed ones, and finishes every job.
 func (p *pipeline) forwardJobs(group forwardGroup) {
+	startTime := time.Now()
 	results, err := p.submitGroup(group)
+	commit := admission.Commit{EntryCount: len(group.jobs), Latency: time.Since(startTime)}
+	if err == nil {
+		commit.QueueDelay = results[0].QueueDelay
+		commit.IsRefused = slices.ContainsFunc(results, func(result sequencer.Result) bool { return result.Outcome == sequencer.Overloaded })
+		p.reportQueueDelay(group.jobs, commit.QueueDelay)
+	}
+	p.finishCommit(commit)
 	endPhaseOfJobs(group.jobs, phaseCommit)
 	committed := group.jobs[:0]
 	for i, current := range group.jobs {
@@ -130,6 +145,17 @@ func (p *pipeline) forwardJobs(group forwardGroup) {
 		endPhaseOfJobs(committed, phaseSignWait)
 		committed[0].signer.signReceipts(committed)
 	}
+}
+
+// reportQueueDelay leaves out the interval between batches, and the jobs that may yield to other work.
+func (p *pipeline) reportQueueDelay(jobs []*job, commitDelay time.Duration) {
+	var localDelay time.Duration
+	for _, current := range jobs {
+		if current.priority <= priorityCertificate {
+			localDelay = max(localDelay, current.clock.durations[phaseBatchWait])
+		}
+	}
+	p.scheduler.RecordQueueDelay(max(0, localDelay-policy.ComputeForwardInterval(p.getNodeCount())) + commitDelay)
 }
 
 func (p *pipeline) submitGroup(group forwardGroup) ([]sequencer.Result, error) {

@@ -5,7 +5,6 @@
 package submit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/sigverify"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
@@ -81,15 +81,11 @@ type Options struct {
 	GetLatestCheckpoint func(ct.ShardName) ct.Checkpoint
 	ReadKeys            KeyReader
 	FindIssuers         IssuerFinder
-	// GetDistance returns the network's round trip between nodes, without any queueing.
-	GetDistance func() time.Duration
-	// GetDiskLatency, unless nil, returns the duration of an fsync, without any queueing.
-	GetDiskLatency func() time.Duration
-	Tiles          *tiles.Reader
-	Clients        admission.Identifier
-	ClientLimit    traffic.Limit
-	// Congestion receives the latencies of new entries.
-	Congestion *admission.Congestion
+	Tiles               *tiles.Reader
+	Clients             admission.Identifier
+	ClientLimit         traffic.Limit
+	// Scheduler receives the queue delays of new entries, and paces duplicates.
+	Scheduler  *scheduler.Scheduler
 	Refusals   *refusal.Writer
 	Registerer prometheus.Registerer
 }
@@ -114,15 +110,13 @@ type services struct {
 	pipeline    *pipeline
 	sequencer   Sequencer
 	findIssuers IssuerFinder
-	congestion  *admission.Congestion
-	duplicates  duplicatePacer
+	scheduler   *scheduler.Scheduler
 }
 
 type shardState struct {
 	Shard
 	finder   *entryFinder
 	receipts *receiptSigner
-	window   *admission.Window
 }
 
 // NewHandler registers the handler's metrics.
@@ -134,7 +128,7 @@ func NewHandler(options Options) *Handler {
 	validator := chain.NewValidator(chain.Options{Roots: options.Roots, Verifier: verifier})
 	h := &Handler{
 		HealthChecker: newHealthChecker(options),
-		services:      services{sequencer: options.Sequencer, findIssuers: options.FindIssuers, congestion: options.Congestion},
+		services:      services{sequencer: options.Sequencer, findIssuers: options.FindIssuers, scheduler: options.Scheduler},
 		shards:        map[ct.ShardName]*shardState{},
 		policy: chainPolicy{
 			roots: options.Roots, validator: validator, tiles: options.Tiles,
@@ -147,17 +141,13 @@ func NewHandler(options Options) *Handler {
 		memory:        admission.NewMemory(memoryBytes),
 	}
 	h.pipeline = newPipeline(validator, options.Sequencer, &h.reputation, options.GetNodeCount)
+	h.pipeline.scheduler = options.Scheduler
 	h.metrics = newMetrics(options.Registerer, h.memory, h.pipeline)
 	scanner := newEntryScanner()
 	for _, shard := range options.Shards {
-		window := admission.NewWindow(options.GetDistance, maxCreditDelays[:]...)
-		window.GetNodeCount = options.GetNodeCount
-		if options.GetDiskLatency != nil {
-			window.GetDiskLatency = options.GetDiskLatency
-		}
 		h.shards[shard.Signer.Name] = &shardState{
 			Shard: shard, finder: newEntryFinder(shard.Signer.Name, options, scanner),
-			receipts: newReceiptSigner(shard.Signer, verifier), window: window,
+			receipts: newReceiptSigner(shard.Signer, verifier),
 		}
 	}
 	return h
@@ -235,10 +225,6 @@ func (h *Handler) serveSubmission(response http.ResponseWriter, request *http.Re
 		return err
 	}
 	writeReceipt(response, pending.shard.Signer.ID, pending.receipt)
-	if !pending.receipt.isDuplicate {
-		h.duplicates.recordNewEntry()
-		h.congestion.RecordLatency(pending.shard.Signer.Name, pending.clock.total)
-	}
 	h.metrics.observeReceipt(pending)
 	return nil
 }
@@ -250,7 +236,7 @@ func (h *Handler) admitRequest(pending *submission, headerTime time.Time) error 
 	}
 	// The request cannot have a higher priority than this once it is parsed.
 	pending.priority = selectPriority(pending.isPrecertificate, 0, false)
-	return cmp.Or(pending.shard.window.CheckBacklog(pending.priority, pending.client), h.pipeline.checkBacklog(pending.priority, pending.client))
+	return h.pipeline.checkBacklog(pending.priority, pending.client)
 }
 
 // parseChain selects the first step and the priority of pending, and sheds it by that priority.

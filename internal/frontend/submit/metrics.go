@@ -18,8 +18,11 @@ func newMetrics(registerer prometheus.Registerer, memory *admission.Memory, jobs
 		Name: "tilelog_submit_in_flight_bytes", Help: "Memory reserved by submissions in flight.",
 	}, func() float64 { return float64(memory.GetUsedBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tilelog_submit_queue_length", Help: "Submissions waiting for their batch or for a processor.",
+		Name: "tilelog_submit_queue_length", Help: "Submissions waiting for their batch, a processor or a credit.",
 	}, func() float64 { return float64(jobs.countWaitingJobs()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tilelog_submit_in_flight_limit", Help: "Limit on forwarded entries; infinite unless the commit path has a backlog.",
+	}, jobs.getInFlightLimit)
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tilelog_receipt_duration_seconds",
 		Help:    "Time from a submission's header to its receipt.",

@@ -12,9 +12,7 @@ const (
 	phaseReceive phase = iota
 	phaseParse
 	phaseLookup
-	// phaseCreditWait is the wait for the shard's admission window.
-	phaseCreditWait
-	// phaseBatchWait is the wait for a batch, and for that batch's processor.
+	// phaseBatchWait is the wait for a batch, and for its processor and credits.
 	phaseBatchWait
 	phaseVerify
 	// phaseCommit is the call to the sequencer.
@@ -31,7 +29,7 @@ const (
 )
 
 var phaseNames = [phaseCount]string{
-	phaseReceive: "receive", phaseParse: "parse", phaseLookup: "lookup", phaseCreditWait: "credit_wait",
+	phaseReceive: "receive", phaseParse: "parse", phaseLookup: "lookup",
 	phaseBatchWait: "batch_wait", phaseVerify: "verify", phaseCommit: "commit", phaseSignWait: "sign_wait",
 	phaseSign: "sign", phaseWakeup: "wakeup", phaseRetryWait: "retry_wait", phaseDuplicate: "duplicate",
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -41,6 +42,8 @@ type job struct {
 	chain *chain.Submission
 	// watermark is, for jobLog, a tree size below which the log lacks the entry.
 	watermark ct.TreeSize
+	// commitDeadline is the request's deadline for jobLog, and otherwise zero.
+	commitDeadline time.Time
 
 	done  chan struct{}
 	clock phaseClock
@@ -63,13 +66,14 @@ type pipeline struct {
 	sequencer  Sequencer
 	reputation *admission.Reputation
 	processors *processorQueue
+	scheduler  *scheduler.Scheduler
 	// getNodeCount returns the number of submit nodes.
 	getNodeCount func() int
 
 	mutex sync.Mutex
-	queue *admission.FairQueue[*job]
+	queue *admission.Controller[*job]
 	// timer starts the next batch. isBatchDue holds from its reset until that batch has left the
-	// queue, and so whenever the queue is not empty.
+	// queue, and so whenever a job can start.
 	timer         *time.Timer
 	isBatchDue    bool
 	lastBatchTime time.Time
@@ -78,7 +82,7 @@ type pipeline struct {
 func newPipeline(validator *chain.Validator, sequencer Sequencer, reputation *admission.Reputation, getNodeCount func() int) *pipeline {
 	p := &pipeline{
 		validator: validator, sequencer: sequencer, reputation: reputation, getNodeCount: getNodeCount,
-		processors: newProcessorQueue(), queue: admission.NewFairQueue[*job](maxQueueDelays[:]...),
+		processors: newProcessorQueue(), queue: admission.NewController(func(j *job) time.Time { return j.commitDeadline }, maxQueueDelays[:]...),
 	}
 	p.timer = time.AfterFunc(time.Hour, p.runBatch)
 	p.timer.Stop()
@@ -95,7 +99,13 @@ func (p *pipeline) checkBacklog(priority admission.Priority, client admission.Cl
 func (p *pipeline) countWaitingJobs() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.Len()
+	return p.queue.CountWaiters()
+}
+
+func (p *pipeline) getInFlightLimit() float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue.GetLimit()
 }
 
 // runJob returns the error of the job. If ctx ends first, the pipeline may still own the job: isAbandoned is then true.
@@ -105,22 +115,14 @@ func (p *pipeline) runJob(ctx context.Context, pending *job) (isAbandoned bool, 
 	if err != nil {
 		return false, err
 	}
-	queueTimeout := time.NewTimer(maxQueueDelays[pending.priority])
-	defer queueTimeout.Stop()
-	for {
-		select {
-		case <-pending.done:
-			return false, pending.err
-		case <-queueTimeout.C:
-			if p.removeJob(waiter) {
-				return false, admission.ErrQueueDelay
-			}
-		case <-ctx.Done():
-			if p.removeJob(waiter) {
-				return false, refusal.QueueDelay.Errorf("wait for a processor: %w", ctx.Err())
-			}
-			return true, refusal.SequencerUnavailable.Wrap(ctx.Err())
+	select {
+	case <-pending.done:
+		return false, pending.err
+	case <-ctx.Done():
+		if p.removeJob(waiter) {
+			return false, admission.ErrQueueDelay
 		}
+		return true, refusal.SequencerUnavailable.Wrap(ctx.Err())
 	}
 }
 
@@ -131,10 +133,7 @@ func (p *pipeline) enqueueJob(pending *job) (*admission.Waiter[*job], error) {
 	if err != nil {
 		return nil, err
 	}
-	// A timer that has already fired needs no reset.
-	if !p.isBatchDue || p.queue.Len() == maxBatchLength && p.timer.Stop() {
-		p.scheduleBatch()
-	}
+	p.scheduleBatch()
 	return waiter, nil
 }
 
@@ -145,11 +144,17 @@ func (p *pipeline) removeJob(waiter *admission.Waiter[*job]) bool {
 	return p.queue.Remove(waiter)
 }
 
-// scheduleBatch requires the mutex, and a timer that is not pending.
+// scheduleBatch requires the mutex, and follows every change that can let a job start.
 func (p *pipeline) scheduleBatch() {
+	startableCount := p.queue.CountStartable()
+	isFull := startableCount >= maxBatchLength
+	// A timer that has already fired needs no reset.
+	if startableCount == 0 || p.isBatchDue && (!isFull || !p.timer.Stop()) {
+		return
+	}
 	p.isBatchDue = true
 	delay := policy.ComputeForwardInterval(p.getNodeCount()) - time.Since(p.lastBatchTime)
-	if delay <= 0 || p.queue.Len() >= maxBatchLength {
+	if delay <= 0 || isFull {
 		go p.runBatch()
 		return
 	}
@@ -157,17 +162,30 @@ func (p *pipeline) scheduleBatch() {
 }
 
 // takeBatch removes the next batch from the queue.
-func (p *pipeline) takeBatch() []*job {
+func (p *pipeline) takeBatch() admission.Batch[*job] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	jobs := make([]*job, min(p.queue.Len(), maxBatchLength))
-	for i := range jobs {
-		jobs[i], _ = p.queue.Pop()
-	}
+	batch := p.queue.TakeBatch(maxBatchLength)
 	p.lastBatchTime = time.Now()
 	p.isBatchDue = false
-	if p.queue.Len() > 0 {
-		p.scheduleBatch()
+	p.scheduleBatch()
+	return batch
+}
+
+// releaseCredits ends count jobs that are not forwarded.
+func (p *pipeline) releaseCredits(count int) {
+	if count == 0 {
+		return
 	}
-	return jobs
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue.ReleaseCredits(count)
+	p.scheduleBatch()
+}
+
+func (p *pipeline) finishCommit(commit admission.Commit) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue.FinishCommit(commit)
+	p.scheduleBatch()
 }

@@ -74,11 +74,10 @@ func newLogJob(t *testing.T, signer *receiptSigner, parsed *chain.Submission) *j
 }
 
 // newTestSubmission returns a submission whose lookup has missed.
-func newTestSubmission(t *testing.T, target Sequencer, parsed *chain.Submission, creditDelay time.Duration) *submission {
-	window := admission.NewWindow(func() time.Duration { return 0 }, creditDelay, creditDelay)
+func newTestSubmission(t *testing.T, target Sequencer, parsed *chain.Submission) *submission {
 	return &submission{
 		services: &services{pipeline: newTestPipeline(target), sequencer: target}, clientContext: t.Context(),
-		shard:    &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, receipts: newTestSigner(t), window: window},
+		shard:    &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, receipts: newTestSigner(t)},
 		priority: priorityPrecertificate, step: stepLog, parsed: parsed, clock: phaseClock{startTime: time.Now()},
 	}
 }
@@ -189,7 +188,7 @@ func TestBatchOfLargeEntriesIsDivided(t *testing.T) {
 	require.Equal(t, []forwardedCall{{0, 1}, {interval, 2}, {interval, 3}, {interval, 3}}, calls)
 }
 
-func TestJobIsRefusedAfterTheQueueDelayOfItsPriority(t *testing.T) {
+func TestWaitingJobIsRefusedAtItsDeadline(t *testing.T) {
 	parsed := issueVerifiedChains(t, 1)[0]
 	synctest.Test(t, func(t *testing.T) {
 		p := newTestPipeline(scriptedSequencer{submit: failSubmissions})
@@ -197,10 +196,12 @@ func TestJobIsRefusedAfterTheQueueDelayOfItsPriority(t *testing.T) {
 		defer p.processors.slots.Release()
 		startTime, pending := time.Now(), newLogJob(t, nil, parsed)
 		pending.priority = priorityOld
-		isAbandoned, err := p.runJob(t.Context(), pending)
+		ctx, cancel := context.WithTimeout(t.Context(), admission.HoldTimeout)
+		defer cancel()
+		isAbandoned, err := p.runJob(ctx, pending)
 		require.False(t, isAbandoned)
 		require.ErrorIs(t, err, admission.ErrQueueDelay)
-		require.Equal(t, maxQueueDelays[priorityOld], time.Since(startTime))
+		require.Equal(t, admission.HoldTimeout, time.Since(startTime))
 		require.Zero(t, p.countWaitingJobs())
 	})
 }

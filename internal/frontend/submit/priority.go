@@ -23,7 +23,7 @@ const (
 	oldAge = 49 * time.Hour
 
 	maxSigningDelay = 400 * time.Millisecond
-	memoryBytes     = 256 << 20
+	memoryBytes     = 512 << 20
 )
 
 // MaxMemoryBytes is the budget of pending submissions.
@@ -36,13 +36,6 @@ var (
 		priorityCertificate:    700 * time.Millisecond,
 		priorityOld:            500 * time.Millisecond,
 		priorityDuplicate:      maxSigningDelay,
-	}
-	// A queue refuses at half of maxCreditDelays. With the window, it thus holds the requests of a failover of 1 s.
-	maxCreditDelays = [...]time.Duration{
-		priorityPrecertificate: 1300 * time.Millisecond,
-		priorityCertificate:    1200 * time.Millisecond,
-		priorityOld:            time.Second,
-		priorityDuplicate:      100 * time.Millisecond,
 	}
 	memoryLimitPercents = [...]int{
 		priorityPrecertificate: 100,
@@ -86,7 +79,7 @@ func (s *submission) classifyShedding(err error) admission.Shedding {
 		return admission.NotShed
 	case s.priority > priorityPrecertificate:
 		return admission.ShedByPriority
-	case s.shard.window.IsCommitting():
+	case !s.sequencer.IsInOutage(s.shard.Signer.Name):
 		return admission.ShedAtSaturation
 	}
 	return admission.ShedInOutage

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -18,6 +19,10 @@ import (
 const (
 	minRetryDelay = 4 * time.Millisecond
 	maxRetryDelay = 64 * time.Millisecond
+	// Up to maxRetryAge after its entry, a duplicate is probably the retry of a CA that is still waiting.
+	maxRetryAge = 2 * admission.HoldTimeout
+	// After maxDuplicateDelay, which is below the load balancer's timeout of an attempt, a duplicate continues without its turn.
+	maxDuplicateDelay = 400 * time.Millisecond
 )
 
 var (
@@ -65,8 +70,6 @@ type submission struct {
 	miss dedup.Result
 	// receipt is valid in stepDone.
 	receipt receipt
-	// hasCredit holds from before the verification until the entry is logged or refused.
-	hasCredit bool
 }
 
 // receipt is an entry that a published checkpoint contains.
@@ -80,12 +83,13 @@ type receipt struct {
 // obtainReceipt sets s.receipt, or returns a refusal.
 func (s *submission) obtainReceipt(ctx context.Context) error {
 	err := s.runStepsWithRetries(ctx)
-	s.releaseCredit(err == nil)
 	if err != nil || s.receipt.signature != nil {
 		return err
 	}
-	// The queue's delay limit applies, and ctx does not: the entry is logged.
-	signed, err := s.runJob(context.Background(), jobSign)
+	// The entry is logged, so the signature has time beyond the deadline of ctx.
+	signingContext, cancel := context.WithTimeout(context.Background(), maxSigningDelay)
+	defer cancel()
+	signed, err := s.runJob(signingContext, jobSign)
 	if err == nil {
 		s.receipt = signed.receipt
 	}
@@ -117,7 +121,7 @@ func (s *submission) runStepsWithRetries(ctx context.Context) error {
 func isRetryable(err error) bool {
 	refused, ok := errors.AsType[*refusal.Error](err)
 	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
-		refused.Kind == refusal.DuplicateUnverified)
+		refused.Kind == refusal.DuplicateUnverified || refused.Kind == refusal.SequencerOverloaded)
 }
 
 // runSteps continues until stepDone, or until a step fails.
@@ -163,7 +167,10 @@ func (s *submission) answerHit(ctx context.Context, hit dedup.Result) error {
 		if err := s.checkAdmission(); err != nil {
 			return err
 		}
-		wait.Sleep(ctx, s.duplicates.planDelay(s.congestion.GetExcessLatency(), time.Since(hit.Timestamp.Time())))
+		// Unlike a priority, the scheduler also leaves new entries the disks and processors of other nodes.
+		if time.Since(hit.Timestamp.Time()) > maxRetryAge {
+			s.scheduler.WaitForClientTurn(ctx, scheduler.Duplicates, s.client, 1, maxDuplicateDelay)
+		}
 	}
 	return s.acceptReceipt(s.shard.finder.verifyHit(ctx, s.parsed.Leaf(), hit))
 }
@@ -242,7 +249,6 @@ func (s *submission) acceptReceipt(logged receipt, err error) error {
 }
 
 func (s *submission) rejectChain(rejection error) {
-	s.releaseCredit(false)
 	s.rejection = rejection
 	s.priority = priorityDuplicate
 	s.step = stepSearchRejected
@@ -250,7 +256,7 @@ func (s *submission) rejectChain(rejection error) {
 
 // runChainJob runs a job that verifies the chain. An invalid chain is no error: it leads to stepSearchRejected.
 func (s *submission) runChainJob(ctx context.Context, kind jobKind) (*job, error) {
-	if err := s.acquireCredit(ctx); err != nil {
+	if err := s.probeOutage(ctx); err != nil {
 		return nil, err
 	}
 	finished, err := s.runJob(ctx, kind)
@@ -270,12 +276,11 @@ func (s *submission) runJob(ctx context.Context, kind jobKind) (*job, error) {
 		kind: kind, signer: s.shard.receipts, priority: s.priority, client: s.client, clientContext: s.clientContext,
 		chain: s.parsed, watermark: s.miss.Watermark, receipt: s.receipt, clock: s.clock,
 	}
+	if kind == jobLog {
+		pending.commitDeadline, _ = ctx.Deadline()
+	}
 	isAbandoned, err := s.pipeline.runJob(ctx, pending)
 	if isAbandoned {
-		// The entry stays in the window while it is in flight. Otherwise the window would
-		// admit more entries the slower the commits become.
-		s.hasCredit = false
-		go releaseCreditAfterJob(s.shard.window, pending)
 		return nil, err
 	}
 	s.clock = pending.clock
@@ -283,31 +288,15 @@ func (s *submission) runJob(ctx context.Context, kind jobKind) (*job, error) {
 	return pending, err
 }
 
-func releaseCreditAfterJob(window *admission.Window, pending *job) {
-	<-pending.done
-	window.ReleaseCredit(pending.receipt.signature != nil)
-}
-
-// acquireCredit keeps a credit that the submission already has.
-func (s *submission) acquireCredit(ctx context.Context) error {
-	defer s.clock.endPhase(phaseCreditWait)
-	if name := s.shard.Signer.Name; s.sequencer.IsInOutage(name) {
-		// Clients retry every second, so an empty batch precedes the costly verification.
-		if _, err := s.sequencer.Submit(ctx, name, nil); err != nil {
-			return refusal.SequencerUnavailable.Wrap(err)
-		}
-	}
-	if s.hasCredit {
+// probeOutage sends an empty batch during an outage. Clients then retry every second, and verification is costly.
+func (s *submission) probeOutage(ctx context.Context) error {
+	name := s.shard.Signer.Name
+	if !s.sequencer.IsInOutage(name) {
 		return nil
 	}
-	err := s.shard.window.AcquireCredit(ctx, s.priority, s.client)
-	s.hasCredit = err == nil
-	return err
-}
-
-func (s *submission) releaseCredit(isCommitted bool) {
-	if s.hasCredit {
-		s.hasCredit = false
-		s.shard.window.ReleaseCredit(isCommitted)
+	defer s.clock.endPhase(phaseRetryWait)
+	if _, err := s.sequencer.Submit(ctx, name, nil); err != nil {
+		return refusal.SequencerUnavailable.Wrap(err)
 	}
+	return nil
 }

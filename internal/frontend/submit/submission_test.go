@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,13 +11,14 @@ import (
 
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestSubmissionIsHeldUnlessShardIsInOutage(t *testing.T) {
 	parsed := issueVerifiedChains(t, 1)[0]
 	for isInOutage, expectedDuration := range map[bool]time.Duration{false: admission.HoldTimeout, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			pending := newTestSubmission(t, scriptedSequencer{failSubmissions, isInOutage}, parsed, time.Second)
+			pending := newTestSubmission(t, scriptedSequencer{failSubmissions, isInOutage}, parsed)
 			ctx, cancel := context.WithTimeout(t.Context(), admission.HoldTimeout)
 			defer cancel()
 			startTime := time.Now()
@@ -27,25 +29,31 @@ func TestSubmissionIsHeldUnlessShardIsInOutage(t *testing.T) {
 }
 
 func TestExpiredRequestKeepsItsCreditUntilItsBatchReturns(t *testing.T) {
-	parsed := issueVerifiedChains(t, 1)[0]
+	chains := issueVerifiedChains(t, 40)
 	synctest.Test(t, func(t *testing.T) {
 		const commitDuration = time.Second
-		pending := newTestSubmission(t, scriptedSequencer{submit: func(context.Context, []sequencer.Submission) ([]sequencer.Result, error) {
+		var forwardedCount atomic.Int64
+		target := scriptedSequencer{submit: func(_ context.Context, submissions []sequencer.Submission) ([]sequencer.Result, error) {
+			forwardedCount.Add(int64(len(submissions)))
 			time.Sleep(commitDuration)
 			return nil, errTakeover
-		}}, parsed, time.Millisecond)
-		acquireCredit := func() bool { return pending.shard.window.AcquireCredit(t.Context(), 0, admission.Client{}) == nil }
-		for isFree := true; isFree; {
-			isFree = acquireCredit()
+		}}
+		p, signer := newTestPipeline(target), newTestSigner(t)
+		// A commit that reports a backlog limits the entries in flight.
+		testutil.Must(p.queue.Push(new(job), 0, admission.Client{}))
+		p.queue.TakeBatch(1)
+		p.finishCommit(admission.Commit{EntryCount: 1, Latency: time.Second, QueueDelay: time.Second})
+		limit := int64(p.getInFlightLimit())
+		for _, parsed := range chains {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			_, err := p.runJob(ctx, newLogJob(t, signer, parsed))
+			cancel()
+			require.Error(t, err)
 		}
-		pending.hasCredit = true
-		ctx, cancel := context.WithTimeout(t.Context(), commitDuration/10)
-		defer cancel()
-		require.Error(t, pending.obtainReceipt(ctx))
-		require.False(t, acquireCredit())
-		time.Sleep(commitDuration)
-		require.True(t, acquireCredit())
-		require.False(t, acquireCredit())
+		require.Less(t, limit, int64(len(chains)))
+		require.Equal(t, limit, forwardedCount.Load())
+		_, err := p.runJob(t.Context(), newLogJob(t, signer, chains[len(chains)-1]))
+		require.ErrorIs(t, err, errTakeover)
 	})
 }
 
@@ -67,7 +75,7 @@ func TestTimeoutOfABatchKeepsTheEarlierCause(t *testing.T) {
 			}
 			<-ctx.Done()
 			return nil, ctx.Err()
-		}}, parsed, time.Second)
+		}}, parsed)
 		ctx, cancel := context.WithTimeout(t.Context(), admission.HoldTimeout+maxRetryDelay)
 		defer cancel()
 		require.ErrorIs(t, pending.obtainReceipt(lateContext{ctx, time.Now().Add(admission.HoldTimeout)}), errTakeover)
@@ -86,7 +94,7 @@ func TestPhasesAccountForEveryWait(t *testing.T) {
 			}
 			time.Sleep(commitDuration)
 			return []sequencer.Result{{Outcome: sequencer.Committed}}, nil
-		}}, parsed, time.Second)
+		}}, parsed)
 		require.NoError(t, pending.obtainReceipt(t.Context()))
 		require.Equal(t, [phaseCount]time.Duration{phaseCommit: failureDuration + commitDuration, phaseRetryWait: minRetryDelay}, pending.clock.durations)
 		require.Equal(t, time.Since(pending.clock.startTime), pending.clock.total)
