@@ -271,7 +271,7 @@ func (n *node) openIndex(c *components) (err error) {
 		Server:            c.peerServer,
 		WriteSet:          c.writeSets,
 		Segments:          c.segments,
-		Congestion:        &c.congestion,
+		Scheduler:         c.scheduler,
 		GetRequiredCopies: c.segments.GetRequiredCopies,
 		Fail:              n.reportDiskFault,
 		Registerer:        n.metrics,

@@ -15,11 +15,17 @@ type Uncached struct{ File io.ReaderAt }
 func (u Uncached) ReadAt(buffer []byte, offset int64) (int, error) {
 	adviseKernel(u.File, 0, 0, unix.FADV_RANDOM)
 	length, err := u.File.ReadAt(buffer, offset)
-	// The kernel keeps a page that is only partly within the range.
-	pageSize := int64(os.Getpagesize())
-	start, end := offset/pageSize*pageSize, (offset+int64(len(buffer))+pageSize-1)/pageSize*pageSize
-	adviseKernel(u.File, start, end-start, unix.FADV_DONTNEED)
+	EvictRange(u.File, offset, int64(len(buffer)))
 	return length, err
+}
+
+// EvictRange removes the synced pages that overlap a range of file from the page cache.
+func EvictRange(file io.ReaderAt, offset, length int64) {
+	// The kernel keeps a page that is only partly within the range, and length 0 means the rest of the file.
+	pageSize := int64(os.Getpagesize())
+	if start, end := offset/pageSize*pageSize, (offset+length+pageSize-1)/pageSize*pageSize; length > 0 {
+		adviseKernel(file, start, end-start, unix.FADV_DONTNEED)
+	}
 }
 
 // EvictPages removes the synced pages of file from the page cache.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,19 +17,28 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-var segmentCountFlag = flag.Int("segments", 16, "number of segments that BenchmarkBuild indexes")
+var (
+	segmentCountFlag   = flag.Int("segments", 16, "number of segments that BenchmarkBuild and BenchmarkRebuild index")
+	partitionCountFlag = flag.Int("partitions", keystore.PartitionCount, "number of partitions that BenchmarkRebuild indexes")
+	readDelayFlag      = flag.Duration("read-delay", 0, "duration of each read of a segment in BenchmarkRebuild")
+)
 
 // syntheticSegments generates keys on demand. A key's 2-byte prefix is its offset in its segment.
 type syntheticSegments struct{}
 
 func makeSyntheticKey(index ct.LeafIndex) segment.IndexedKey {
-	key := segment.IndexedKey{Key: makeEntry(int(index)).Key, Index: index, Timestamp: 1_800_000_000_000 + ct.Timestamp(index)}
+	key := segment.IndexedKey{Index: index, Timestamp: 1_800_000_000_000 + ct.Timestamp(index)}
+	random := rand.NewPCG(uint64(index)*0x9e3779b97f4a7c15, uint64(index))
+	for offset := 0; offset < keyLength; offset += 8 {
+		binary.BigEndian.PutUint64(key.Key[offset:], random.Uint64())
+	}
 	binary.BigEndian.PutUint16(key.Key[:], uint16(index))
 	return key
 }
@@ -39,6 +49,42 @@ func (syntheticSegments) ReadKeys(_ context.Context, _ ct.ShardName, index ct.Se
 		keys[i] = makeSyntheticKey(index.Start() + ct.LeafIndex(keyRange.First) + ct.LeafIndex(i))
 	}
 	return keys, nil
+}
+
+// countingSegments counts and delays the reads of syntheticSegments.
+type countingSegments struct {
+	readCount atomic.Int64
+	delay     time.Duration
+}
+
+func (s *countingSegments) ReadKeys(ctx context.Context, shard ct.ShardName, index ct.SegmentIndex, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
+	s.readCount.Add(1)
+	time.Sleep(s.delay)
+	return syntheticSegments{}.ReadKeys(ctx, shard, index, keyRange)
+}
+
+// BenchmarkRebuild builds some partitions of a shard, including their merges and filter tables. Use -benchtime 1x.
+func BenchmarkRebuild(b *testing.B) {
+	segments, size := &countingSegments{delay: *readDelayFlag}, ct.TreeSize(*segmentCountFlag)*ct.SegmentSize
+	partitions := keystore.AllPartitions >> (keystore.PartitionCount - *partitionCountFlag)
+	index, err := New(Options{GetRequiredCopies: getRequiredCopies, Logs: []*ct.Log{testLog}, Segments: segments})
+	require.NoError(b, err)
+	store, err := keystore.Open(keystore.Options{Directory: b.TempDir(), FS: vfs.Default})
+	require.NoError(b, err)
+	r, started := newReplica(index, testLog), time.Now()
+	r.updateState(func(state *replicaState) { state.held, state.sealedSize = partitions, size })
+	go func() { _ = r.maintainPartitions(b.Context(), store) }()
+	for store.Watermarks().Min(partitions) < size && store.Health().Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	keyCount := float64(size) * float64(partitions.Len()) / keystore.PartitionCount
+	b.ReportMetric(keyCount/time.Since(started).Seconds(), "keys/s")
+	var usage syscall.Rusage
+	require.NoError(b, errors.Join(syscall.Getrusage(syscall.RUSAGE_SELF, &usage), store.Close()))
+	b.ReportMetric(float64(usage.Utime.Nano()+usage.Stime.Nano())/keyCount, "cpu-ns/key")
+	b.ReportMetric(float64(usage.Oublock)*512/keyCount, "written-bytes/key")
+	b.ReportMetric(keyCount/float64(segments.readCount.Load()), "keys/read")
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 }
 
 // BenchmarkBuild builds a whole shard on one node, restarts the node and looks keys up. Use -benchtime 1x.
@@ -100,9 +146,9 @@ func measureLookups(b *testing.B, name string, index *Index, lookupCount int, si
 	b.ReportMetric(float64(durations[lookupCount*99/100]), name+"-p99-ns")
 }
 
-// evictRuns removes the runs from the page cache and returns their total size.
+// evictRuns removes the runs and filter tables from the page cache and returns their total size.
 func evictRuns(b *testing.B, directory string) (byteCount int64) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*", "*.run"))
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*-*-*.*"))
 	require.NoError(b, err)
 	for _, path := range paths {
 		file, err := os.Open(path)

@@ -24,7 +24,7 @@ func (r *replica) checkKey(ctx context.Context, key ct.DedupKey) error {
 		return nil
 	}
 	defer r.checkMutex.Unlock()
-	matches, _, err := store.Lookup([]ct.DedupKey{key})
+	matches, _, err := store.Lookup(keystore.AllPartitions, []ct.DedupKey{key})
 	if err != nil || !matches[0].Found {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -17,8 +18,10 @@ import (
 )
 
 const (
-	// sampleCostBytes is the scrubber's budget for one block of keys and one lookup.
-	sampleCostBytes = 16 << 10
+	// sampleCostBytes is about what one block of keys and one lookup read.
+	sampleCostBytes = 32 << 10
+	// prefixesPerBlock is the unit in which a segment's keys are read from disk.
+	prefixesPerBlock = 256
 	// maxSampleRetryInterval applies while a segment or the write set stays unavailable.
 	maxSampleRetryInterval = time.Minute
 )
@@ -43,7 +46,7 @@ func (r *replica) checkLaterEntries(ctx context.Context, store *keystore.Store) 
 
 // readSamples returns some of the entries in [start, next). A watermark must exceed start.
 func (r *replica) readSamples(ctx context.Context, start ct.LeafIndex, watermarks keystore.Watermarks) (samples []segment.IndexedKey, next ct.LeafIndex, err error) {
-	if err := r.index.scrubPacer.WaitForBudget(ctx, sampleCostBytes); err != nil {
+	if err := r.index.options.Scheduler.WaitForTurn(ctx, scheduler.Verification, scheduler.ConvertBytes(sampleCostBytes)); err != nil {
 		return nil, 0, err
 	}
 	if state, _ := r.getState(); ct.TreeSize(start) >= state.sealedSize {
@@ -75,7 +78,7 @@ func checkSamples(store *keystore.Store, samples []segment.IndexedKey) error {
 	for i, sample := range samples {
 		keys[i] = sample.Key
 	}
-	matches, watermarks, err := store.Lookup(keys)
+	matches, watermarks, err := store.LookupInBackground(keys)
 	if err != nil {
 		return err
 	}

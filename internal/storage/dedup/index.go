@@ -21,16 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/storage/dedup/assignment"
 	"navarretrust.example/tilelog/internal/storage/dedup/deduppb"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
@@ -38,18 +37,12 @@ import (
 )
 
 const (
-	// mergeBytesPerSecond, over all shards, leaves the disk to the WAL. It rises to mergeBytesPerKey for
-	// each key that the node indexes in a second, which allows 16 rewrites of a record.
-	mergeBytesPerSecond, maxMergeBytesPerSecond = 48 << 20, 256 << 20
-	mergeBytesPerKey                            = 16 * 47
 	// flushInterval also bounds the traffic whose keys are read again after a crash, unless that is under a segment.
 	flushInterval = 4 * time.Second
-	// buildKeysPerSecond, over all shards, takes about one core. See journal/repair-pacing.md.
-	buildKeysPerSecond = 1_500_000
 	// maxReaders, over all shards, bounds the threads and descriptors of lookups on a stalled disk.
 	maxReaders = 512
 	// The file cache has 1/cachedFileDivisor of the descriptors, within these bounds. Over all shards, maxCachedFiles
-	// covers the runs that misses read in all partitions of two shards of 2 * 10^10 entries.
+	// covers the filter tables of 16 shards, and as many runs.
 	minCachedFiles, maxCachedFiles = 64, 512
 	cachedFileDivisor              = 32
 )
@@ -74,8 +67,9 @@ type WriteSet interface {
 	ReadFilteredKeys(ctx context.Context, shard ct.ShardName, start ct.LeafIndex, limit int, filter protocol.KeyFilter) ([]ct.KeyRecord, error)
 }
 
-// Segments is the part of *storage.Store that an Index uses.
+// Segments is the source of the keys of sealed entries, such as *storage.Store.
 type Segments interface {
+	// ReadKeys returns a segment's keys in a range, sorted by key and index. The caller does not modify them.
 	ReadKeys(context.Context, ct.ShardName, ct.SegmentIndex, segment.KeyRange) ([]segment.IndexedKey, error)
 }
 
@@ -101,8 +95,8 @@ type Options struct {
 	Directory string
 	Server    *peer.Server
 	Segments  Segments
-	// Congestion, if not nil, slows builds while new entries are delayed.
-	Congestion *admission.Congestion
+	// Scheduler, if not nil, paces builds, merges and verification.
+	Scheduler *scheduler.Scheduler
 	// Fail is called after an unrecoverable disk error.
 	Fail func(error)
 }
@@ -124,17 +118,12 @@ type Index struct {
 
 	// replicas has one element for each log on a storage node, and none elsewhere.
 	replicas map[ct.LogID]*replica
-	// largeChunks limits the memory and CPU of building, over all shards.
-	largeChunks                         *semaphore.Weighted
-	readers                             *semaphore.Weighted
-	fileCache                           *keystore.FileCache
-	mergeLimiter                        *rate.Limiter
-	buildPacer, verifyPacer, scrubPacer admission.Pacer
-	// verifySlot admits one store at a time to its first scrub.
-	verifySlot *semaphore.Weighted
-	// indexingRate follows appendedKeyCount, the number of keys from the write sets of all shards.
-	indexingRate     rateMeter
-	appendedKeyCount atomic.Uint64
+	// buildSlots limits the memory and CPU of bulk builds, over all shards.
+	buildSlots *semaphore.Weighted
+	readers    *semaphore.Weighted
+	fileCache  *keystore.FileCache
+	// verifySlot admits one store at a time to its first scrub, and scrubSlot to a later one.
+	verifySlot, scrubSlot *semaphore.Weighted
 }
 
 // logState is what every node keeps for the lookups in one log.
@@ -154,20 +143,17 @@ func New(options Options) (*Index, error) {
 	// With 2f+1 replicas, each node of the smallest cluster answers every lookup itself. See journal/index-locality.md.
 	replicaCount := max(2*options.GetRequiredCopies()-1, topology.CopyCount)
 	x := &Index{
-		options:      options,
-		logs:         map[ct.ShardName]*logState{},
-		assignments:  assignment.NewCache(options.Registry, replicaCount),
-		metrics:      newMetrics(options.Registerer),
-		sources:      map[sourceID]*source{},
-		replicas:     map[ct.LogID]*replica{},
-		largeChunks:  semaphore.NewWeighted(1),
-		mergeLimiter: rate.NewLimiter(mergeBytesPerSecond, mergeBytesPerSecond/16),
-		scrubPacer:   admission.Pacer{Limiter: rate.NewLimiter(scrubBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
-		buildPacer:   admission.Pacer{Limiter: rate.NewLimiter(buildKeysPerSecond, ct.SegmentSize), Congestion: options.Congestion},
-		verifyPacer:  admission.Pacer{Limiter: rate.NewLimiter(mergeBytesPerSecond, scrubStepBytes), Congestion: options.Congestion},
-		verifySlot:   semaphore.NewWeighted(1),
-		readers:      semaphore.NewWeighted(maxReaders),
-		fileCache:    keystore.NewFileCache(int(min(max(minCachedFiles, descriptors.GetLimit()/cachedFileDivisor), maxCachedFiles))),
+		options:     options,
+		logs:        map[ct.ShardName]*logState{},
+		assignments: assignment.NewCache(options.Registry, replicaCount),
+		metrics:     newMetrics(options.Registerer),
+		sources:     map[sourceID]*source{},
+		replicas:    map[ct.LogID]*replica{},
+		buildSlots:  semaphore.NewWeighted(maxBulkBuilds),
+		scrubSlot:   semaphore.NewWeighted(1),
+		verifySlot:  semaphore.NewWeighted(1),
+		readers:     semaphore.NewWeighted(maxReaders),
+		fileCache:   keystore.NewFileCache(int(min(max(minCachedFiles, descriptors.GetLimit()/cachedFileDivisor), maxCachedFiles))),
 	}
 	for _, log := range options.Logs {
 		x.logs[log.Name] = &logState{id: log.ID}
@@ -220,12 +206,6 @@ func (x *Index) findLogID(shard ct.ShardName) (ct.LogID, error) {
 		return ct.LogID{}, fmt.Errorf("shard %q is not configured", shard)
 	}
 	return log.id, nil
-}
-
-// recordAppendedKeys adjusts the rate of merges.
-func (x *Index) recordAppendedKeys(keyCount int) {
-	keysPerSecond := x.indexingRate.observe(x.appendedKeyCount.Add(uint64(keyCount)))
-	x.mergeLimiter.SetLimit(rate.Limit(min(max(mergeBytesPerSecond, keysPerSecond*mergeBytesPerKey), maxMergeBytesPerSecond)))
 }
 
 func (x *Index) connect(name topology.NodeName, class peer.Class) deduppb.IndexClient {

@@ -105,7 +105,7 @@ func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result 
 	if !state.isCreated || store == nil || isElsewhere(state.assigned) || local.getPenalty() > 0 {
 		return nil
 	}
-	matches, watermarks, err := store.LookupCached(keys)
+	matches, watermarks, err := store.LookupCached(state.listSearchable(store.Watermarks()), keys)
 	if err != nil || isElsewhere(r.computeCurrent(&state, &watermarks)) {
 		return nil
 	}

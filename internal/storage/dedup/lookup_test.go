@@ -1,7 +1,9 @@
 package dedup
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,11 +98,10 @@ func (c *testCluster) writeFalseRecord(node *testNode, falseKey segment.IndexedK
 			keys = append(keys, segment.IndexedKey{Key: entry.Key, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp})
 		}
 	}
-	sortKeys(keys)
+	slices.SortFunc(keys, func(a, b segment.IndexedKey) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	store, err := keystore.Open(keystore.Options{LogID: testLog.ID, Directory: getStorePath(node.directory, testLog.ID), FS: pebblefs.Adapt(vfs.Default)})
 	require.NoError(c.t, err)
-	produceChunks := func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(keys) }
-	require.NoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), produceChunks), store.Close()))
+	require.NoError(c.t, errors.Join(store.Ingest(c.t.Context(), partition, 0, ct.TreeSize(len(c.log.entries)), keystore.KeyLists{keys}, nil), store.Close()))
 }
 
 func TestFalseHitIsBypassedAndRepaired(t *testing.T) {

@@ -55,6 +55,8 @@ type replicaState struct {
 	assigned, held, released keystore.PartitionSet
 	// unrecovered may have been lost here, and has not been seen intact since.
 	unrecovered keystore.PartitionSet
+	// building has a bulk build in progress.
+	building keystore.PartitionSet
 	// rewriteCount increases when a build or a deletion has moved a watermark. Its only
 	// effect is to signal a change of state.
 	rewriteCount int
@@ -130,7 +132,7 @@ func (r *replica) computeCurrent(state *replicaState, watermarks *keystore.Water
 }
 
 // storeLookup is a method of keystore.Store.
-type storeLookup func(*keystore.Store, []ct.DedupKey) ([]keystore.Match, keystore.Watermarks, error)
+type storeLookup func(*keystore.Store, keystore.PartitionSet, []ct.DedupKey) ([]keystore.Match, keystore.Watermarks, error)
 
 // lookup answers from the local store. Without one, every key is a miss at watermark 0.
 func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result answer, err error) {
@@ -140,12 +142,13 @@ func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result 
 	}
 	r.recordLookups(len(keys))
 	result.knownSize, result.formerHolders = r.getKnownSize(), r.listFormerHolders()
-	if store := r.store.Load(); store != nil {
-		result.matches, result.watermarks, err = lookupInStore(store, keys)
-		result.watermarks = state.limitWatermarks(result.watermarks)
-	} else {
+	store := r.store.Load()
+	if store == nil {
 		result.matches = make([]keystore.Match, len(keys))
+		return result, nil
 	}
+	result.matches, result.watermarks, err = lookupInStore(store, state.listSearchable(store.Watermarks()), keys)
+	result.watermarks = state.limitWatermarks(result.watermarks)
 	return result, err
 }
 
@@ -153,7 +156,7 @@ func (r *replica) lookup(keys []ct.DedupKey, lookupInStore storeLookup) (result 
 func (r *replica) runStores(ctx context.Context) error {
 	options := keystore.Options{
 		LogID: r.log.ID, Directory: getStorePath(r.index.options.Directory, r.log.ID), FS: descriptors.WaitingFS{FS: vfs.Default},
-		FileCache: r.index.fileCache, MergeLimiter: r.index.mergeLimiter, Readers: r.index.readers, FlushInterval: flushInterval,
+		FileCache: r.index.fileCache, WaitForMerge: r.index.newWriteWaiter(mergeWork), Readers: r.index.readers, FlushInterval: flushInterval,
 	}
 	for ctx.Err() == nil {
 		state, changed := r.getState()

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	prometheustest "github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -124,6 +125,49 @@ func TestDrainedAndDownNodesAreReplaced(t *testing.T) {
 		t.Errorf("redundancy is %v, error %v", actual, err)
 	}
 	require.NoError(t, c.verifyReplicas(1000))
+}
+
+func TestRebootCopiesNoPartition(t *testing.T) {
+	c := newCluster(t, 5)
+	rebooted, others := c.nodes[0], c.nodes[1:]
+	setState := func(state topology.State, isRebooting bool) {
+		c.updateTable(func(i int, node *topology.Node) {
+			if i == 0 {
+				node.State, node.IsRebooting = state, isRebooting
+			}
+		})
+	}
+	countBuiltKeys := func(nodes ...*testNode) (keyCount int) {
+		for _, node := range nodes {
+			keyCount += int(prometheustest.ToFloat64(node.metrics.builtKeys))
+		}
+		return keyCount
+	}
+	c.log.appendEntries(2 * ct.SegmentSize)
+	c.startNodes(c.nodes...)
+	c.waitUntilIndexed(c.nodes...)
+	rebooted.stop()
+	setState(topology.StateDown, true)
+	builtBefore := countBuiltKeys(others...)
+	c.log.appendEntries(ct.SegmentSize - 1)
+	c.waitUntilIndexed(others...)
+	c.waitUntilFound(c.client)
+	require.Equal(t, topology.Redundancy{2: uint64(c.client.assignments.Get(testLog.ID).ListUsualPartitions("n1").Len())}, c.client.InspectNode(t.Context(), "n1"))
+
+	c.log.appendEntries(1) // This seals the segment that the node has missed.
+	setState(topology.StateReady, false)
+	c.startNodes(rebooted)
+	c.waitUntilIndexed(c.nodes...)
+	require.Less(t, countBuiltKeys(rebooted), ct.SegmentSize)
+	require.Less(t, countBuiltKeys(others...)-builtBefore, 100)
+	require.NoError(t, c.verifyReplicas(c.log.getSize()))
+
+	rebooted.stop()
+	setState(topology.StateDown, true)
+	c.waitUntilIndexed(others...)
+	setState(topology.StateDown, false)
+	c.waitUntilIndexed(others...)
+	require.Equal(t, topology.Redundancy{3: keystore.PartitionCount}, testutil.Must(c.client.ReadRedundancy(t.Context(), testShard)))
 }
 
 func TestBuildIndexesAShardBeforeItsCreation(t *testing.T) {

@@ -5,21 +5,24 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
 const (
-	// scrubBytesPerSecond applies over all shards. It verifies a billion keys in about
-	// 3 hours, with about 0.5% of a core.
-	scrubBytesPerSecond = 4 << 20
-	// scrubStepBytes are read between two waits, because a timer costs more CPU than a bucket.
+	// scrubStepBytes are read between two waits, because a wait costs more CPU than a bucket.
 	scrubStepBytes = 1 << 20
 	// scrubInterval is the shortest time between the starts of two passes over a store.
 	scrubInterval = 6 * time.Hour
+	// A start waits for the runs of up to maxVerifiedRunEntries. They take under 13 GB at any tree size.
+	maxVerifiedRunEntries = 1 << 27
 )
 
-// Unverified lists the shards whose store this boot has yet to read completely. The
+// Unverified lists the shards whose runs of up to maxVerifiedRunEntries this boot has yet to read. The
 // partitions of a damaged store are in Waiting before its shard leaves this list.
 func (x *Index) Unverified() (reasons []string) {
 	for _, log := range x.options.Logs {
@@ -30,44 +33,42 @@ func (x *Index) Unverified() (reasons []string) {
 	return reasons
 }
 
-// verifyStore reads the store once at full speed, unless new entries are delayed, and then scrubs it until ctx ends.
+// verifyStore verifies the store's smaller runs, then the others, and then all of them periodically
+// until ctx ends. Damage ends the store's health, and so starts a rebuild.
 func (r *replica) verifyStore(ctx context.Context, store *keystore.Store) {
 	x := r.index
-	if x.verifySlot.Acquire(ctx, 1) != nil {
+	if !x.scrubStore(ctx, store, x.verifySlot, maxVerifiedRunEntries) {
 		return
 	}
-	isIntact := x.scrubStore(ctx, store, x.verifyPacer.WaitIfCongested)
-	x.verifySlot.Release(1)
-	if isIntact {
-		r.isVerified.Store(true)
+	r.isVerified.Store(true)
+	nextPass := time.Now()
+	if watermarks := store.Watermarks(); watermarks.AtLeast(maxVerifiedRunEntries+1) == 0 {
+		nextPass = nextPass.Add(scrubInterval)
 	}
-	if wait.Sleep(ctx, scrubInterval) {
-		x.runScrubber(ctx, store)
-	}
-}
-
-// runScrubber verifies the store's files at once and then periodically, until ctx ends.
-// Damage ends the store's health, and so starts a rebuild.
-func (x *Index) runScrubber(ctx context.Context, store *keystore.Store) {
-	for nextPass := time.Now(); wait.Sleep(ctx, time.Until(nextPass)); {
+	for wait.Sleep(ctx, time.Until(nextPass)) {
 		nextPass = time.Now().Add(scrubInterval)
-		if !x.scrubStore(ctx, store, x.scrubPacer.WaitForBudget) {
+		if !x.scrubStore(ctx, store, x.scrubSlot, ct.MaxTreeSize) {
 			return
 		}
 	}
 }
 
-// scrubStore verifies each file once. It returns false if the store fails or ctx ends.
-func (x *Index) scrubStore(ctx context.Context, store *keystore.Store, waitForBudget func(ctx context.Context, byteCount int) error) bool {
+// scrubStore holds slot, and verifies each run of up to maxEntries. It returns false if the store fails or ctx ends.
+func (x *Index) scrubStore(ctx context.Context, store *keystore.Store, slot *semaphore.Weighted, maxEntries ct.TreeSize) bool {
+	if slot.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer slot.Release(1)
 	unpacedBytes := 0
 	limitRate := func(byteCount int) {
 		x.metrics.scrubbedBytes.Add(float64(byteCount))
-		for unpacedBytes += byteCount; unpacedBytes >= scrubStepBytes; unpacedBytes -= scrubStepBytes {
-			_ = waitForBudget(ctx, scrubStepBytes) // Scrub returns when ctx has ended.
+		if unpacedBytes += byteCount; unpacedBytes >= scrubStepBytes {
+			_ = x.options.Scheduler.WaitForTurn(ctx, scheduler.Verification, scheduler.ConvertBytes(unpacedBytes)) // Scrub returns when ctx has ended.
+			unpacedBytes = 0
 		}
 	}
 	for partition := range keystore.AllPartitions.All() {
-		for store.Scrub(ctx, partition, limitRate) != nil {
+		for store.Scrub(ctx, partition, maxEntries, limitRate) != nil {
 			if store.Health().Err() != nil || !wait.Sleep(ctx, retryInterval) {
 				return false
 			}

@@ -12,8 +12,8 @@ import (
 	prometheustest "github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
-	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -37,34 +37,40 @@ func TestScrubRebuildsARunThatNoLookupReads(t *testing.T) {
 	require.NoError(t, c.verifyReplicas(c.log.getSize()))
 }
 
-func TestScrubIsPeriodicAndRateLimitedOverAllStores(t *testing.T) {
+// newThrottlingScheduler returns a scheduler that holds each class at its minimum rate.
+func newThrottlingScheduler() *scheduler.Scheduler {
+	return scheduler.New(scheduler.Options{CountNewEntries: func() uint64 { return 1 }, MeasureProcessorDelay: func() time.Duration { return time.Second }})
+}
+
+func TestScrubIsPacedAndPeriodicAndAStartSkipsTheLargestRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// A run without records has one byte of buckets per 8 entries.
-		const storeCount, runBytes = 2, 2 * scrubStepBytes
-		const stepDuration = time.Second * scrubStepBytes / scrubBytesPerSecond
-		index, err := New(Options{GetRequiredCopies: getRequiredCopies})
+		const smallBytes, largeBytes = 4 * scrubStepBytes, maxVerifiedRunEntries/8 + scrubStepBytes
+		index, err := New(Options{GetRequiredCopies: getRequiredCopies, Scheduler: newThrottlingScheduler()})
 		require.NoError(t, err)
-		var filesystem vfs.FS
-		var store *keystore.Store
-		for range storeCount {
-			filesystem = vfs.NewMem()
-			store, err = keystore.Open(keystore.Options{Directory: "store", FS: pebblefs.Adapt(filesystem)})
-			require.NoError(t, err)
-			defer store.Close()
-			require.NoError(t, store.Ingest(t.Context(), 0, 0, 8*runBytes-1, func(func([]segment.IndexedKey) error) error { return nil }))
-			go index.runScrubber(t.Context(), store)
-		}
+		filesystem := vfs.NewMem()
+		store, err := keystore.Open(keystore.Options{Directory: "store", FS: pebblefs.Adapt(filesystem)})
+		require.NoError(t, err)
+		defer store.Close()
+		require.NoError(t, store.Ingest(t.Context(), 0, 0, 8*largeBytes-1, nil, nil))
+		require.NoError(t, store.Ingest(t.Context(), 1, 0, 8*smallBytes-1, nil, nil))
+		r := &replica{index: index}
+		go r.verifyStore(t.Context(), store)
 		started := time.Now()
-		requireScrubbed := func(elapsed time.Duration, expectedBytes int) {
+		countScrubbedBytes := func(elapsed time.Duration) int {
 			time.Sleep(time.Until(started.Add(elapsed)))
 			synctest.Wait()
-			require.EqualValues(t, expectedBytes, prometheustest.ToFloat64(index.metrics.scrubbedBytes), "after %s", elapsed)
+			return int(prometheustest.ToFloat64(index.metrics.scrubbedBytes))
 		}
-		// The limiter's burst is one step, and each store reads a step before it waits.
-		requireScrubbed(stepDuration-1, (1+storeCount)*scrubStepBytes)
-		requireScrubbed(scrubInterval-1, storeCount*runBytes)
+		require.Less(t, countScrubbedBytes(0), smallBytes)
+		elapsed := time.Duration(0)
+		for ; !r.isVerified.Load(); elapsed += time.Millisecond {
+			require.Less(t, countScrubbedBytes(elapsed), largeBytes)
+		}
+		require.Equal(t, 2*smallBytes+largeBytes, countScrubbedBytes(scrubInterval-1))
+		require.Equal(t, 3*smallBytes+2*largeBytes, countScrubbedBytes(scrubInterval+time.Minute))
 		require.NoError(t, filesystem.RemoveAll("store"))
-		requireScrubbed(scrubInterval+time.Second, (storeCount+1)*runBytes)
+		countScrubbedBytes(2*scrubInterval + time.Minute)
 		require.ErrorIs(t, context.Cause(store.Health()), keystore.ErrCorrupt)
 	})
 }

@@ -97,7 +97,6 @@ func (r *replica) indexNextKeys(ctx context.Context, store *keystore.Store, last
 			return err
 		}
 	}
-	r.index.recordAppendedKeys(len(entries) * partitions.Len() / keystore.PartitionCount)
 	interval := time.Since(*lastReadTime) / time.Duration(len(entries)+1) * preferredTailKeys
 	*lastReadTime = time.Now()
 	if len(entries) < maxTailKeys {

@@ -8,8 +8,12 @@ import (
 	"math/bits"
 	"slices"
 
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
+
+// headerReadaheadBytes covers what the kernel reads along with the header.
+const headerReadaheadBytes = 64 << 10
 
 // IndexedKey is the deduplication key, index and timestamp of one entry.
 type IndexedKey struct {
@@ -106,16 +110,28 @@ func encodeKeyBlocks(records []ct.KeyRecord, timestamps timestampEncoding) [][]b
 	return blocks
 }
 
-// ReadKeys returns the keys within keyRange, sorted by key and index. It reads
-// only the key blocks that overlap keyRange.
+// ReadKeys returns the keys within keyRange, sorted by key and index. It reads only the key blocks that overlap
+// keyRange. The index reads those of every segment, so it leaves neither them nor the header in the page cache.
 func (r *Reader) ReadKeys(keyRange KeyRange) ([]IndexedKey, error) {
+	if keyRange.Last < keyRange.First {
+		return nil, nil
+	}
 	recordSize := timestampOffset + r.timestamps.width
-	// Keys are uniform, so a two-byte prefix has one key on average.
-	keys := make([]IndexedKey, 0, max(0, int(keyRange.Last)-int(keyRange.First)+1))
-	var block []byte
+	firstBlock, lastBlock := firstKeyBlock+int(keyRange.First>>8), firstKeyBlock+int(keyRange.Last>>8)
+	length := r.offsets[lastBlock+1] - r.offsets[firstBlock]
+	if length > int64(ct.SegmentSize*recordSize) {
+		return nil, r.id.newCorruptionError("key blocks have length %d with record size %d", length, recordSize)
+	}
+	content := make([]byte, length)
+	defer vfs.EvictRange(r.file, 0, headerReadaheadBytes)
+	if err := r.readRangeFrom(vfs.Uncached{File: r.file}, firstBlock, 0, content); err != nil {
+		return nil, err
+	}
+	keys := make([]IndexedKey, 0, len(content)/recordSize)
 	for firstByte := int(keyRange.First >> 8); firstByte <= int(keyRange.Last>>8); firstByte++ {
-		var err error
-		if block, err = r.readBlock(firstKeyBlock+firstByte, block); err != nil {
+		block := content[:r.getBlockLength(firstKeyBlock+firstByte)]
+		content = content[len(block):]
+		if err := r.verifyChecksum(firstKeyBlock+firstByte, computeChecksum(block)); err != nil {
 			return nil, err
 		}
 		if len(block)%recordSize != 0 {

@@ -148,7 +148,11 @@ func (r *Reader) getBlockLength(block int) int64 { return r.offsets[block+1] - r
 
 // readRange fills content from offset start of block, without verifying it.
 func (r *Reader) readRange(block int, start int64, content []byte) error {
-	switch readLength, err := r.file.ReadAt(content, r.offsets[block]+start); {
+	return r.readRangeFrom(r.file, block, start, content)
+}
+
+func (r *Reader) readRangeFrom(file io.ReaderAt, block int, start int64, content []byte) error {
+	switch readLength, err := file.ReadAt(content, r.offsets[block]+start); {
 	case readLength == len(content):
 		return nil
 	case errors.Is(err, io.EOF):

@@ -60,7 +60,7 @@ func (s *Shard) ListUsualPartitions(name topology.NodeName) (partitions keystore
 
 // Compute assigns a log's partitions to replicaCount hosts each, by rendezvous hashing with bounded load.
 // It first ignores node states and then replaces the unavailable nodes, so that a
-// failure or a drain moves no replica of any other node.
+// failure or a drain moves no replica of any other node. A reboot moves none at all, while two other hosts are targets.
 func Compute(logID ct.LogID, storageNodes []topology.Node, replicaCount int) *Shard {
 	replicasPerShard := replicaCount * keystore.PartitionCount
 	c := chooser{
@@ -82,8 +82,12 @@ func Compute(logID ct.LogID, storageNodes []topology.Node, replicaCount int) *Sh
 	}
 	shard := new(Shard)
 	for partition := range keystore.AllPartitions.All() {
-		isUnavailable := func(i int) bool { return getPenalty(&storageNodes[i]) > 0 }
-		chosen := c.addReplicas(partition, slices.DeleteFunc(slices.Clone(preferred[partition]), isUnavailable), getPenalty)
+		available := slices.DeleteFunc(slices.Clone(preferred[partition]), func(i int) bool { return getPenalty(&storageNodes[i]) > 0 })
+		// A rebooting node is neither a target nor substituted.
+		rebooting := slices.DeleteFunc(slices.Clone(preferred[partition]), func(i int) bool {
+			return !storageNodes[i].KeepsCopy(len(available)) || storageNodes[i].LacksLog(logID)
+		})
+		chosen := c.addReplicas(partition, slices.Concat(rebooting, available), getPenalty)[len(rebooting):]
 		for _, i := range chosen {
 			shard[partition].Targets = append(shard[partition].Targets, storageNodes[i])
 		}

@@ -50,6 +50,23 @@ func TestTargetsSpanTheAvailableFailureDomains(t *testing.T) {
 	})
 }
 
+func TestRebootingNodeIsSubstitutedOnlyWithoutTwoOtherTargets(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		nodes := makeNodes(7)
+		before := Compute(ct.LogID{}, nodes, replicaCount)
+		for i := range 2 {
+			nodes[i].State, nodes[i].IsRebooting = topology.StateDown, true
+		}
+		for partition, after := range Compute(ct.LogID{}, nodes, replicaCount) {
+			expected := slices.DeleteFunc(topology.ListNames(before[partition].Targets), func(name topology.NodeName) bool { return name == "n0" || name == "n1" })
+			actual := topology.ListNames(after.Targets)
+			if len(expected) >= 2 && !slices.Equal(actual, expected) || len(expected) < 2 && len(actual) != replicaCount {
+				t.Errorf("partition %d of %d replicas has targets %v, and the available ones were %v", partition, replicaCount, actual, expected)
+			}
+		}
+	}
+}
+
 func TestLoadIsBoundedAndAFailureMovesNoOtherReplica(t *testing.T) {
 	for nodeCount, maxLoad := range map[int]int{9: 7, 60: 2, 3000: 2} {
 		nodes := makeNodes(nodeCount)

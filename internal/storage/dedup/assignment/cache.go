@@ -56,7 +56,8 @@ func (c *Cache) reloadNodes() {
 	c.changed = c.registry.Changed()
 	storageNodes := topology.SelectByRole(c.registry.Nodes(), topology.RoleStorage)
 	isEquivalent := func(a, b topology.Node) bool {
-		return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && getStatePenalty(&a) == getStatePenalty(&b) && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
+		return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && getStatePenalty(&a) == getStatePenalty(&b) &&
+			a.IsRebooting == b.IsRebooting && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes)
 	}
 	if !slices.EqualFunc(storageNodes, c.storageNodes, isEquivalent) {
 		c.storageNodes = storageNodes

@@ -45,7 +45,7 @@ func BenchmarkStore(b *testing.B) {
 		}
 		missTime += measureCPUTime(b, func() {
 			for i := range absentKeys {
-				if matches, _, err := store.Lookup(absentKeys[i : i+1]); err != nil || matches[0].Found {
+				if matches, _, err := store.Lookup(AllPartitions, absentKeys[i:i+1]); err != nil || matches[0].Found {
 					b.Fatalf("absent key has matches %v, error %v", matches, err)
 				}
 			}
@@ -79,13 +79,13 @@ func BenchmarkSustainedAppends(b *testing.B) {
 
 // BenchmarkMissInLargeRuns reads the filters of 7 runs in each partition from the page cache. The runs have no records, and take 550 MB.
 func BenchmarkMissInLargeRuns(b *testing.B) {
-	const runCount, smallestRunEntries = 7, maxResidentBytes / bucketLength * entriesPerBucket
+	const runCount, smallestRunEntries = 7, smallestLargeRunEntries
 	directory := b.TempDir()
 	store := openStore(b, vfs.Default, directory)
 	for partition := range AllPartitions.All() {
 		for level := runCount - 1; level >= 0; level-- {
 			start := store.Watermarks()[partition]
-			require.NoError(b, store.Ingest(b.Context(), partition, start, start+smallestRunEntries<<level, produceChunks(nil, partition, 0, 0)))
+			require.NoError(b, store.Ingest(b.Context(), partition, start, start+smallestRunEntries<<level, listKeys(nil, partition, 0, 0), nil))
 		}
 	}
 	require.NoError(b, store.Close())
@@ -96,7 +96,7 @@ func BenchmarkMissInLargeRuns(b *testing.B) {
 			require.NoError(b, err)
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i = (i + 1) % len(keys) {
-				if matches, _, err := store.LookupCached(keys[i : i+1]); err != nil || matches[0].Found {
+				if matches, _, err := store.LookupCached(AllPartitions, keys[i:i+1]); err != nil || matches[0].Found {
 					b.Fatalf("absent key has matches %v, error %v", matches, err)
 				}
 			}

@@ -10,35 +10,35 @@ import (
 // resolveCached is RESOLVE_CACHED of openat2(2): fail if resolving the path needs I/O.
 const resolveCached = 0x20
 
-// FileCache keeps the runs that lookups read most recently open. The stores of a node share
+// FileCache keeps the files that lookups read most recently open. The stores of a node share
 // one, so that descriptors grow with neither the tree size nor the number of shards: see
 // journal/index-resources.md.
 type FileCache struct {
 	// An evicted os.File keeps its descriptor until its pending reads return.
-	files *lru.Cache[*run, *os.File]
+	files *lru.Cache[*storedFile, *os.File]
 }
 
 // NewFileCache returns a cache of at most fileCount files, and at least 1.
 func NewFileCache(fileCount int) *FileCache {
 	// NewWithEvict fails only for a size below 1, and the files are only read.
-	files, _ := lru.NewWithEvict(max(fileCount, 1), func(_ *run, file *os.File) { _ = file.Close() })
+	files, _ := lru.NewWithEvict(max(fileCount, 1), func(_ *storedFile, file *os.File) { _ = file.Close() })
 	return &FileCache{files: files}
 }
 
-// readRun reports whether it has filled buffer. It waits for the disk only if canBlock.
-func (c *FileCache) readRun(r *run, buffer []byte, offset int64, canBlock bool) (isFilled bool) {
+// readFile reports whether it has filled buffer. It waits for the disk only if canBlock.
+func (c *FileCache) readFile(f *storedFile, buffer []byte, offset int64, canBlock bool) (isFilled bool) {
 	if c == nil {
 		return false
 	}
-	file, found := c.files.Get(r)
+	file, found := c.files.Get(f)
 	if !found {
-		descriptor, err := openDescriptor(r.path, canBlock)
+		descriptor, err := openDescriptor(f.path, canBlock)
 		if err != nil {
 			return false
 		}
 		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // This only disables readahead.
-		file = os.NewFile(uintptr(descriptor), r.path)
-		defer c.addFile(r, file)
+		file = os.NewFile(uintptr(descriptor), f.path)
+		defer c.addFile(f, file)
 	}
 	flags := unix.RWF_NOWAIT
 	if canBlock {
@@ -62,17 +62,17 @@ func openDescriptor(path string, canBlock bool) (int, error) {
 	return unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: flags, Resolve: resolveCached})
 }
 
-func (c *FileCache) addFile(r *run, file *os.File) {
-	if isDuplicate, _ := c.files.ContainsOrAdd(r, file); isDuplicate {
+func (c *FileCache) addFile(f *storedFile, file *os.File) {
+	if isDuplicate, _ := c.files.ContainsOrAdd(f, file); isDuplicate {
 		_ = file.Close()
-	} else if r.isRemoved.Load() {
-		c.files.Remove(r)
+	} else if f.isRemoved.Load() {
+		c.files.Remove(f)
 	}
 }
 
-// closeFile must follow the setting of r.isRemoved, which keeps r out of the cache.
-func (c *FileCache) closeFile(r *run) {
+// closeFile must follow the setting of f.isRemoved, which keeps f out of the cache.
+func (c *FileCache) closeFile(f *storedFile) {
 	if c != nil {
-		c.files.Remove(r)
+		c.files.Remove(f)
 	}
 }

@@ -23,7 +23,7 @@ import (
 // appendRun writes log[start:end] to a run of each partition, and finishes the merges that follow.
 func appendRun(t *testing.T, store *Store, partitions PartitionSet, log []ct.KeyRecord, start, end int) {
 	t.Helper()
-	require.NoError(t, errors.Join(store.Append(partitions, ct.LeafIndex(start), log[start:end]), store.flushMemtables(t.Context(), 1), store.mergeRuns(t.Context(), smallTier)))
+	require.NoError(t, errors.Join(store.Append(partitions, ct.LeafIndex(start), log[start:end]), store.flushMemtables(t.Context(), 1), store.mergeTier(t.Context(), smallTier)))
 	require.NoError(t, store.Drop(0)) // This waits until a background merge has deleted its inputs.
 }
 
@@ -100,7 +100,7 @@ func TestReadsSurviveAMergeAndDescriptorExhaustion(t *testing.T) {
 	for name, readStore := range map[string]func(*testing.T, *Store) error{
 		"Lookup": func(t *testing.T, store *Store) error {
 			for i, entry := range log[:digestSize] {
-				matches, _, err := store.Lookup([]ct.DedupKey{entry.Key})
+				matches, _, err := store.Lookup(AllPartitions, []ct.DedupKey{entry.Key})
 				if err != nil {
 					return err
 				} else if PartitionOf(entry.Key) == 0 {
@@ -109,7 +109,9 @@ func TestReadsSurviveAMergeAndDescriptorExhaustion(t *testing.T) {
 			}
 			return nil
 		},
-		"Scrub": func(t *testing.T, store *Store) error { return store.Scrub(t.Context(), 0, func(int) {}) },
+		"Scrub": func(t *testing.T, store *Store) error {
+			return store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(int) {})
+		},
 		"ComputeDigest": func(t *testing.T, store *Store) error {
 			actual, err := store.ComputeDigest(t.Context(), 0, digestSize)
 			if err == nil {
@@ -148,11 +150,11 @@ func TestScrubFindsEveryDamagedByteAndAMissingFile(t *testing.T) {
 	checkDetection := func(damageFile func(vfs.FS) error) {
 		filesystem, scrubbedBytes := vfs.NewMem(), 0
 		store := openStore(t, filesystem, "store")
-		require.NoError(t, store.Ingest(t.Context(), 0, 0, size, produceChunks(log, 0, 0, ct.TreeSize(len(log)))))
-		require.NoError(t, store.Scrub(t.Context(), 0, func(byteCount int) { scrubbedBytes += byteCount }))
+		require.NoError(t, store.Ingest(t.Context(), 0, 0, size, listKeys(log, 0, 0, ct.TreeSize(len(log))), nil))
+		require.NoError(t, store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(byteCount int) { scrubbedBytes += byteCount }))
 		require.Equal(t, fileBytes, scrubbedBytes)
 		require.NoError(t, damageFile(filesystem))
-		require.ErrorIs(t, store.Scrub(t.Context(), 0, func(int) {}), ErrCorrupt)
+		require.ErrorIs(t, store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(int) {}), ErrCorrupt)
 		require.ErrorIs(t, store.Close(), ErrCorrupt)
 	}
 	checkDetection(func(filesystem vfs.FS) error { return filesystem.Remove(path) })

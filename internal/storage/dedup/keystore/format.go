@@ -27,6 +27,9 @@ const (
 	keyLength    = len(ct.DedupKey{})
 	recordLength = keyLength + 5 + 8
 
+	// BytesPerEntry is the size of a record and its share of a bucket.
+	BytesPerEntry = recordLength + bucketLength*PartitionCount/entriesPerBucket
+
 	bucketLength = 128
 	filterStart  = 16
 	filterEnd    = bucketLength - 4
@@ -34,7 +37,8 @@ const (
 	filterProbeCount = 7
 	entriesPerBucket = 64 * PartitionCount
 
-	runNameFormat = "%x-%d-%d.run"
+	runSuffix     = ".run"
+	runNameFormat = "%x-%d-%d" + runSuffix
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -122,9 +126,14 @@ func (id runID) computeSeed(logID ct.LogID) uint32 {
 	return uint32(xxhash.Sum64(append(logID[:], id.String()...)))
 }
 
-// findBucket is monotonic in the keys of one partition.
-func (id runID) findBucket(key *ct.DedupKey) int64 {
-	index, _ := bits.Mul64(binary.BigEndian.Uint64(key[:])<<partitionBits, uint64(id.countBuckets()))
+func (id runID) findBucket(key *ct.DedupKey) int64 { return scaleKey(key, id.countBuckets()) }
+
+// getKeyPosition is uniform, and monotonic in the keys of one partition.
+func getKeyPosition(key *ct.DedupKey) uint64 { return binary.BigEndian.Uint64(key[:]) << partitionBits }
+
+// scaleKey returns which of rangeCount equal ranges of its partition has key.
+func scaleKey(key *ct.DedupKey, rangeCount int64) int64 {
+	index, _ := bits.Mul64(getKeyPosition(key), uint64(rangeCount))
 	return int64(index)
 }
 

@@ -5,7 +5,6 @@ import (
 	"sort"
 
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
@@ -76,14 +75,4 @@ func (m *memtable) removeRecords(size ct.TreeSize) {
 	} else {
 		*m = newMemtable(m.records[first:], first)
 	}
-}
-
-// visitSorted passes the records to visit in ascending order.
-func (m *memtable) visitSorted(visit func(*record) error) error {
-	for _, position := range segment.SortPositions(len(m.records), partitionBits, func(position int) *ct.DedupKey { return m.records[position].getKey() }) {
-		if err := visit(&m.records[position]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

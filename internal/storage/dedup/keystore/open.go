@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/durable"
 	"navarretrust.example/tilelog/internal/base/vfs"
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -40,32 +40,33 @@ type Options struct {
 	FileCache *FileCache
 	// FlushInterval is the least time between the flushes of memtables that are not large.
 	FlushInterval time.Duration
-	// MergeLimiter, if not nil, limits the bytes per second that merges write.
-	MergeLimiter *rate.Limiter
+	// WaitForMerge, if not nil, paces the writes of background merges and filter tables.
+	WaitForMerge WaitFunc
 	// Readers, if not nil, limits the concurrent reads of Lookup, which fails instead of waiting.
 	Readers *semaphore.Weighted
 }
 
 // Open opens or creates a store. A permanent error wraps ErrCorrupt or ErrDisk.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, flushRequests: make(chan struct{}, 1), urgentFlushRequests: make(chan struct{}, 1)}
+	s := &Store{options: options, flushRequests: make(chan struct{}, 1), urgentFlushRequests: make(chan struct{}, 1), filterRequests: make(chan struct{}, 1)}
 	for tier := range tierCount {
 		s.mergeRequests[tier] = make(chan struct{}, 1)
 	}
 	s.health, s.setFault = context.WithCancelCause(context.Background())
-	if err := s.reportFault(s.loadRuns()); err != nil {
+	if err := s.reportFault(s.loadFiles()); err != nil {
 		return nil, cmp.Or(s.Close(), err)
 	}
 	s.workers.Go(func() { s.serveRequests(s.flushRequests, s.flushAndPause) })
 	for tier := range tierCount {
-		s.workers.Go(func() { s.serveRequests(s.mergeRequests[tier], func() error { return s.mergeRuns(s.health, tier) }) })
+		s.workers.Go(func() { s.serveRequests(s.mergeRequests[tier], func() error { return s.mergeTier(s.health, tier) }) })
 	}
+	s.workers.Go(func() { s.serveRequests(s.filterRequests, func() error { return s.updateFilterTables(s.health) }) })
+	wait.Signal(s.filterRequests)
 	return s, nil
 }
 
-// loadRuns loads the longest runs that are consecutive from entry 0. It deletes the
-// others, which are the inputs of a finished merge or follow a missing file.
-func (s *Store) loadRuns() error {
+// loadFiles loads the files that are in use, and deletes the others.
+func (s *Store) loadFiles() error {
 	filesystem := s.options.FS
 	if err := filesystem.MkdirAll(s.options.Directory, 0o700); err != nil {
 		return err
@@ -75,27 +76,72 @@ func (s *Store) loadRuns() error {
 	if err := errors.Join(err, s.syncDirectory(filepath.Dir(s.options.Directory)), s.syncDirectory(s.options.Directory)); err != nil {
 		return err
 	}
-	var ids []runID
+	var runIDs, tableIDs []runID
 	for _, name := range names {
+		prefix, isTable := strings.CutSuffix(name, filterTableSuffix)
 		if id, isValid := parseRunName(name); isValid {
-			ids = append(ids, id)
+			runIDs = append(runIDs, id)
+		} else if id, isValid := parseRunName(prefix + runSuffix); isValid && isTable && id.start == 0 {
+			tableIDs = append(tableIDs, id)
 		} else if strings.HasSuffix(name, temporarySuffix) {
 			err = errors.Join(err, filesystem.Remove(s.getPath(name)))
 		}
 	}
-	slices.SortFunc(ids, func(a, b runID) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
-	for _, id := range ids {
-		if id.start != s.watermarks[id.partition] {
-			err = errors.Join(err, filesystem.Remove(s.getPath(id.String())))
-			continue
-		}
-		loaded, err := s.loadRun(id, s.getPath(id.String()))
+	runIDs, runErr := s.selectConsecutiveRuns(runIDs)
+	if err := errors.Join(err, runErr, s.loadFilterTables(tableIDs)); err != nil {
+		return err
+	}
+	for _, id := range runIDs {
+		state := &s.partitions[id.partition]
+		loaded, err := s.loadRun(id, s.getPath(id.String()), state.filters.getEnd())
 		if err != nil {
 			return err
 		}
-		s.partitions[id.partition].runs, s.watermarks[id.partition] = append(s.partitions[id.partition].runs, loaded), id.end
+		state.runs = append(state.runs, loaded)
+	}
+	return nil
+}
+
+func compareStartAndLongest(a, b runID) int {
+	return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end))
+}
+
+// selectConsecutiveRuns returns the longest runs that are consecutive from entry 0, and sets the watermarks. It
+// deletes the others, which are the inputs of a finished merge or follow a missing file.
+func (s *Store) selectConsecutiveRuns(ids []runID) (selected []runID, err error) {
+	slices.SortFunc(ids, compareStartAndLongest)
+	for _, id := range ids {
+		if id.start == s.watermarks[id.partition] {
+			selected, s.watermarks[id.partition] = append(selected, id), id.end
+		} else {
+			err = errors.Join(err, s.options.FS.Remove(s.getPath(id.String())))
+		}
+	}
+	return selected, err
+}
+
+// loadFilterTables loads each partition's longest readable table within its watermark, and deletes the others.
+func (s *Store) loadFilterTables(ids []runID) (err error) {
+	slices.SortFunc(ids, compareStartAndLongest)
+	for _, id := range ids {
+		state := &s.partitions[id.partition]
+		if state.filters == nil && id.end <= s.watermarks[id.partition] {
+			// A table with a damaged header is written again.
+			if state.filters, _ = s.loadFilterTable(id); state.filters != nil {
+				continue
+			}
+		}
+		err = errors.Join(err, s.options.FS.Remove(s.getPath(getTableName(id.partition, id.end))))
 	}
 	return err
+}
+
+// requestMaintenance has the background workers look for merges and filter tables that are due.
+func (s *Store) requestMaintenance() {
+	for _, requests := range s.mergeRequests {
+		wait.Signal(requests)
+	}
+	wait.Signal(s.filterRequests)
 }
 
 func (s *Store) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
@@ -116,7 +162,7 @@ func (s *Store) serveRequests(requests <-chan struct{}, work func() error) {
 
 // reportFault makes the store unusable and returns its first fault, unless err is nil or transient.
 func (s *Store) reportFault(err error) error {
-	if err == nil || errors.Is(err, errRunRemoved) || errors.Is(err, errNoDescriptor) {
+	if err == nil || isTransient(err) {
 		return err
 	}
 	kind := ErrCorrupt
@@ -143,7 +189,7 @@ func (s *Store) Close() error {
 	s.setFault(errClosed)
 	// nameMutex waits for an installation that began before the fault.
 	s.nameMutex.Lock()
-	closeRuns(s.detachPartitions(AllPartitions)...)
+	closeFiles(s.detachPartitions(AllPartitions)...)
 	s.nameMutex.Unlock()
 	s.workers.Wait()
 	return err

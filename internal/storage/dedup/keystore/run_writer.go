@@ -3,19 +3,12 @@ package keystore
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"golang.org/x/time/rate"
-
-	"navarretrust.example/tilelog/internal/base/vfs"
-	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
-
-// syncIntervalBytes keeps the fsync of a large run from delaying the log's.
-const syncIntervalBytes = 4 << 20
 
 // runWriter writes ascending records to a run file.
 type runWriter struct {
@@ -32,30 +25,15 @@ type runWriter struct {
 // recordSource passes ascending records to its argument.
 type recordSource func(add func(*record) error) error
 
-// writeRunFile fills and fsyncs file. It limits the bytes per second unless limiter is nil.
-func (s *Store) writeRunFile(ctx context.Context, file vfs.File, id runID, limiter *rate.Limiter, source recordSource) error {
-	dirtyBytes := 0
-	output := writeAtFunc(func(content []byte, offset int64) (int, error) {
-		err := ctx.Err()
-		if limiter != nil {
-			err = admission.Pacer{Limiter: limiter}.WaitForBudget(ctx, len(content))
-		}
-		if dirtyBytes += len(content); err == nil && dirtyBytes > syncIntervalBytes {
-			dirtyBytes, err = 0, file.SyncData()
-		}
-		if err != nil {
-			return 0, err
-		}
-		return file.WriteAt(content, offset)
-	})
-	w := &runWriter{id: id, seed: id.computeSeed(s.options.LogID), offset: id.countBuckets() * bucketLength}
+func writeRun(output io.WriterAt, logID ct.LogID, id runID, source recordSource) error {
+	w := &runWriter{id: id, seed: id.computeSeed(logID), offset: id.countBuckets() * bucketLength}
 	expectedRecordBytes := int64(id.countEntries()) * int64(recordLength) / PartitionCount
-	w.buckets = bufio.NewWriterSize(io.NewOffsetWriter(output, 0), int(min(w.offset, ioBufferBytes)))
-	w.records = bufio.NewWriterSize(io.NewOffsetWriter(output, w.offset), int(min(expectedRecordBytes, ioBufferBytes)))
+	w.buckets = bufio.NewWriterSize(io.NewOffsetWriter(output, 0), int(min(w.offset, writeBufferBytes)))
+	w.records = bufio.NewWriterSize(io.NewOffsetWriter(output, w.offset), int(min(expectedRecordBytes, writeBufferBytes)))
 	if err := source(w.addRecord); err != nil {
 		return err
 	}
-	return errors.Join(w.finishBuckets(id.countBuckets()), w.buckets.Flush(), w.records.Flush(), file.SyncData())
+	return errors.Join(w.finishBuckets(id.countBuckets()), w.buckets.Flush(), w.records.Flush())
 }
 
 func (w *runWriter) addRecord(r *record) error {
@@ -84,7 +62,3 @@ func (w *runWriter) finishBuckets(end int64) error {
 	}
 	return nil
 }
-
-type writeAtFunc func(content []byte, offset int64) (int, error)
-
-func (f writeAtFunc) WriteAt(content []byte, offset int64) (int, error) { return f(content, offset) }

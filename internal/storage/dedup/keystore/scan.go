@@ -2,11 +2,21 @@ package keystore
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"io"
 	"slices"
 )
+
+// getReadBufferBytes returns the size of the reads of a scan of runCount runs, which have no readahead.
+func getReadBufferBytes(runCount int) int {
+	const totalBytes, minBytes, maxBytes = 64 << 20, 128 << 10, 1 << 20
+	return min(max(totalBytes/runCount, minBytes), maxBytes)
+}
+
+// newReader reads the bytes [start, end) of the file.
+func (r *run) newReader(start, end int64, bufferBytes int) *bufio.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(r, start, end-start), int(min(end-start, int64(bufferBytes))))
+}
 
 // cursor reads a run's records in order.
 type cursor struct {
@@ -18,12 +28,9 @@ type cursor struct {
 	buffer, remaining []byte
 }
 
-func newCursor(r *run) *cursor {
-	newReader := func(start, end int64) *bufio.Reader {
-		return bufio.NewReaderSize(io.NewSectionReader(r, start, end-start), int(min(end-start, ioBufferBytes)))
-	}
+func newCursor(r *run, bufferBytes int) *cursor {
 	boundary := r.countBuckets() * bucketLength
-	return &cursor{run: r, buckets: newReader(0, boundary), records: newReader(boundary, r.size)}
+	return &cursor{run: r, buckets: r.newReader(0, boundary, bufferBytes/4), records: r.newReader(boundary, r.size, bufferBytes)}
 }
 
 func (c *cursor) readNextBucket() error {
@@ -44,42 +51,32 @@ func (c *cursor) readNextBucket() error {
 	return nil
 }
 
-// fillBuffer leaves remaining empty only at the end of the run.
-func (c *cursor) fillBuffer() (err error) {
-	for err == nil && len(c.remaining) == 0 && c.nextBucket < c.run.countBuckets() {
-		err = c.readNextBucket()
+// appendRecords implements recordReader.
+func (c *cursor) appendRecords(records []record, lastPosition uint64) ([]record, error) {
+	for {
+		for ; len(c.remaining) > 0; c.remaining = c.remaining[recordLength:] {
+			next := (*record)(c.remaining)
+			if getKeyPosition(next.getKey()) > lastPosition {
+				return records, nil
+			}
+			records = append(records, *next)
+		}
+		if c.nextBucket == c.run.countBuckets() {
+			return records, nil
+		} else if err := c.readNextBucket(); err != nil {
+			return nil, err
+		}
 	}
-	return err
 }
 
-// scanRuns visits the records of all runs in ascending order. A record is valid only during its visit.
-func scanRuns(runs []*run, visit func(*record) error) error {
-	var cursors []*cursor
-	for _, r := range runs {
-		c := newCursor(r)
-		if err := c.fillBuffer(); err != nil {
+// scanRun passes the verified records of each bucket to visit. They are valid only during the call.
+func scanRun(r *run, visit func(records []byte) error) error {
+	for c := newCursor(r, getReadBufferBytes(1)); c.nextBucket < r.countBuckets(); {
+		if err := c.readNextBucket(); err != nil {
 			return err
-		} else if len(c.remaining) > 0 {
-			cursors = append(cursors, c)
-		}
-	}
-	for len(cursors) > 0 {
-		lowest := cursors[0]
-		for _, c := range cursors[1:] {
-			if bytes.Compare(c.remaining[:recordLength], lowest.remaining[:recordLength]) < 0 {
-				lowest = c
-			}
-		}
-		if err := visit((*record)(lowest.remaining)); err != nil {
+		} else if err := visit(c.remaining); err != nil {
 			return err
 		}
-		if lowest.remaining = lowest.remaining[recordLength:]; len(lowest.remaining) > 0 {
-			continue
-		}
-		if err := lowest.fillBuffer(); err != nil {
-			return err
-		}
-		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return len(c.remaining) == 0 })
 	}
 	return nil
 }

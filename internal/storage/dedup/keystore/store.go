@@ -5,6 +5,9 @@
 // sequence is the partition's watermark. There is no manifest and no write-ahead log,
 // so a crash or a missing file can only lower the watermark.
 //
+// The Bloom filters of the older runs are also in one filter table, and those of the newer
+// ones in memory, so the lookup of an absent key needs one read.
+//
 // Invariant: a partition has the records of exactly its entries below its watermark.
 package keystore
 
@@ -13,8 +16,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -50,15 +51,18 @@ type Store struct {
 	temporaryFileCount                 atomic.Uint64
 	flushRequests, urgentFlushRequests chan struct{}
 	mergeRequests                      [tierCount]chan struct{}
+	filterRequests                     chan struct{}
 	workers                            sync.WaitGroup
 }
 
 // partitionState's runs and memtable.records may be read after the mutex is released: their elements never change.
 type partitionState struct {
-	runs     []*run
+	partitionFiles
 	memtable memtable
 	// dropCount invalidates the runs that were being written during a Drop.
 	dropCount int
+	// isBuilding keeps the background workers from rewriting what Build will merge.
+	isBuilding bool
 }
 
 func (p *partitionState) getFlushedSize() ct.TreeSize {
@@ -89,8 +93,18 @@ func (s *Store) Watermarks() Watermarks {
 	return s.watermarks
 }
 
-// Lookup returns one Match for each key, and the watermarks that its misses hold for.
-func (s *Store) Lookup(keys []ct.DedupKey) ([]Match, Watermarks, error) {
+// Lookup returns one Match for each key, and the watermarks that its misses hold for. It treats
+// the partitions that are not in searched as empty, with watermark 0.
+func (s *Store) Lookup(searched PartitionSet, keys []ct.DedupKey) ([]Match, Watermarks, error) {
+	return s.findKeysOnDisk(searched, keys, (*storedFile).readFromDisk)
+}
+
+// LookupInBackground is like Lookup in all partitions, but adds nothing to the page cache.
+func (s *Store) LookupInBackground(keys []ct.DedupKey) ([]Match, Watermarks, error) {
+	return s.findKeysOnDisk(AllPartitions, keys, (*storedFile).readWithoutCaching)
+}
+
+func (s *Store) findKeysOnDisk(searched PartitionSet, keys []ct.DedupKey, read readFunc) ([]Match, Watermarks, error) {
 	readerCount := min(1+len(keys)/keysPerReader, maxReadersPerLookup)
 	if readers := s.options.Readers; readers != nil {
 		if !readers.TryAcquire(int64(readerCount)) {
@@ -98,81 +112,49 @@ func (s *Store) Lookup(keys []ct.DedupKey) ([]Match, Watermarks, error) {
 		}
 		defer readers.Release(int64(readerCount))
 	}
-	return s.findKeys(keys, readerCount, (*run).readFromDisk)
+	return s.findKeys(searched, keys, readerCount, read)
 }
 
 // LookupCached is like Lookup, but returns ErrNotCached instead of waiting for the disk.
-func (s *Store) LookupCached(keys []ct.DedupKey) ([]Match, Watermarks, error) {
-	return s.findKeys(keys, 1, (*run).readFromPageCache)
+func (s *Store) LookupCached(searched PartitionSet, keys []ct.DedupKey) ([]Match, Watermarks, error) {
+	return s.findKeys(searched, keys, 1, (*storedFile).readFromPageCache)
 }
 
-// findKeys starts again if a merge or a Drop deletes a run during the search.
-func (s *Store) findKeys(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
+// findKeys starts again if a merge or a Drop deletes a file during the search.
+func (s *Store) findKeys(searched PartitionSet, keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
 	for {
-		matches, watermarks, err := s.searchSnapshot(keys, readerCount, read)
+		matches, watermarks, err := s.searchSnapshot(searched, keys, readerCount, read)
 		switch {
 		case s.health.Err() != nil:
 			return nil, Watermarks{}, context.Cause(s.health)
 		case errors.Is(err, ErrNotCached):
 			return nil, Watermarks{}, err
-		case !errors.Is(err, errRunRemoved):
+		case !errors.Is(err, errFileRemoved):
 			return matches, watermarks, s.reportFault(err)
 		}
 	}
 }
 
-func (s *Store) searchSnapshot(keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
-	var runs partitionRuns
+func (s *Store) searchSnapshot(searched PartitionSet, keys []ct.DedupKey, readerCount int, read readFunc) ([]Match, Watermarks, error) {
+	files := storeFiles{filterRequests: s.filterRequests}
 	matches := make([]Match, len(keys))
 	s.mutex.RLock()
-	watermarks := s.watermarks
+	var watermarks Watermarks
+	for partition := range searched.All() {
+		watermarks[partition] = s.watermarks[partition]
+	}
 	for i := range keys {
-		partition := PartitionOf(keys[i])
-		state := &s.partitions[partition]
-		matches[i], runs[partition] = state.memtable.findKey(&keys[i]), state.runs
+		if partition := PartitionOf(keys[i]); searched.Contains(partition) {
+			state := &s.partitions[partition]
+			matches[i], files.partitions[partition] = state.memtable.findKey(&keys[i]), state.partitionFiles
+		}
 	}
 	s.mutex.RUnlock()
 
 	if readerCount == 1 {
-		return matches, watermarks, runs.search(keys, matches, read)
+		return matches, watermarks, files.search(keys, matches, read)
 	}
-	return matches, watermarks, runs.searchConcurrently(keys, matches, read, readerCount)
-}
-
-type partitionRuns [PartitionCount][]*run
-
-func (p partitionRuns) searchConcurrently(keys []ct.DedupKey, matches []Match, read readFunc, readerCount int) error {
-	var group errgroup.Group
-	for reader := range readerCount {
-		start, end := len(keys)*reader/readerCount, len(keys)*(reader+1)/readerCount
-		group.Go(func() error { return p.search(keys[start:end], matches[start:end], read) })
-	}
-	return group.Wait()
-}
-
-// searchBuffers hold one bucket and its records.
-type searchBuffers struct {
-	bucket  bucket
-	records []byte
-}
-
-var searchBufferPool = sync.Pool{New: func() any { return new(searchBuffers) }}
-
-// search sets matches[i] from the oldest run that has keys[i].
-func (p *partitionRuns) search(keys []ct.DedupKey, matches []Match, read readFunc) error {
-	buffers := searchBufferPool.Get().(*searchBuffers)
-	defer searchBufferPool.Put(buffers)
-	for i := range keys {
-		for _, r := range p[PartitionOf(keys[i])] {
-			if match, err := r.findKey(&keys[i], buffers, read); err != nil {
-				return err
-			} else if match.Found {
-				matches[i] = match
-				break
-			}
-		}
-	}
-	return nil
+	return matches, watermarks, files.searchConcurrently(keys, matches, read, readerCount)
 }
 
 // deriveContext returns a context that also ends with the store's health.

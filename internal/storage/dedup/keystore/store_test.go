@@ -48,10 +48,11 @@ func waitUntilMerged(store *Store) {
 	for ; store.health.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		store.mutex.RLock()
 		unflushed := store.listUnflushed(flushEntries)
+		isTableDue := slices.ContainsFunc(store.partitions[:], func(p partitionState) bool { return p.selectTableRuns() != nil })
 		store.mutex.RUnlock()
-		_, hasSmallMerge := store.findSmallestMerge(smallTier)
-		_, hasLargeMerge := store.findSmallestMerge(largeTier)
-		if !hasSmallMerge && !hasLargeMerge && unflushed == 0 {
+		smallMerge, _ := store.findSmallestMerge(smallTier)
+		largeMerge, _ := store.findSmallestMerge(largeTier)
+		if smallMerge == nil && largeMerge == nil && unflushed == 0 && !isTableDue {
 			return
 		}
 	}
@@ -76,7 +77,7 @@ func newInvariantChecker(t rapid.TB, log []ct.KeyRecord) func(*Store) error {
 	}
 	keys := slices.Collect(maps.Keys(originals))
 	return func(store *Store) error {
-		matches, watermarks, err := store.Lookup(keys)
+		matches, watermarks, err := store.Lookup(AllPartitions, keys)
 		if err != nil {
 			return err
 		}
@@ -98,7 +99,7 @@ func checkInvariant(t rapid.TB, store *Store, log []ct.KeyRecord) error {
 	return newInvariantChecker(t, log)(store)
 }
 
-func produceChunks(log []ct.KeyRecord, partition Partition, start, end ct.TreeSize) func(func([]segment.IndexedKey) error) error {
+func listKeys(log []ct.KeyRecord, partition Partition, start, end ct.TreeSize) KeyLists {
 	var run []segment.IndexedKey
 	for i := start; i < end; i++ {
 		if PartitionOf(log[i].Key) == partition {
@@ -108,7 +109,7 @@ func produceChunks(log []ct.KeyRecord, partition Partition, start, end ct.TreeSi
 	slices.SortFunc(run, func(a, b segment.IndexedKey) int {
 		return cmp.Or(bytes.Compare(a.Key[:], b.Key[:]), cmp.Compare(a.Index, b.Index))
 	})
-	return func(writeChunk func([]segment.IndexedKey) error) error { return writeChunk(run) }
+	return KeyLists{run}
 }
 
 func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
@@ -136,7 +137,7 @@ func TestInvariantHoldsAcrossWritesDropsAndPowerLoss(t *testing.T) {
 			},
 			"ingest": func(t *rapid.T) {
 				partition, start, end := drawRange(t)
-				require.NoError(t, store.Ingest(t.Context(), partition, start, end, produceChunks(log, partition, start, end)))
+				require.NoError(t, store.Ingest(t.Context(), partition, start, end, listKeys(log, partition, start, end), nil))
 				var expected Digests
 				for i, entry := range log[:end] {
 					expected.Add(segment.IndexedKey{Key: entry.Key, Index: ct.LeafIndex(i), Timestamp: entry.Timestamp})
@@ -332,26 +333,33 @@ func TestLargeMemtableIsFlushedBeforeTheInterval(t *testing.T) {
 
 func TestSmallRunsAreMergedDuringALargeMerge(t *testing.T) {
 	isLargeMergeStalled, release := make(chan struct{}), make(chan struct{})
+	var store *Store
 	var isArmed atomic.Bool
+	// The filter table reads the first run before the merge does.
+	hasTable := func() bool {
+		snapshot, _, _ := store.takeSnapshot(0)
+		return snapshot.filters.getEnd() == 2*smallestLargeRunEntries
+	}
 	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, runID{end: minLargeRunEntries}.String()) && isArmed.Swap(false) {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, runID{end: smallestLargeRunEntries}.String()) && hasTable() && isArmed.Swap(false) {
 			close(isLargeMergeStalled)
 			<-release
 		}
 		return nil
 	}))
-	store := openStore(t, filesystem, "store")
+	store = openStore(t, filesystem, "store")
 	ingestEmptyRun := func(entryCount ct.TreeSize) {
 		start := store.Watermarks()[0]
-		require.NoError(t, store.Ingest(t.Context(), 0, start, start+entryCount, produceChunks(nil, 0, 0, 0)))
+		require.NoError(t, store.Ingest(t.Context(), 0, start, start+entryCount, listKeys(nil, 0, 0, 0), nil))
 	}
 	countRuns := func() int {
 		snapshot, _, _ := store.takeSnapshot(0)
 		return len(snapshot.runs)
 	}
-	ingestEmptyRun(minLargeRunEntries)
+	ingestEmptyRun(smallestLargeRunEntries)
+	waitUntilMerged(store)
 	isArmed.Store(true)
-	ingestEmptyRun(minLargeRunEntries)
+	ingestEmptyRun(smallestLargeRunEntries)
 	<-isLargeMergeStalled
 	ingestEmptyRun(1000)
 	ingestEmptyRun(1000)
@@ -363,24 +371,20 @@ func TestSmallRunsAreMergedDuringALargeMerge(t *testing.T) {
 }
 
 func TestLargeRunIsReadFromItsFile(t *testing.T) {
-	const size = 2 * maxResidentBytes / bucketLength * entriesPerBucket
+	const size = 2 * smallestLargeRunEntries
 	log, keys := makeEntries(0, 1000)
 	partition, directory := PartitionOf(keys[0]), t.TempDir()
 	store := openStore(t, vfs.Default, directory)
-	producerErr := errors.New("segment is unavailable")
-	if err := store.Ingest(t.Context(), partition, 0, size, func(func([]segment.IndexedKey) error) error { return producerErr }); !errors.Is(err, producerErr) {
-		t.Fatalf("Ingest returned %v, expected %v", err, producerErr)
-	}
-	require.NoError(t, store.Ingest(t.Context(), partition, 0, size, produceChunks(log, partition, 0, 1000)))
-	expected, _, err := store.Lookup(keys)
+	require.NoError(t, store.Ingest(t.Context(), partition, 0, size, listKeys(log, partition, 0, 1000), nil))
+	expected, _, err := store.Lookup(AllPartitions, keys)
 	require.NoError(t, errors.Join(err, checkInvariant(t, store, log)))
-	if actual, _, err := store.LookupCached(keys); errors.Is(err, ErrNotCached) {
+	if actual, _, err := store.LookupCached(AllPartitions, keys); errors.Is(err, ErrNotCached) {
 		t.Log("the file system refused a nonblocking read")
 	} else if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("LookupCached differs from Lookup (error %v)", err)
 	}
 	require.NoError(t, os.Truncate(filepath.Join(directory, runID{partition: partition, end: size}.String()), 0))
-	if _, _, err := store.LookupCached(keys); !errors.Is(err, ErrNotCached) {
+	if _, _, err := store.LookupCached(AllPartitions, keys); !errors.Is(err, ErrNotCached) {
 		t.Errorf("LookupCached in a truncated run returned %v, expected ErrNotCached", err)
 	}
 	if err := errors.Join(checkInvariant(t, store, log), store.Close()); !errors.Is(err, ErrCorrupt) {

@@ -20,7 +20,7 @@ func (s *Store) visitRuns(partition Partition, size ct.TreeSize, visit func(r *r
 		}
 		if err := visit(snapshot.runs[next], start); err == nil {
 			start = snapshot.runs[next].end
-		} else if !errors.Is(err, errRunRemoved) {
+		} else if !errors.Is(err, errFileRemoved) {
 			return nil, err
 		}
 	}
@@ -34,9 +34,11 @@ func (s *Store) ComputeDigest(ctx context.Context, partition Partition, size ct.
 	defer cancel()
 	unflushed, err := s.visitRuns(partition, size, func(input *run, start ct.TreeSize) error {
 		extended := digest
-		err := scanRuns([]*run{input}, func(r *record) error {
-			if index := ct.TreeSize(r.getIndex()); start <= index && index < size {
-				extended.addRecord(r)
+		err := scanRun(input, func(records []byte) error {
+			for encoded := range slices.Chunk(records, recordLength) {
+				if index := ct.TreeSize((*record)(encoded).getIndex()); start <= index && index < size {
+					extended.addRecord((*record)(encoded))
+				}
 			}
 			return ctx.Err()
 		})
@@ -56,17 +58,18 @@ func (s *Store) ComputeDigest(ctx context.Context, partition Partition, size ct.
 	return digest, s.reportFault(err)
 }
 
-// Scrub verifies every checksum in the runs below the partition's current watermark.
-// After each bucket it calls reportProgress, which may block to limit the rate.
-func (s *Store) Scrub(ctx context.Context, partition Partition, reportProgress func(byteCount int)) error {
+// Scrub verifies every checksum in the runs below the partition's current watermark that span at most maxEntries.
+// After each bucket it calls reportProgress, which may block to limit the rate. The filter table
+// is a cache, which lookups verify.
+func (s *Store) Scrub(ctx context.Context, partition Partition, maxEntries ct.TreeSize, reportProgress func(byteCount int)) error {
 	_, err := s.visitRuns(partition, s.Watermarks()[partition], func(r *run, _ ct.TreeSize) error {
-		for c := newCursor(r); c.nextBucket < r.countBuckets() && ctx.Err() == nil; {
-			if err := c.readNextBucket(); err != nil {
-				return err
-			}
-			reportProgress(bucketLength + len(c.remaining))
+		if r.countEntries() > maxEntries {
+			return nil
 		}
-		return ctx.Err()
+		return scanRun(r, func(records []byte) error {
+			reportProgress(bucketLength + len(records))
+			return ctx.Err()
+		})
 	})
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -3,11 +3,9 @@ package keystore
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -96,58 +94,16 @@ func (s *Store) flushMemtable(ctx context.Context, partition Partition, entryCou
 	if err != nil || id.countEntries() < entryCount {
 		return err
 	}
-	return s.createRun(ctx, id, snapshot.dropCount, nil, snapshot.memtable.visitSorted)
+	return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitSorted(snapshot.memtable.records, partitionBits, add) })
 }
 
-// Ingest raises the watermark of partition from start to end. produceChunks must
-// pass all of the partition's entries in [start, end) to its argument, sorted by key
-// and index over all calls. After an error, or if the watermark is no longer start,
-// the watermark may be unchanged.
-func (s *Store) Ingest(ctx context.Context, partition Partition, start, end ct.TreeSize, produceChunks func(func([]segment.IndexedKey) error) error) error {
-	if err := s.flushMemtable(ctx, partition, 1); err != nil || start == end {
-		return err
-	}
-	s.mutex.RLock()
-	dropCount := s.partitions[partition].dropCount
-	s.mutex.RUnlock()
-	ctx, cancel := s.deriveContext(ctx)
-	defer cancel()
-	return s.createRun(ctx, runID{partition: partition, start: start, end: end}, dropCount, nil, func(add func(*record) error) error {
-		var encoded record
-		err := produceChunks(func(chunk []segment.IndexedKey) (err error) {
-			for i := 0; i < len(chunk) && err == nil; i++ {
-				encoded = encodeRecord(&chunk[i])
-				err = add(&encoded)
-			}
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return s.reportFault(err)
-		})
-		if err != nil {
-			cancel() // An error of the producer is no fault of the store.
-		}
-		return err
+// createRun writes run id and installs it.
+func (s *Store) createRun(ctx context.Context, id runID, dropCount int, waitForBudget WaitFunc, source recordSource) error {
+	return s.createFile(ctx, fileJob{
+		wait:    waitForBudget,
+		write:   func(output io.WriterAt) error { return writeRun(output, s.options.LogID, id, source) },
+		install: func(path string) (bool, error) { return s.installRun(path, id, dropCount) },
 	})
-}
-
-// createRun writes run id and installs it. An error is a fault of the store unless ctx has ended.
-func (s *Store) createRun(ctx context.Context, id runID, dropCount int, limiter *rate.Limiter, source recordSource) error {
-	path, isInstalled := s.getPath(fmt.Sprint(s.temporaryFileCount.Add(1), temporarySuffix)), false
-	file, err := s.options.FS.Create(path)
-	if err != nil {
-		return s.reportFault(err)
-	}
-	if err = errors.Join(s.writeRunFile(ctx, file, id, limiter, source), file.Close()); err == nil {
-		isInstalled, err = s.installRun(path, id, dropCount)
-		err = s.reportFault(err)
-	} else if ctx.Err() == nil {
-		err = s.reportFault(err)
-	}
-	if !isInstalled {
-		_ = s.options.FS.Remove(path) // Open deletes what is left.
-	}
-	return err
 }
 
 // installRun replaces the runs and memtable records that run id covers. It does
@@ -160,36 +116,33 @@ func (s *Store) installRun(temporaryPath string, id runID, dropCount int) (isIns
 	if !isAligned || state.dropCount != dropCount || s.health.Err() != nil {
 		return false, context.Cause(s.health)
 	}
-	installed, err := s.loadRun(id, temporaryPath)
+	installed, err := s.loadRun(id, temporaryPath, state.filters.getEnd())
 	if err != nil {
 		return false, err
 	}
 	installed.path = s.getPath(id.String())
 	if err := s.options.FS.Rename(temporaryPath, installed.path); err != nil {
-		closeRuns(installed)
 		return false, err
 	}
 
 	s.mutex.Lock()
-	replaced := state.runs[first:last]
+	replaced := listFiles(state.runs[first:last])
 	if id.end > state.getFlushedSize() {
 		state.memtable.removeRecords(id.end)
 	}
 	state.runs = slices.Concat(state.runs[:first], []*run{installed}, state.runs[last:])
 	s.watermarks[id.partition] = max(s.watermarks[id.partition], id.end)
 	s.mutex.Unlock()
-	for _, requests := range s.mergeRequests {
-		wait.Signal(requests)
-	}
+	s.requestMaintenance()
 	if len(replaced) == 0 {
 		return true, nil
 	}
 	// The new name must be durable before the old ones disappear.
 	if err := s.syncDirectory(s.options.Directory); err != nil {
-		closeRuns(replaced...)
+		closeFiles(replaced...)
 		return true, err
 	}
-	return true, s.deleteRuns(replaced)
+	return true, deleteFiles(replaced...)
 }
 
 // findCoveredRuns returns the range of runs within id. It is not aligned if id would
@@ -212,25 +165,20 @@ func (p *partitionState) findCoveredRuns(id runID) (first, last int, isAligned b
 func (s *Store) Drop(partitions PartitionSet) error {
 	s.nameMutex.Lock()
 	defer s.nameMutex.Unlock()
-	return s.reportFault(errors.Join(s.deleteRuns(s.detachPartitions(partitions)), s.syncDirectory(s.options.Directory)))
+	return s.reportFault(errors.Join(deleteFiles(s.detachPartitions(partitions)...), s.syncDirectory(s.options.Directory)))
 }
 
-// detachPartitions empties partitions and returns their runs. It needs nameMutex.
-func (s *Store) detachPartitions(partitions PartitionSet) (runs []*run) {
+// detachPartitions empties partitions and returns their files. It needs nameMutex.
+func (s *Store) detachPartitions(partitions PartitionSet) (files []*storedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for partition := range partitions.All() {
 		state := &s.partitions[partition]
-		runs = append(runs, state.runs...)
+		if state.filters != nil {
+			files = append(files, &state.filters.storedFile)
+		}
+		files = append(files, listFiles(state.runs)...)
 		*state, s.watermarks[partition] = partitionState{dropCount: state.dropCount + 1}, 0
 	}
-	return runs
-}
-
-func (s *Store) deleteRuns(runs []*run) (err error) {
-	closeRuns(runs...)
-	for _, r := range runs {
-		err = errors.Join(err, s.options.FS.Remove(r.path))
-	}
-	return err
+	return files
 }
