@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
@@ -26,11 +27,11 @@ func newFsckCommand() *cobra.Command {
 	}
 	publicKeyFile := command.Flags().String("public-key", "", "PEM `file` with the key of the log at a URL or in a directory")
 	getWorkerCount := addWorkersFlag(command)
-	runCheck := func(log *ct.Log, check func(fsck.Options) (fsck.Summary, error)) (err error) {
+	runCheck := func(log *ct.Log, nodes []topology.Node, check func(fsck.Options) (fsck.Summary, error)) (err error) {
 		options := fsck.Options{
 			Log: log, StartPhase: showPhases(command.ErrOrStderr()), ReportProblem: func(problem error) { fmt.Fprintln(command.OutOrStdout(), problem) },
 		}
-		if options.WorkerCount, err = getWorkerCount(); err != nil {
+		if options.WorkerCount, err = getWorkerCount(nodes); err != nil {
 			return err
 		}
 		start := time.Now()
@@ -50,7 +51,7 @@ func newFsckCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%w; a URL or directory needs --public-key", err)
 		}
-		return runCheck(log, func(options fsck.Options) (fsck.Summary, error) {
+		return runCheck(log, connection.Table.Nodes(), func(options fsck.Options) (fsck.Summary, error) {
 			return fsck.CheckShard(command.Context(), connection, options)
 		})
 	}).RunE
@@ -63,7 +64,7 @@ func newFsckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runCheck(log, func(options fsck.Options) (fsck.Summary, error) {
+		return runCheck(log, nil, func(options fsck.Options) (fsck.Summary, error) {
 			return fsck.CheckLog(command.Context(), source, options)
 		})
 	}

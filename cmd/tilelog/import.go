@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,12 +36,13 @@ func newImportCommand() *cobra.Command {
 func runAsImporter(command *cobra.Command, run func(context.Context, *importer.Importer) error) *cobra.Command {
 	getWorkerCount := addWorkersFlag(command)
 	openSource := addSourceFlags(command)
+	isRelayed := command.Flags().Bool("relay", false, "read a URL only from this machine, and not from the storage nodes")
 	command.Args = cobra.ExactArgs(2)
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) (err error) {
 		options := importer.Options{
 			Cluster: connection, StartPhase: showPhases(command.ErrOrStderr()), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
 		}
-		if options.WorkerCount, err = getWorkerCount(); err != nil {
+		if options.WorkerCount, err = getWorkerCount(connection.Table.Nodes()); err != nil {
 			return err
 		}
 		if options.Log, err = connection.FindLog(ct.ShardName(arguments[0])); err != nil {
@@ -48,6 +50,9 @@ func runAsImporter(command *cobra.Command, run func(context.Context, *importer.I
 		}
 		if options.Source, err = openSource(arguments[1]); err != nil {
 			return err
+		}
+		if location := arguments[1]; !*isRelayed && !staticlog.IsDirectory(location) && !strings.HasPrefix(location, bucketScheme) {
+			options.SourceURL = location
 		}
 		migration, err := importer.New(command.Context(), options)
 		if err != nil {

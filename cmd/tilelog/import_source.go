@@ -11,6 +11,8 @@ import (
 	"navarretrust.example/tilelog/internal/evidence/mirror"
 )
 
+const bucketScheme = "s3://"
+
 // addSourceFlags returns a function that opens a URL, a directory or a private bucket.
 func addSourceFlags(command *cobra.Command) func(location string) (staticlog.Source, error) {
 	var options config.Mirror
@@ -19,7 +21,7 @@ func addSourceFlags(command *cobra.Command) func(location string) (staticlog.Sou
 	flags.StringVar(&options.Region, "s3-region", "", "for an s3:// source: the bucket's `region`")
 	flags.StringVar(&options.CredentialsFile, "s3-credentials-file", "", "for an s3:// source: AWS credentials `file`; by default, the sources that AWS tools search")
 	return func(location string) (staticlog.Source, error) {
-		path, isBucket := strings.CutPrefix(location, "s3://")
+		path, isBucket := strings.CutPrefix(location, bucketScheme)
 		if !isBucket {
 			return staticlog.Open(location)
 		}

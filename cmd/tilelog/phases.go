@@ -12,6 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -31,11 +32,15 @@ func showPhases(output io.Writer) staticlog.StartPhase {
 	}
 }
 
-// addWorkersFlag adds --workers, and returns the function that validates it.
-func addWorkersFlag(command *cobra.Command) (getWorkerCount func() (int, error)) {
-	const maxWorkerCount = 1024
-	workerCount := command.Flags().Int("workers", min(max(4*runtime.GOMAXPROCS(0), 8), 128), "`count` of segments in progress; raise it for a distant source")
-	return func() (int, error) {
+// addWorkersFlag adds --workers, and returns the function that validates it. Its argument lists the nodes that share the work, if any.
+func addWorkersFlag(command *cobra.Command) (getWorkerCount func([]topology.Node) (int, error)) {
+	const maxWorkerCount, workersPerNode = 1024, 16
+	workerCount := command.Flags().Int("workers", 0, "`count` of segments in progress; by default 16 per storage node, and at least 4 per local core")
+	return func(nodes []topology.Node) (int, error) {
+		if !command.Flags().Changed("workers") {
+			localCount := min(max(4*runtime.GOMAXPROCS(0), 8), 128)
+			return min(max(localCount, workersPerNode*len(topology.SelectByRole(nodes, topology.RoleStorage))), maxWorkerCount), nil
+		}
 		if *workerCount < 1 || *workerCount > maxWorkerCount {
 			return 0, fmt.Errorf("--workers is %d, expected 1 to %d", *workerCount, maxWorkerCount)
 		}

@@ -125,6 +125,10 @@ func (c *testCluster) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 	return sealed, sealed, nil
 }
 
+func (c *testCluster) ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error) {
+	return nil, os.ErrNotExist
+}
+
 func (c *testCluster) IsExistenceKnown(ct.ShardName) bool { return !c.isExistenceUnknown.Load() }
 
 // startAll starts the stopped nodes, and waits until all are ready.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -100,37 +100,6 @@ func (s *Store) IsDurable(ctx context.Context, id segment.ID, root ct.Hash) bool
 	return s.client.CountDurableHosts(s.client.FindCopies(ctx, id, remote.StatTimeout), root) >= s.GetRequiredCopies()
 }
 
-// StoreSegment stores file, a result of segment.Build, on the nodes that
-// placement chooses, each of which verifies every entry. It succeeds once
-// IsDurable holds, and may be retried. It needs an operator's certificate. The
-// shard must be configured on the nodes, but need not have been created.
-func (s *Store) StoreSegment(ctx context.Context, id segment.ID, file io.ReaderAt) error {
-	reader, err := segment.NewReader(file, id)
-	if err != nil {
-		return err
-	}
-	writable := s.client.GetTable().Filter(placement.IsWritable)
-	var errs []error
-	for _, target := range writable.Choose(id, nil) {
-		if err := s.client.Upload(ctx, target, id, file); status.Code(err) == codes.AlreadyExists {
-			return err
-		} else if err != nil {
-			errs = append(errs, err)
-			continue
-		}
-		_, failures := s.client.Replicate(ctx, remote.Replication{
-			ID: id, Holders: []topology.NodeName{target}, Candidates: writable,
-			Priority: storagepb.Priority_PRIORITY_SEALING, Timeout: remote.TransferTimeout,
-		})
-		errs = append(errs, remote.JoinErrors(failures))
-		break
-	}
-	if s.IsDurable(ctx, id, reader.Root()) {
-		return nil
-	}
-	return errors.Join(fmt.Errorf("fewer than %d hosts confirm a cataloged copy of %s", s.GetRequiredCopies(), id), errors.Join(errs...))
-}
-
 // finalStatTimeout is how long a node may take to answer before VerifyCopies reports it.
 const finalStatTimeout = 10 * time.Second
 
@@ -139,6 +108,8 @@ type CopyReport struct {
 	Node topology.NodeName
 	// Size is the file length of an intact copy.
 	Size int64
+	// Summary is nil unless the holder has also found the unhashed fields of the entries correct.
+	Summary *storagepb.EntrySummary
 	// Err is nil for an intact copy. It wraps segment.ErrCorrupt for a bad one;
 	// otherwise the node could not be checked.
 	Err error
@@ -175,11 +146,11 @@ func (s *Store) waitForSealing(ctx context.Context, id segment.ID) {
 }
 
 func (s *Store) verifyFoundCopies(ctx context.Context, id segment.ID, root ct.Hash, found []remote.Copy) []CopyReport {
-	verified := s.client.VerifyCopies(ctx, id, remote.ListHolders(found), true)
+	verified := s.client.VerifyCopies(ctx, id, remote.ListHolders(found), rand.Uint64()|1)
 	failed := slices.DeleteFunc(found, func(reply remote.Copy) bool { return reply.Err == nil })
 	var reports []CopyReport
 	for _, reply := range append(verified, failed...) {
-		report := CopyReport{Node: reply.Node, Size: reply.Value.GetSize(), Err: reply.Err}
+		report := CopyReport{Node: reply.Node, Size: reply.Value.GetSize(), Summary: reply.Value.GetSummary(), Err: reply.Err}
 		switch code := status.Code(reply.Err); {
 		case code == codes.Aborted, code == codes.NotFound:
 			continue // The copy is being removed, or has been since it was found.

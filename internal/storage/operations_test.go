@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -39,6 +38,10 @@ func (uncreatedShard) ReadBounds(context.Context, ct.ShardName) (sealed, publish
 	return 0, 0, writeset.ErrNotCreated
 }
 
+func (uncreatedShard) ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error) {
+	return nil, writeset.ErrNotCreated
+}
+
 func (uncreatedShard) IsExistenceKnown(ct.ShardName) bool { return true }
 
 // buildForeignSegment returns a well-formed segment 0 with other timestamps.
@@ -55,35 +58,6 @@ func buildForeignSegment(t *testing.T) []byte {
 	content, err := os.ReadFile(file.Name())
 	require.NoError(t, err)
 	return content
-}
-
-func TestStoreSegmentBeforeShardIsCreated(t *testing.T) {
-	t.Parallel()
-	cluster := newTestCluster(t, 4)
-	cluster.configure = func(options *storage.Options) { options.WriteSet = uncreatedShard{} }
-	cluster.startAll()
-	ctx, id, file, root := t.Context(), getID(0), getSegmentFile(t, 0), getRoot(t, 0)
-	operator := cluster.openClient(pki.RoleOperator)
-
-	if err := cluster.openClient(topology.RoleRead).StoreSegment(ctx, id, bytes.NewReader(file)); status.Code(err) != codes.PermissionDenied {
-		t.Fatalf("StoreSegment from a read node returned %v, expected PermissionDenied", err)
-	}
-	if err := operator.StoreSegment(ctx, id, bytes.NewReader(file[:len(file)/8])); err == nil || operator.IsDurable(ctx, id, root) {
-		t.Fatal("a truncated file was stored")
-	}
-	require.NoError(t, operator.StoreSegment(ctx, id, bytes.NewReader(file)))
-	if err := operator.StoreSegment(ctx, id, bytes.NewReader(buildForeignSegment(t))); status.Code(err) != codes.AlreadyExists {
-		t.Fatalf("StoreSegment with other entries returned %v, expected AlreadyExists", err)
-	}
-	reports := operator.VerifyCopies(ctx, id, root)
-	for _, report := range reports {
-		if report.Err != nil || report.Size != int64(len(file)) {
-			t.Errorf("report is %+v, expected an intact copy of %d bytes", report, len(file))
-		}
-	}
-	if len(reports) != 3 || len(cluster.listHolders(0)) != 3 {
-		t.Fatalf("%d reports for %d copies, expected 3", len(reports), len(cluster.listHolders(0)))
-	}
 }
 
 func TestVerifyCopiesNamesCopyWithWrongRoot(t *testing.T) {

@@ -66,6 +66,7 @@ type Registry interface {
 type WriteSet interface {
 	ReadTile(context.Context, ct.ShardName, ct.Tile) ([]byte, error)
 	ReadBounds(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
 	IsExistenceKnown(ct.ShardName) bool
 }
 
@@ -124,6 +125,8 @@ type Store struct {
 	repair   *repair.Service
 
 	importRoots importRoots
+	// sourceFailures maps a node's name to the time at which it last failed to read the URL of an import.
+	sourceFailures sync.Map
 }
 
 // Open lists the local segment files and registers the gRPC services. It does
@@ -161,7 +164,8 @@ func Open(options Options) (*Store, error) {
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
-		Scheduler: options.Scheduler,
+		ReadIssuer: s.readIssuer,
+		Scheduler:  options.Scheduler,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
@@ -258,6 +262,15 @@ func (s *Store) readRoot(ctx context.Context, id segment.ID) (ct.Hash, error) {
 		}
 	}
 	return ct.Hash{}, fmt.Errorf("log %x is not configured", id.Log[:])
+}
+
+func (s *Store) readIssuer(ctx context.Context, logID ct.LogID, fingerprint ct.Fingerprint) ([]byte, error) {
+	for _, log := range s.options.Logs {
+		if log.ID == logID {
+			return s.options.WriteSet.ReadIssuer(ctx, log.Name, fingerprint)
+		}
+	}
+	return nil, fmt.Errorf("log %x is not configured", logID[:])
 }
 
 func (s *Store) isRootInWAL(id segment.ID, root ct.Hash) bool {

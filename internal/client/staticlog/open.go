@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/httpclient"
@@ -39,17 +40,26 @@ func Open(location string) (Source, error) {
 		}
 		return func(_ context.Context, path string) ([]byte, error) { return readFile(location, path) }, nil
 	}
+	return OpenURL(location)
+}
+
+// getClient returns the client whose connections all sources share.
+var getClient = sync.OnceValue(func() *http.Client {
+	transport := httpclient.NewTransport()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
+	return &http.Client{Transport: transport, Timeout: requestTimeout}
+})
+
+// OpenURL is like Open, but refuses a directory. It performs no I/O.
+func OpenURL(location string) (Source, error) {
 	prefix, err := url.Parse(location)
 	if err != nil || prefix.Scheme != "http" && prefix.Scheme != "https" || prefix.Host == "" {
 		return nil, fmt.Errorf("%q is not an http or https URL", location)
 	}
-	transport := httpclient.NewTransport()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
-	client := &http.Client{Transport: transport, Timeout: requestTimeout}
 	return func(ctx context.Context, path string) (content []byte, _ error) {
 		startTime := time.Now()
 		err := httpclient.Retry(ctx, func() (_ bool, err error) {
-			content, err = fetchObject(ctx, client, prefix, path)
+			content, err = fetchObject(ctx, getClient(), prefix, path)
 			return httpclient.IsPermanent(err) || errors.Is(err, ErrNotFound) || errors.As(err, new(*ObjectError)) || time.Since(startTime) > retryTimeout, err
 		})
 		return content, err

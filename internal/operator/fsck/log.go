@@ -1,6 +1,6 @@
 // Package fsck verifies a whole log against its signed checkpoint, and names each
 // bad object. log.go checks what any static-ct-api log publishes, and shard.go
-// adds every copy that a cluster keeps.
+// and segments.go add every copy that a cluster keeps.
 package fsck
 
 import (
@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/client/staticlog"
@@ -52,6 +54,8 @@ type checker struct {
 	problems map[string]bool
 	// issuers holds, for each fingerprint, the one call of checkIssuer.
 	issuers map[ct.Fingerprint]func() error
+	// unreadSegments are those whose tiles checkTiles reads.
+	unreadSegments *roaring.Bitmap
 	// digests is nil unless a deduplication index is checked.
 	digests *keystore.Digests
 }
@@ -61,7 +65,7 @@ type checker struct {
 func CheckLog(ctx context.Context, source staticlog.Source, options Options) (Summary, error) {
 	c, err := newChecker(ctx, source, options)
 	if err == nil {
-		err = c.checkTiles(ctx, nil)
+		err = c.checkTiles(ctx)
 	}
 	return c.summary, err
 }
@@ -71,6 +75,9 @@ func newChecker(ctx context.Context, source staticlog.Source, options Options) (
 	c.precertificates = staticlog.NewPrecertificateChecker(source)
 	if c.summary.Checkpoint, err = source.ReadCheckpoint(ctx, options.Log); err == nil {
 		c.tree, err = staticlog.OpenTree(ctx, source, c.summary.Checkpoint.TreeHead, func(damage *staticlog.ObjectError) { c.addProblem(damage) })
+	}
+	if c.unreadSegments = roaring.New(); err == nil {
+		c.unreadSegments.AddRange(0, uint64(c.tree.Size/ct.SegmentSize)+1)
 	}
 	return c, err
 }
@@ -112,17 +119,18 @@ func (c *checker) reportObjectErrors(err error) error {
 	return nil
 }
 
-// checkTiles reads every data tile outside the skipped segments. Authenticating
-// them reads every hash tile.
-func (c *checker) checkTiles(ctx context.Context, isSkipped map[ct.SegmentIndex]bool) error {
-	advance, tileCount := c.StartPhase("tiles", c.tree.Size), ct.CountTiles(c.tree.Size, 0)
-	return parallel.VisitRange(ctx, c.WorkerCount, 0, (tileCount+tilesPerTask-1)/tilesPerTask, func(ctx context.Context, task uint64) error {
-		for index := task * tilesPerTask; index < min((task+1)*tilesPerTask, tileCount); index++ {
+// checkTiles reads every data tile of c.unreadSegments. Authenticating them reads their hash tiles.
+func (c *checker) checkTiles(ctx context.Context) error {
+	const tasksPerSegment = ct.TileWidth / tilesPerTask
+	segments, tileCount := c.unreadSegments.ToArray(), ct.CountTiles(c.tree.Size, 0)
+	// The last segment is partial or empty, and always unread.
+	advance := c.StartPhase("tiles", ct.TreeSize(len(segments)-1)*ct.SegmentSize+c.tree.Size%ct.SegmentSize)
+	return parallel.VisitRange(ctx, c.WorkerCount, 0, uint64(len(segments))*tasksPerSegment, func(ctx context.Context, task uint64) error {
+		start := uint64(segments[task/tasksPerSegment])*ct.TileWidth + task%tasksPerSegment*tilesPerTask
+		for index := start; index < min(start+tilesPerTask, tileCount); index++ {
 			tile := ct.GetTile(c.tree.Size, 0, index)
-			if !isSkipped[tile.Start().Segment()] {
-				if err := c.checkTile(ctx, tile); err != nil {
-					return err
-				}
+			if err := c.checkTile(ctx, tile); err != nil {
+				return err
 			}
 			advance(ct.TreeSize(tile.Width))
 		}
@@ -145,16 +153,21 @@ func (c *checker) checkTile(ctx context.Context, tile ct.Tile) error {
 			digests.Add(segment.IndexedKey{Key: leaf.Key(), Index: leaf.Index(), Timestamp: leaf.Timestamp()})
 		}
 	}
+	c.addEntries(ct.TreeSize(len(leaves)), int64(len(content)), &digests)
+	return nil
+}
+
+// addEntries counts entries that match the checkpoint.
+func (c *checker) addEntries(entryCount ct.TreeSize, byteCount int64, digests *keystore.Digests) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.summary.EntryCount += ct.TreeSize(len(leaves))
-	c.summary.EntryBytes += int64(len(content))
+	c.summary.EntryCount += entryCount
+	c.summary.EntryBytes += byteCount
 	if c.digests != nil {
 		for partition, digest := range digests {
 			c.digests[partition].Merge(digest)
 		}
 	}
-	return nil
 }
 
 // checkUnhashedFields checks the chain and the precertificate, which no leaf hash covers.

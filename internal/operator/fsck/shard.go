@@ -20,8 +20,6 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
-	"navarretrust.example/tilelog/internal/storage/placement"
-	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
 const (
@@ -34,18 +32,17 @@ const (
 type shardChecker struct {
 	*checker
 	cluster *operator.Connection
-	// isUnreadable marks the sealed segments without an intact copy. checker.mutex guards writes.
-	isUnreadable map[ct.SegmentIndex]bool
 }
 
 // CheckShard is CheckLog for a shard, which may be serving. It also verifies every
 // copy of each segment, each write set member, and each deduplication replica.
+// The holders of a segment verify its entries; this process reads those that they do not agree on.
 func CheckShard(ctx context.Context, cluster *operator.Connection, options Options) (Summary, error) {
 	base, err := newChecker(ctx, clustersource.Open(cluster, options.Log.Name), options)
 	if err != nil {
 		return Summary{}, err
 	}
-	c := &shardChecker{checker: base, cluster: cluster, isUnreadable: map[ct.SegmentIndex]bool{}}
+	c := &shardChecker{checker: base, cluster: cluster}
 	c.digests = new(keystore.Digests)
 	if err := c.checkWriteSet(ctx, c.checkMemberFiles); err != nil {
 		return c.summary, err
@@ -55,10 +52,10 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 	advance := c.StartPhase("copies", ct.TreeSize(segmentCount.Start()))
 	err = parallel.VisitRange(ctx, c.WorkerCount, 0, segmentCount, func(ctx context.Context, index ct.SegmentIndex) error {
 		defer advance(ct.SegmentSize)
-		return c.reportObjectErrors(c.checkCopies(ctx, index))
+		return c.reportObjectErrors(c.checkSegment(ctx, index))
 	})
 	if err == nil {
-		err = c.checkTiles(ctx, c.isUnreadable)
+		err = c.checkTiles(ctx)
 	}
 	if err == nil {
 		err = c.checkWriteSet(ctx, c.checkMember)
@@ -67,40 +64,6 @@ func CheckShard(ctx context.Context, cluster *operator.Connection, options Optio
 		err = c.checkIndex(ctx)
 	}
 	return c.summary, err
-}
-
-func (c *shardChecker) checkCopies(ctx context.Context, index ct.SegmentIndex) error {
-	root, err := c.tree.ReadHash(ctx, ct.SegmentLevel, uint64(index))
-	if err != nil {
-		return err
-	}
-	// Until the write set trims a segment, it needs no other copies.
-	_, err = retryMemberRead(ctx, func(ctx context.Context) ([]byte, error) {
-		return c.cluster.WriteSets.ReadTile(ctx, c.Log.Name, ct.GetTile(c.tree.Size, 1, uint64(index)))
-	})
-	isSealed := err != nil // A write set that stays unreadable does not replace the copies either.
-	reports := c.cluster.Segments.VerifyCopies(ctx, segment.ID{Log: c.Log.ID, Index: index}, root)
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	var holders []topology.NodeName
-	for _, report := range reports {
-		if report.Err != nil {
-			c.addProblem(fmt.Errorf("segment %d on node %s: %w", index, report.Node, report.Err))
-		} else {
-			holders = append(holders, report.Node)
-		}
-	}
-	table := placement.NewTable(c.cluster.Table.Nodes())
-	if expected := table.CountHosts(); isSealed && table.Select(holders).CountHosts() < expected {
-		c.addProblem(fmt.Errorf("segment %d: intact copies are on %v, expected %d hosts", index, holders, expected))
-	}
-	if isSealed && len(holders) == 0 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.isUnreadable[index] = true
-	}
-	return nil
 }
 
 func (c *shardChecker) checkWriteSet(ctx context.Context, checkMember func(context.Context, topology.NodeName) error) error {

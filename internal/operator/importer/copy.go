@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
@@ -108,46 +110,53 @@ func (m *Importer) copyPublished(ctx context.Context, part Part) (*staticlog.Tre
 	return tree, err
 }
 
-// copySegment reads only data tiles: one comparison with the segment's root
+// copySegment has the storage nodes read only data tiles: one comparison with the segment's root
 // authenticates them all.
-func (m *Importer) copySegment(ctx context.Context, tree *staticlog.Tree, index ct.SegmentIndex) error {
-	id := segment.ID{Log: m.Log.ID, Index: index}
-	expected, err := tree.ReadHash(ctx, ct.SegmentLevel, uint64(index))
-	if err != nil || m.state.hasSegment(index) && m.Cluster.Segments.IsDurable(ctx, id, expected) {
+func (m *Importer) copySegment(ctx context.Context, tree *staticlog.Tree, index ct.SegmentIndex) (err error) {
+	imported := remote.Import{ID: segment.ID{Log: m.Log.ID, Index: index}, SourceURL: m.SourceURL, Source: m.Source}
+	imported.Root, err = tree.ReadHash(ctx, ct.SegmentLevel, uint64(index))
+	if err != nil || m.state.hasSegment(index) && m.Cluster.Segments.IsDurable(ctx, imported.ID, imported.Root) {
 		return err
 	}
-	file, err := createTemporaryFile()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	root, err := segment.Build(file, id, func(tile ct.Tile) ([]byte, error) {
-		content, leaves, err := m.Source.ReadLeaves(ctx, tile)
-		if err == nil {
-			err = m.precertificates.CheckLeaves(ctx, tile, leaves...)
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	imported.RecordIssuers = func(fingerprints []byte) error {
+		err := m.state.recordIssuers(ctx, m.Source, fingerprints)
+		if err != nil {
+			abort(err) // No other node would avoid it.
 		}
-		return content, errors.Join(err, m.state.recordIssuers(ctx, m.Source, leaves))
-	})
-	if err != nil {
 		return err
 	}
-	if root != expected {
-		return findBadTile(ctx, tree, id)
+	importSegment := func() error {
+		return m.Cluster.Segments.ImportSegment(ctx, imported, func(err error) {
+			m.Logger.Warn("relaying the source to a node that could not get a segment from its URL", "error", err)
+		})
 	}
-	if err := retryOperation(ctx, func() error { return m.Cluster.Segments.StoreSegment(ctx, id, file) }); err != nil {
-		return err
+	// The first attempt may take longer than retryTimeout.
+	if err = importSegment(); err != nil && !isPermanent(err) {
+		err = retryOperation(ctx, importSegment)
+	}
+	if errors.Is(err, remote.ErrSource) {
+		return cmp.Or(m.findBadTile(ctx, tree, imported.ID), fmt.Errorf("%w\nThe source's tiles are correct now; run the command again", err))
+	} else if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return m.state.putSegment(ctx, index)
 }
 
-// findBadTile returns the error that explains a segment's wrong root.
-func findBadTile(ctx context.Context, tree *staticlog.Tree, id segment.ID) error {
+// findBadTile returns the error that explains why a node has refused a segment's source, or nil.
+func (m *Importer) findBadTile(ctx context.Context, tree *staticlog.Tree, id segment.ID) error {
 	for position := range ct.TileWidth {
-		if _, _, err := tree.ReadEntries(ctx, id.GetDataTile(position).Index); err != nil {
+		tile := id.GetDataTile(position)
+		_, leaves, err := tree.ReadEntries(ctx, tile.Index)
+		if err == nil {
+			err = m.precertificates.CheckLeaves(ctx, tile, leaves...)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return errors.New("the source returned a wrong data tile once; run the command again")
+	return nil
 }
 
 // createTemporaryFile returns a file without a name, which a crash does not leave behind.

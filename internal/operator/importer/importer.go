@@ -1,6 +1,6 @@
 // Package importer moves a static-ct-api log into a cluster, with its key and origin.
 //
-// While the source runs, copy.go stores its full segments and has them indexed.
+// While the source runs, copy.go has the storage nodes build and index its full segments.
 // Then cutover.go fences the source, and has the sequencer create the shard from
 // the segment roots and the remaining entries. Nothing is signed before that.
 package importer
@@ -19,6 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/client/staticlog"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/storage/remote"
 )
 
 // retryTimeout outlasts the replacement of a failed node.
@@ -32,7 +33,9 @@ type Options struct {
 	Cluster *operator.Connection
 	Log     *ct.Log
 	Source  staticlog.Source
-	// WorkerCount segments are copied at a time, each through a temporary file.
+	// SourceURL, unless empty, is an http or https prefix from which the storage nodes read Source themselves.
+	SourceURL string
+	// WorkerCount segments are copied at a time.
 	WorkerCount int
 	StartPhase  staticlog.StartPhase
 	Logger      *slog.Logger
@@ -54,15 +57,19 @@ func New(ctx context.Context, options Options) (*Importer, error) {
 	return &Importer{Options: options, state: state, precertificates: staticlog.NewPrecertificateChecker(options.Source)}, err
 }
 
+func isPermanent(err error) bool {
+	code := status.Code(err)
+	return code == codes.AlreadyExists || code == codes.InvalidArgument || code == codes.DataLoss || code == codes.PermissionDenied ||
+		errors.Is(err, ErrCreated) || errors.Is(err, remote.ErrSource) || errors.As(err, new(*staticlog.ObjectError))
+}
+
 // retryOperation repeats operation while its error may be transient.
 func retryOperation(ctx context.Context, operation func() error) error {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval, delays.MaxInterval = 50*time.Millisecond, 2*time.Second
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := operation()
-		code := status.Code(err)
-		if code == codes.AlreadyExists || code == codes.InvalidArgument || code == codes.DataLoss || code == codes.PermissionDenied ||
-			errors.Is(err, ErrCreated) || errors.As(err, new(*staticlog.ObjectError)) {
+		if isPermanent(err) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"navarretrust.example/tilelog/internal/client/staticlog"
@@ -20,8 +21,11 @@ import (
 )
 
 const (
-	stateVersion       = "v1"
-	segmentPrefix      = "segment/"
+	stateVersion     = "v1"
+	segmentPrefix    = "segment/"
+	segmentSetPrefix = "segments/"
+	// segmentsPerKey limits a set of segments to 8 KiB.
+	segmentsPerKey     = 1 << 16
 	fencedPrefix       = "fenced"
 	statePageSize      = 1000
 	fingerprintsPrefix = "fingerprints/"
@@ -37,7 +41,8 @@ const (
 //	fenced*                ignored; only earlier releases write them
 //	fingerprints/RANDOM    concatenated fingerprints of issuers, which the cutover reads from the source
 //	issuer/FINGERPRINT     a certificate; only the first release writes it
-//	segment/INDEX          empty; written after the segment's issuers
+//	segment/INDEX          empty; marks one segment; only earlier releases write it
+//	segments/RUN/GROUP     a Roaring bitmap of the segments that one run has stored, each after its issuers
 type state struct {
 	etcd   clientv3.KV
 	prefix string
@@ -46,7 +51,13 @@ type state struct {
 
 	mutex      sync.RWMutex
 	checkpoint ct.Checkpoint
-	segments   map[ct.SegmentIndex]bool
+	// segments are marked in etcd. This run has finished ownSegments.
+	segments, ownSegments *roaring.Bitmap
+
+	runID string
+	// segmentMutex orders the writes of ownSegments, of which etcd has storedOwnSegments.
+	segmentMutex      sync.Mutex
+	storedOwnSegments *roaring.Bitmap
 
 	// issuerMutex orders the writes of issuers, so that lastIssuerKey is the first
 	// that a rollback of etcd would lose.
@@ -54,13 +65,19 @@ type state struct {
 	lastIssuerKey string
 }
 
+func newState(etcd clientv3.KV, prefix string) (*state, error) {
+	issuers, err := newFingerprintMap()
+	return &state{
+		etcd: etcd, prefix: prefix, issuers: issuers, runID: rand.Text(), segments: roaring.New(), ownSegments: roaring.New(), storedOwnSegments: roaring.New(),
+	}, err
+}
+
 func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, error) {
 	logPrefix := fmt.Sprintf("/imports/%x/", log.ID)
-	issuers, err := newFingerprintMap()
+	s, err := newState(etcd, logPrefix+stateVersion+"/")
 	if err != nil {
 		return nil, fmt.Errorf("create a temporary file: %w", err)
 	}
-	s := &state{etcd: etcd, prefix: logPrefix + stateVersion + "/", issuers: issuers, segments: map[ct.SegmentIndex]bool{}}
 	var lastIssuerRevision int64
 	// In descending order, so that each segment is read before its issuers.
 	for end, hasMore := clientv3.GetPrefixRangeEnd(logPrefix), true; hasMore; {
@@ -82,8 +99,10 @@ func loadState(ctx context.Context, etcd clientv3.KV, log *ct.Log) (*state, erro
 				err, hasIssuers = s.issuers.putAll(parseFingerprints(pair.Value), nil), true
 			case strings.HasPrefix(name, segmentPrefix):
 				var index uint64
-				index, err = strconv.ParseUint(strings.TrimPrefix(name, segmentPrefix), 10, 64)
-				s.segments[ct.SegmentIndex(index)] = true
+				index, err = strconv.ParseUint(strings.TrimPrefix(name, segmentPrefix), 10, 32)
+				s.segments.Add(uint32(index))
+			case strings.HasPrefix(name, segmentSetPrefix):
+				err = s.loadSegmentSet(pair.Value)
 			default:
 				err = fmt.Errorf("this release reads only import state %s", stateVersion)
 			}
@@ -130,14 +149,46 @@ func (s *state) putCheckpoint(ctx context.Context, checkpoint ct.Checkpoint) err
 	return s.putValue(ctx, ct.CheckpointPath, checkpoint.Note, func() { s.checkpoint = checkpoint })
 }
 
+// putSegment marks a segment whose issuers are recorded. Concurrent calls share their writes.
 func (s *state) putSegment(ctx context.Context, index ct.SegmentIndex) error {
-	return s.putValue(ctx, fmt.Sprint(segmentPrefix, index), nil, func() { s.segments[index] = true })
+	s.mutex.Lock()
+	s.ownSegments.Add(uint32(index))
+	s.mutex.Unlock()
+
+	s.segmentMutex.Lock()
+	defer s.segmentMutex.Unlock()
+	if s.storedOwnSegments.Contains(uint32(index)) {
+		return nil
+	}
+	groupIndex, group := uint64(index)/segmentsPerKey, roaring.New()
+	group.AddRange(groupIndex*segmentsPerKey, (groupIndex+1)*segmentsPerKey)
+	s.mutex.RLock()
+	group.And(s.ownSegments)
+	s.mutex.RUnlock()
+	group.RunOptimize()
+	value, _ := group.ToBytes() // Writing to memory cannot fail.
+	return s.putValue(ctx, fmt.Sprint(segmentSetPrefix, s.runID, "/", groupIndex), value, func() {
+		s.storedOwnSegments.Or(group)
+		s.segments.Or(group)
+	})
 }
 
 func (s *state) hasSegment(index ct.SegmentIndex) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.segments[index]
+	return s.segments.Contains(uint32(index))
+}
+
+func (s *state) loadSegmentSet(encoded []byte) error {
+	set := roaring.New()
+	if err := set.UnmarshalBinary(encoded); err != nil {
+		return err
+	}
+	if err := set.Validate(); err != nil {
+		return err
+	}
+	s.segments.Or(set)
+	return nil
 }
 
 func parseFingerprints(concatenated []byte) (fingerprints []ct.Fingerprint) {
@@ -147,10 +198,13 @@ func parseFingerprints(concatenated []byte) (fingerprints []ct.Fingerprint) {
 	return fingerprints
 }
 
-// recordIssuers verifies that source has the issuers of leaves, and stores the fingerprints that
+// recordIssuers verifies that source has the issuers with the concatenated fingerprints, and stores those that
 // the state lacks. The certificates are not stored, because every lock node would hold them all.
-func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leaves []ct.Leaf) error {
-	absent, err := s.issuers.listAbsent(listFingerprints(leaves))
+func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, concatenated []byte) error {
+	if len(concatenated)%sha256.Size != 0 {
+		return fmt.Errorf("%d bytes are no list of fingerprints", len(concatenated))
+	}
+	absent, err := s.issuers.listAbsent(parseFingerprints(concatenated))
 	if err != nil {
 		return err
 	}
@@ -158,7 +212,7 @@ func (s *state) recordIssuers(ctx context.Context, source staticlog.Source, leav
 		var value []byte
 		for _, fingerprint := range batch {
 			if _, err := source.ReadIssuer(ctx, fingerprint); err != nil {
-				return fmt.Errorf("issuer in the tile of entry %d: %w", leaves[0].Index(), err)
+				return err
 			}
 			value = append(value, fingerprint[:]...)
 		}

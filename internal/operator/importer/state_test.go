@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -48,10 +47,7 @@ func (p *conditionalPut) Commit() (*clientv3.TxnResponse, error) {
 
 func TestConcurrentImporterHidesNoRollback(t *testing.T) {
 	etcd := &keyHistory{}
-	newState := func() *state {
-		return &state{etcd: etcd, issuers: testutil.Must(newFingerprintMap()), segments: map[ct.SegmentIndex]bool{}}
-	}
-	first, second := newState(), newState()
+	first, second := testutil.Must(newState(etcd, "")), testutil.Must(newState(etcd, ""))
 	common, rare := sha256.Sum256([]byte("common")), sha256.Sum256([]byte("rare"))
 	require.NoError(t, first.putFingerprints(t.Context(), common[:]))
 	require.NoError(t, second.putFingerprints(t.Context(), rare[:]))

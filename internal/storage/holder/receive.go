@@ -3,18 +3,13 @@ package holder
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"navarretrust.example/tilelog/internal/base/scheduler"
-	"navarretrust.example/tilelog/internal/cluster/peer"
-	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -69,42 +64,6 @@ func (s *Server) fetchCopy(ctx context.Context, id segment.ID, request *storagep
 		err = fmt.Errorf("copy from node %s: %w", sources[i], err)
 	}
 	return nil, err
-}
-
-// Upload implements the Segments service.
-func (s *Server) Upload(stream grpc.ClientStreamingServer[storagepb.UploadRequest, storagepb.CopyStatus]) error {
-	ctx := stream.Context()
-	if err := peer.RequireRole(ctx, pki.RoleOperator); err != nil {
-		return err
-	}
-	message, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	id, err := message.GetSegment().Parse()
-	if err != nil {
-		return err
-	}
-	receive := func(output io.Writer) (err error) {
-		for ; err == nil; message, err = stream.Recv() {
-			if _, err := output.Write(message.GetContent()); err != nil {
-				return err
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	}
-	verifyContent := func(reader *segment.Reader) error { return s.verifyEntries(ctx, scheduler.Repair, reader) }
-	if err := s.installCopy(ctx, id, receive, verifyContent); err != nil {
-		return convertError(err)
-	}
-	report, err := s.announceCopy(ctx, id)
-	if err != nil {
-		return err
-	}
-	return stream.SendAndClose(report)
 }
 
 // installCopy stores the file that receive writes, if it has the published root and

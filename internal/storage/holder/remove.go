@@ -39,7 +39,7 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 		return nil, convertError(err)
 	}
 	client := s.options.Client
-	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetRetainedHolders())).Names(), false)
+	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetRetainedHolders())).Names(), 0)
 	if hostCount := client.CountDurableHosts(copies, root); hostCount < placement.CopyCount {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is verified on %d other hosts, removal needs %d (errors: %v)",
 			id, hostCount, placement.CopyCount, remote.JoinErrors(copies))

@@ -40,7 +40,9 @@ type Options struct {
 	IsSealing func(segment.ID) bool
 	// ReadWALRoot returns the root of a segment, or nil unless this node's WAL has all of its entries.
 	ReadWALRoot func(segment.ID) []byte
-	Scheduler   *scheduler.Scheduler
+	// ReadIssuer returns an issuer of a created shard.
+	ReadIssuer func(context.Context, ct.LogID, ct.Fingerprint) ([]byte, error)
+	Scheduler  *scheduler.Scheduler
 }
 
 // Server implements the Segments service.
@@ -50,9 +52,9 @@ type Server struct {
 	pages     segment.PageReader
 	linkReads pagelink.Server
 
-	verifySlots   *semaphore.Weighted
-	transferSlots map[scheduler.Class]*semaphore.Weighted
-	fetches       singleflight.Group
+	verifySlots, importSlots, processorSlots *semaphore.Weighted
+	transferSlots                            map[scheduler.Class]*semaphore.Weighted
+	fetches                                  singleflight.Group
 	// removing has a key for each segment.ID with a Remove call in progress.
 	removing sync.Map
 }
@@ -60,10 +62,12 @@ type Server struct {
 // NewServer returns a server, which the caller registers.
 func NewServer(options Options) *Server {
 	return &Server{
-		options:       options,
-		pages:         segment.NewPageReader(),
-		verifySlots:   semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2))),
-		transferSlots: newTransferSlots(),
+		options:        options,
+		pages:          segment.NewPageReader(),
+		verifySlots:    semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)))),
+		importSlots:    semaphore.NewWeighted(importSlotCount),
+		processorSlots: semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)))),
+		transferSlots:  newTransferSlots(),
 	}
 }
 

@@ -44,7 +44,14 @@ func (s *Server) Verify(ctx context.Context, request *storagepb.VerifyRequest) (
 	defer s.verifySlots.Release(1)
 	report, err := s.VerifyCopy(ctx, id, scheduler.Verification, io.Discard)
 	if err == nil && request.GetVerifyEntries() {
-		report, err = s.confirmCopy(id, func(reader *segment.Reader) error { return s.verifyEntries(ctx, scheduler.Verification, reader) })
+		var summary *storagepb.EntrySummary
+		report, err = s.confirmCopy(id, func(reader *segment.Reader) (err error) {
+			summary, err = s.summarizeEntries(ctx, id, reader, request.GetChallenge())
+			return err
+		})
+		if err == nil {
+			report.Summary = summary
+		}
 	}
 	return report, convertError(err)
 }

@@ -75,7 +75,7 @@ func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 		return err
 	}
 	defer s.restoreSlots.Release(1)
-	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, false))
+	holders = remote.ListHolders(client.VerifyCopies(ctx, id, holders, 0))
 	if len(holders) == 0 {
 		if err := s.rebuildSegment(ctx, id); err != nil {
 			return err

@@ -63,10 +63,10 @@ func (c *Client) FindCopies(ctx context.Context, id segment.ID, timeout time.Dur
 }
 
 // VerifyCopies has each node read its whole copy of segment id and verify the
-// checksums and the root, and with verifyEntries every hash and key.
-func (c *Client) VerifyCopies(ctx context.Context, id segment.ID, names []topology.NodeName, verifyEntries bool) []Copy {
+// checksums and the root, and unless challenge is zero every hash and key, which yields a summary.
+func (c *Client) VerifyCopies(ctx context.Context, id segment.ID, names []topology.NodeName, challenge uint64) []Copy {
 	return callAll(ctx, c, names, TransferTimeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
-		return node.Verify(ctx, &storagepb.VerifyRequest{Segment: storagepb.EncodeID(id), VerifyEntries: verifyEntries})
+		return node.Verify(ctx, &storagepb.VerifyRequest{Segment: storagepb.EncodeID(id), VerifyEntries: challenge != 0, Challenge: challenge})
 	})
 }
 

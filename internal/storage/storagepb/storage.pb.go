@@ -531,6 +531,8 @@ type VerifyRequest struct {
 	Segment *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// Recompute hashes and keys from the entries, in addition to the checksums.
 	VerifyEntries bool `protobuf:"varint,2,opt,name=verify_entries,json=verifyEntries,proto3" json:"verify_entries,omitempty"`
+	// The seed of EntrySummary.content_hash.
+	Challenge     uint64 `protobuf:"fixed64,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,29 +581,40 @@ func (x *VerifyRequest) GetVerifyEntries() bool {
 	return false
 }
 
-type UploadRequest struct {
+func (x *VerifyRequest) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+type ImportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set in the first message.
-	Segment       *SegmentID `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	Content       []byte     `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// The first message has only these. Without source_url, the node asks the caller for each object.
+	Segment   *SegmentID `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Root      []byte     `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	SourceUrl string     `protobuf:"bytes,3,opt,name=source_url,json=sourceUrl,proto3" json:"source_url,omitempty"`
+	// A part of the object that the node has asked for.
+	Content       []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	IsLast        bool   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadRequest) Reset() {
-	*x = UploadRequest{}
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
 	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadRequest) String() string {
+func (x *ImportRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadRequest) ProtoMessage() {}
+func (*ImportRequest) ProtoMessage() {}
 
-func (x *UploadRequest) ProtoReflect() protoreflect.Message {
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -613,21 +626,97 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
-func (*UploadRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
 	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *UploadRequest) GetSegment() *SegmentID {
+func (x *ImportRequest) GetSegment() *SegmentID {
 	if x != nil {
 		return x.Segment
 	}
 	return nil
 }
 
-func (x *UploadRequest) GetContent() []byte {
+func (x *ImportRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetSourceUrl() string {
+	if x != nil {
+		return x.SourceUrl
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetContent() []byte {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+// ImportResponse has at most one field. Each tile causes at least one.
+type ImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The data tile or issuer that the node needs.
+	ReadPath string `protobuf:"bytes,1,opt,name=read_path,json=readPath,proto3" json:"read_path,omitempty"`
+	// Concatenated fingerprints of the segment's issuers.
+	Fingerprints  []byte `protobuf:"bytes,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportResponse) Reset() {
+	*x = ImportResponse{}
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportResponse) ProtoMessage() {}
+
+func (x *ImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
+func (*ImportResponse) Descriptor() ([]byte, []int) {
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ImportResponse) GetReadPath() string {
+	if x != nil {
+		return x.ReadPath
+	}
+	return ""
+}
+
+func (x *ImportResponse) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
 	}
 	return nil
 }
@@ -642,7 +731,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +743,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[10]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +756,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{10}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveRequest) GetSegment() *SegmentID {
@@ -699,13 +788,15 @@ type CopyStatus struct {
 	// The SHA-256 hash of the file's header, which has the checksum of every block. Only
 	// Fetch sets it, and only if it has recomputed the hashes and keys from the entries.
 	VerifiedHeaderHash []byte `protobuf:"bytes,6,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From Verify with verify_entries, if every precertificate matches its logged TBSCertificate.
+	Summary       *EntrySummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyStatus) Reset() {
 	*x = CopyStatus{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +808,7 @@ func (x *CopyStatus) String() string {
 func (*CopyStatus) ProtoMessage() {}
 
 func (x *CopyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[11]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +821,7 @@ func (x *CopyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyStatus.ProtoReflect.Descriptor instead.
 func (*CopyStatus) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{11}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyStatus) GetRoot() []byte {
@@ -775,6 +866,137 @@ func (x *CopyStatus) GetVerifiedHeaderHash() []byte {
 	return nil
 }
 
+func (x *CopyStatus) GetSummary() *EntrySummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+// EntrySummary is a function of a segment's entries and a challenge.
+type EntrySummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// XXH64 of all entries.
+	ContentHash uint64 `protobuf:"fixed64,1,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	EntryBytes  int64  `protobuf:"varint,2,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`
+	// The concatenated fingerprints of all issuers.
+	Fingerprints []byte `protobuf:"bytes,3,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// A keystore.Digests.
+	KeyDigests    []*KeyDigest `protobuf:"bytes,4,rep,name=key_digests,json=keyDigests,proto3" json:"key_digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntrySummary) Reset() {
+	*x = EntrySummary{}
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntrySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntrySummary) ProtoMessage() {}
+
+func (x *EntrySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntrySummary.ProtoReflect.Descriptor instead.
+func (*EntrySummary) Descriptor() ([]byte, []int) {
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EntrySummary) GetContentHash() uint64 {
+	if x != nil {
+		return x.ContentHash
+	}
+	return 0
+}
+
+func (x *EntrySummary) GetEntryBytes() int64 {
+	if x != nil {
+		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *EntrySummary) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
+func (x *EntrySummary) GetKeyDigests() []*KeyDigest {
+	if x != nil {
+		return x.KeyDigests
+	}
+	return nil
+}
+
+type KeyDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyDigest) Reset() {
+	*x = KeyDigest{}
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDigest) ProtoMessage() {}
+
+func (x *KeyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDigest.ProtoReflect.Descriptor instead.
+func (*KeyDigest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *KeyDigest) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *KeyDigest) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 // Inventory is also the stored value of a catalog record.
 type Inventory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +1010,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1022,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[12]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1035,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{12}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inventory) GetVersion() uint32 {
@@ -846,7 +1068,7 @@ type Locations struct {
 
 func (x *Locations) Reset() {
 	*x = Locations{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1080,7 @@ func (x *Locations) String() string {
 func (*Locations) ProtoMessage() {}
 
 func (x *Locations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[13]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1093,7 @@ func (x *Locations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locations.ProtoReflect.Descriptor instead.
 func (*Locations) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{13}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Locations) GetInventories() map[string]*Inventory {
@@ -892,7 +1114,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1126,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[14]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1139,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Redundancy) GetSegmentsByCopyCount() []uint64 {
@@ -939,7 +1161,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1173,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[15]
+	mi := &file_internal_storage_storagepb_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1186,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_storagepb_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SurveyResult) GetDeficient() *Inventory {
@@ -1016,16 +1238,24 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x128\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1c.tilelog.storage.v1.PriorityR\bpriority\x12\x18\n" +
 	"\asources\x18\x03 \x03(\tR\asources\x120\n" +
-	"\x14verified_header_hash\x18\x05 \x01(\fR\x12verifiedHeaderHashJ\x04\b\x04\x10\x05\"o\n" +
+	"\x14verified_header_hash\x18\x05 \x01(\fR\x12verifiedHeaderHashJ\x04\b\x04\x10\x05\"\x8d\x01\n" +
 	"\rVerifyRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12%\n" +
-	"\x0everify_entries\x18\x02 \x01(\bR\rverifyEntries\"b\n" +
-	"\rUploadRequest\x127\n" +
-	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"s\n" +
+	"\x0everify_entries\x18\x02 \x01(\bR\rverifyEntries\x12\x1c\n" +
+	"\tchallenge\x18\x03 \x01(\x06R\tchallenge\"\xae\x01\n" +
+	"\rImportRequest\x127\n" +
+	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1d\n" +
+	"\n" +
+	"source_url\x18\x03 \x01(\tR\tsourceUrl\x12\x18\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\x12\x17\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"Q\n" +
+	"\x0eImportResponse\x12\x1b\n" +
+	"\tread_path\x18\x01 \x01(\tR\breadPath\x12\"\n" +
+	"\ffingerprints\x18\x02 \x01(\fR\ffingerprints\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xc3\x01\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xff\x01\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
@@ -1034,7 +1264,18 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\n" +
 	"is_sealing\x18\x04 \x01(\bR\tisSealing\x12\x19\n" +
 	"\bwal_root\x18\x05 \x01(\fR\awalRoot\x120\n" +
-	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\"M\n" +
+	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\x12:\n" +
+	"\asummary\x18\x14 \x01(\v2 .tilelog.storage.v1.EntrySummaryR\asummary\"\xb6\x01\n" +
+	"\fEntrySummary\x12!\n" +
+	"\fcontent_hash\x18\x01 \x01(\x06R\vcontentHash\x12\x1f\n" +
+	"\ventry_bytes\x18\x02 \x01(\x03R\n" +
+	"entryBytes\x12\"\n" +
+	"\ffingerprints\x18\x03 \x01(\fR\ffingerprints\x12>\n" +
+	"\vkey_digests\x18\x04 \x03(\v2\x1d.tilelog.storage.v1.KeyDigestR\n" +
+	"keyDigests\"3\n" +
+	"\tKeyDigest\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"M\n" +
 	"\tInventory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\fR\x04held\x12\x12\n" +
@@ -1053,15 +1294,15 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\bPriority\x12\x17\n" +
 	"\x13PRIORITY_BACKGROUND\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x14\n" +
-	"\x10PRIORITY_SEALING\x10\x022\x88\x06\n" +
+	"\x10PRIORITY_SEALING\x10\x022\x8e\x06\n" +
 	"\bSegments\x12Q\n" +
 	"\fReadTilePage\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x1c.tilelog.storage.v1.TilePage\x12J\n" +
 	"\bReadKeys\x12#.tilelog.storage.v1.ReadKeysRequest\x1a\x19.tilelog.storage.v1.Chunk\x12L\n" +
 	"\bReadFile\x12#.tilelog.storage.v1.TransferRequest\x1a\x19.tilelog.storage.v1.Chunk0\x01\x12E\n" +
 	"\x04Stat\x12\x1d.tilelog.storage.v1.SegmentID\x1a\x1e.tilelog.storage.v1.CopyStatus\x12K\n" +
 	"\x06Verify\x12!.tilelog.storage.v1.VerifyRequest\x1a\x1e.tilelog.storage.v1.CopyStatus\x12L\n" +
-	"\x05Fetch\x12#.tilelog.storage.v1.TransferRequest\x1a\x1e.tilelog.storage.v1.CopyStatus\x12M\n" +
-	"\x06Upload\x12!.tilelog.storage.v1.UploadRequest\x1a\x1e.tilelog.storage.v1.CopyStatus(\x01\x12F\n" +
+	"\x05Fetch\x12#.tilelog.storage.v1.TransferRequest\x1a\x1e.tilelog.storage.v1.CopyStatus\x12S\n" +
+	"\x06Import\x12!.tilelog.storage.v1.ImportRequest\x1a\".tilelog.storage.v1.ImportResponse(\x010\x01\x12F\n" +
 	"\x06Remove\x12!.tilelog.storage.v1.RemoveRequest\x1a\x19.tilelog.storage.v1.Empty\x12N\n" +
 	"\rReadInventory\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x1d.tilelog.storage.v1.Inventory\x12F\n" +
 	"\tDeleteLog\x12\x1e.tilelog.storage.v1.LogRequest\x1a\x19.tilelog.storage.v1.Empty2\xf3\x01\n" +
@@ -1083,7 +1324,7 @@ func file_internal_storage_storagepb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_storagepb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_storage_storagepb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(Priority)(0),           // 0: tilelog.storage.v1.Priority
 	(*Empty)(nil),           // 1: tilelog.storage.v1.Empty
@@ -1095,14 +1336,17 @@ var file_internal_storage_storagepb_storage_proto_goTypes = []any{
 	(*ReadKeysRequest)(nil), // 7: tilelog.storage.v1.ReadKeysRequest
 	(*TransferRequest)(nil), // 8: tilelog.storage.v1.TransferRequest
 	(*VerifyRequest)(nil),   // 9: tilelog.storage.v1.VerifyRequest
-	(*UploadRequest)(nil),   // 10: tilelog.storage.v1.UploadRequest
-	(*RemoveRequest)(nil),   // 11: tilelog.storage.v1.RemoveRequest
-	(*CopyStatus)(nil),      // 12: tilelog.storage.v1.CopyStatus
-	(*Inventory)(nil),       // 13: tilelog.storage.v1.Inventory
-	(*Locations)(nil),       // 14: tilelog.storage.v1.Locations
-	(*Redundancy)(nil),      // 15: tilelog.storage.v1.Redundancy
-	(*SurveyResult)(nil),    // 16: tilelog.storage.v1.SurveyResult
-	nil,                     // 17: tilelog.storage.v1.Locations.InventoriesEntry
+	(*ImportRequest)(nil),   // 10: tilelog.storage.v1.ImportRequest
+	(*ImportResponse)(nil),  // 11: tilelog.storage.v1.ImportResponse
+	(*RemoveRequest)(nil),   // 12: tilelog.storage.v1.RemoveRequest
+	(*CopyStatus)(nil),      // 13: tilelog.storage.v1.CopyStatus
+	(*EntrySummary)(nil),    // 14: tilelog.storage.v1.EntrySummary
+	(*KeyDigest)(nil),       // 15: tilelog.storage.v1.KeyDigest
+	(*Inventory)(nil),       // 16: tilelog.storage.v1.Inventory
+	(*Locations)(nil),       // 17: tilelog.storage.v1.Locations
+	(*Redundancy)(nil),      // 18: tilelog.storage.v1.Redundancy
+	(*SurveyResult)(nil),    // 19: tilelog.storage.v1.SurveyResult
+	nil,                     // 20: tilelog.storage.v1.Locations.InventoriesEntry
 }
 var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 0: tilelog.storage.v1.ReadTileRequest.segment:type_name -> tilelog.storage.v1.SegmentID
@@ -1110,42 +1354,44 @@ var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	2,  // 2: tilelog.storage.v1.TransferRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	0,  // 3: tilelog.storage.v1.TransferRequest.priority:type_name -> tilelog.storage.v1.Priority
 	2,  // 4: tilelog.storage.v1.VerifyRequest.segment:type_name -> tilelog.storage.v1.SegmentID
-	2,  // 5: tilelog.storage.v1.UploadRequest.segment:type_name -> tilelog.storage.v1.SegmentID
+	2,  // 5: tilelog.storage.v1.ImportRequest.segment:type_name -> tilelog.storage.v1.SegmentID
 	2,  // 6: tilelog.storage.v1.RemoveRequest.segment:type_name -> tilelog.storage.v1.SegmentID
-	17, // 7: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
-	13, // 8: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
-	13, // 9: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
-	5,  // 10: tilelog.storage.v1.Segments.ReadTilePage:input_type -> tilelog.storage.v1.ReadTileRequest
-	7,  // 11: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
-	8,  // 12: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
-	2,  // 13: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
-	9,  // 14: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
-	8,  // 15: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
-	10, // 16: tilelog.storage.v1.Segments.Upload:input_type -> tilelog.storage.v1.UploadRequest
-	11, // 17: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
-	3,  // 18: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
-	3,  // 19: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
-	2,  // 20: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
-	3,  // 21: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
-	3,  // 22: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
-	6,  // 23: tilelog.storage.v1.Segments.ReadTilePage:output_type -> tilelog.storage.v1.TilePage
-	4,  // 24: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
-	4,  // 25: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
-	12, // 26: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
-	12, // 27: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
-	12, // 28: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
-	12, // 29: tilelog.storage.v1.Segments.Upload:output_type -> tilelog.storage.v1.CopyStatus
-	1,  // 30: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
-	13, // 31: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
-	1,  // 32: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
-	14, // 33: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
-	15, // 34: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
-	16, // 35: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 7: tilelog.storage.v1.CopyStatus.summary:type_name -> tilelog.storage.v1.EntrySummary
+	15, // 8: tilelog.storage.v1.EntrySummary.key_digests:type_name -> tilelog.storage.v1.KeyDigest
+	20, // 9: tilelog.storage.v1.Locations.inventories:type_name -> tilelog.storage.v1.Locations.InventoriesEntry
+	16, // 10: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
+	16, // 11: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
+	5,  // 12: tilelog.storage.v1.Segments.ReadTilePage:input_type -> tilelog.storage.v1.ReadTileRequest
+	7,  // 13: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
+	8,  // 14: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
+	2,  // 15: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
+	9,  // 16: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
+	8,  // 17: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
+	10, // 18: tilelog.storage.v1.Segments.Import:input_type -> tilelog.storage.v1.ImportRequest
+	12, // 19: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
+	3,  // 20: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 21: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
+	2,  // 22: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
+	3,  // 23: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 24: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
+	6,  // 25: tilelog.storage.v1.Segments.ReadTilePage:output_type -> tilelog.storage.v1.TilePage
+	4,  // 26: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
+	4,  // 27: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
+	13, // 28: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
+	13, // 29: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
+	13, // 30: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
+	11, // 31: tilelog.storage.v1.Segments.Import:output_type -> tilelog.storage.v1.ImportResponse
+	1,  // 32: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
+	16, // 33: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
+	1,  // 34: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
+	17, // 35: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
+	18, // 36: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
+	19, // 37: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_storagepb_storage_proto_init() }
@@ -1159,7 +1405,7 @@ func file_internal_storage_storagepb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_storagepb_storage_proto_rawDesc), len(file_internal_storage_storagepb_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,7 +25,7 @@ const (
 	Segments_Stat_FullMethodName          = "/tilelog.storage.v1.Segments/Stat"
 	Segments_Verify_FullMethodName        = "/tilelog.storage.v1.Segments/Verify"
 	Segments_Fetch_FullMethodName         = "/tilelog.storage.v1.Segments/Fetch"
-	Segments_Upload_FullMethodName        = "/tilelog.storage.v1.Segments/Upload"
+	Segments_Import_FullMethodName        = "/tilelog.storage.v1.Segments/Import"
 	Segments_Remove_FullMethodName        = "/tilelog.storage.v1.Segments/Remove"
 	Segments_ReadInventory_FullMethodName = "/tilelog.storage.v1.Segments/ReadInventory"
 	Segments_DeleteLog_FullMethodName     = "/tilelog.storage.v1.Segments/DeleteLog"
@@ -48,8 +48,9 @@ type SegmentsClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*CopyStatus, error)
 	// Fetch makes the node store a durable copy, read from one of the sources.
 	Fetch(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*CopyStatus, error)
-	// Upload stores a durable copy that an operator sends.
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadRequest, CopyStatus], error)
+	// Import builds a durable copy from another log's data tiles. It needs the operator role.
+	// A source that is unreadable or has wrong content is FAILED_PRECONDITION.
+	Import(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportRequest, ImportResponse], error)
 	// Remove deletes the node's copy once enough retained holders have verified theirs.
 	Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReadInventory(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (*Inventory, error)
@@ -134,18 +135,18 @@ func (c *segmentsClient) Fetch(ctx context.Context, in *TransferRequest, opts ..
 	return out, nil
 }
 
-func (c *segmentsClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadRequest, CopyStatus], error) {
+func (c *segmentsClient) Import(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ImportRequest, ImportResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[1], Segments_Upload_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[1], Segments_Import_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadRequest, CopyStatus]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ImportRequest, ImportResponse]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_UploadClient = grpc.ClientStreamingClient[UploadRequest, CopyStatus]
+type Segments_ImportClient = grpc.BidiStreamingClient[ImportRequest, ImportResponse]
 
 func (c *segmentsClient) Remove(ctx context.Context, in *RemoveRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -194,8 +195,9 @@ type SegmentsServer interface {
 	Verify(context.Context, *VerifyRequest) (*CopyStatus, error)
 	// Fetch makes the node store a durable copy, read from one of the sources.
 	Fetch(context.Context, *TransferRequest) (*CopyStatus, error)
-	// Upload stores a durable copy that an operator sends.
-	Upload(grpc.ClientStreamingServer[UploadRequest, CopyStatus]) error
+	// Import builds a durable copy from another log's data tiles. It needs the operator role.
+	// A source that is unreadable or has wrong content is FAILED_PRECONDITION.
+	Import(grpc.BidiStreamingServer[ImportRequest, ImportResponse]) error
 	// Remove deletes the node's copy once enough retained holders have verified theirs.
 	Remove(context.Context, *RemoveRequest) (*Empty, error)
 	ReadInventory(context.Context, *LogRequest) (*Inventory, error)
@@ -229,8 +231,8 @@ func (UnimplementedSegmentsServer) Verify(context.Context, *VerifyRequest) (*Cop
 func (UnimplementedSegmentsServer) Fetch(context.Context, *TransferRequest) (*CopyStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Fetch not implemented")
 }
-func (UnimplementedSegmentsServer) Upload(grpc.ClientStreamingServer[UploadRequest, CopyStatus]) error {
-	return status.Error(codes.Unimplemented, "method Upload not implemented")
+func (UnimplementedSegmentsServer) Import(grpc.BidiStreamingServer[ImportRequest, ImportResponse]) error {
+	return status.Error(codes.Unimplemented, "method Import not implemented")
 }
 func (UnimplementedSegmentsServer) Remove(context.Context, *RemoveRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Remove not implemented")
@@ -363,12 +365,12 @@ func _Segments_Fetch_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Segments_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(SegmentsServer).Upload(&grpc.GenericServerStream[UploadRequest, CopyStatus]{ServerStream: stream})
+func _Segments_Import_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(SegmentsServer).Import(&grpc.GenericServerStream[ImportRequest, ImportResponse]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_UploadServer = grpc.ClientStreamingServer[UploadRequest, CopyStatus]
+type Segments_ImportServer = grpc.BidiStreamingServer[ImportRequest, ImportResponse]
 
 func _Segments_Remove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveRequest)
@@ -471,8 +473,9 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 		{
-			StreamName:    "Upload",
-			Handler:       _Segments_Upload_Handler,
+			StreamName:    "Import",
+			Handler:       _Segments_Import_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
@@ -42,6 +43,8 @@ type Options struct {
 	CertificateInterval uint64
 	CA                  *testca.CA
 	NotAfter            time.Time
+	// IsRealSize makes the others copies of RSA certificates with distinct serial numbers, and so with invalid signatures.
+	IsRealSize bool
 	// Duplicates maps an index to an earlier one whose content it repeats.
 	Duplicates map[ct.LeafIndex]ct.LeafIndex
 	// ExtraIssuers end the chains of the certificates, one each, in turn. They certify nothing.
@@ -56,8 +59,16 @@ func GetTimestamp(index ct.LeafIndex) ct.Timestamp {
 // IssueEntry returns the entry at a multiple of CertificateInterval, and the chain
 // that resubmits it.
 func (o *Options) IssueEntry(index ct.LeafIndex) (ct.Entry, [][]byte, error) {
-	seed := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(index)))
-	issuer := o.CA.Issuers[testca.IssuerIndex(testca.P256, int(seed[0])%testca.IssuersPerKeyType)]
+	entry, chain, err := o.issueCertificate(sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(index))), testca.P256)
+	if len(o.ExtraIssuers) > 0 {
+		der := o.ExtraIssuers[uint64(index)/o.CertificateInterval%uint64(len(o.ExtraIssuers))]
+		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
+	}
+	return entry, chain, err
+}
+
+func (o *Options) issueCertificate(seed [sha256.Size]byte, keyType testca.KeyType) (ct.Entry, [][]byte, error) {
+	issuer := o.CA.Issuers[testca.IssuerIndex(keyType, int(seed[0])%testca.IssuersPerKeyType)]
 	isPrecertificate := seed[1]%10 < 7
 	issued, err := issuer.IssueLeaf(testca.LeafOptions{
 		Seed: seed, NotBefore: o.NotAfter.AddDate(0, 0, -90), NotAfter: o.NotAfter, Precertificate: isPrecertificate,
@@ -69,45 +80,61 @@ func (o *Options) IssueEntry(index ct.LeafIndex) (ct.Entry, [][]byte, error) {
 	for _, der := range issuer.Chain {
 		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
 	}
-	if len(o.ExtraIssuers) > 0 {
-		der := o.ExtraIssuers[uint64(index)/o.CertificateInterval%uint64(len(o.ExtraIssuers))]
-		entry.Chain = append(entry.Chain, ct.NewIssuer(der).Fingerprint)
-	}
 	return entry, append([][]byte{issued.DER}, issuer.Chain...), err
 }
 
-// generateLeaves passes the entries below tile to visit, which must not retain them.
-func (o *Options) generateLeaves(tile ct.Tile, visit func(ct.Leaf)) error {
-	small, err := (&ct.Entry{Certificate: make([]byte, 8)}).Encode()
-	if err != nil {
-		return err
-	}
-	smallContent := small.Entry().Certificate
-	for index := tile.Start(); ct.TreeSize(index) < tile.End(); index++ {
-		leaf, original := small, index
-		if earlier, isDuplicate := o.Duplicates[index]; isDuplicate {
-			original = earlier
+// appendEntries appends the entries [start, end).
+func (l *Log) appendEntries(content []byte, start ct.LeafIndex, end ct.TreeSize) ([]byte, error) {
+	for index := start; ct.TreeSize(index) < end; index++ {
+		original, isDuplicate := l.Duplicates[index]
+		if !isDuplicate {
+			original = index
 		}
-		binary.BigEndian.PutUint64(smallContent, uint64(original))
-		if uint64(original)%o.CertificateInterval == 0 {
-			entry, _, err := o.IssueEntry(original)
+		var leaf ct.Leaf
+		if uint64(original)%l.CertificateInterval != 0 {
+			leaf, content = l.templates[original%ct.LeafIndex(len(l.templates))].appendCopy(content, original)
+		} else {
+			entry, _, err := l.IssueEntry(original)
 			if err == nil {
 				leaf, err = entry.Encode()
 			}
 			if err != nil {
-				return err
+				return nil, err
 			}
+			leaf, content = leaf.CopyTo(content)
 		}
 		leaf.Assign(index, GetTimestamp(index))
-		visit(leaf)
 	}
-	return nil
+	return content, nil
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// hashEntries returns the leaf hashes of the entries below tile.
+func (l *Log) hashEntries(tile ct.Tile) ([]ct.Hash, error) {
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	hashes := make([]ct.Hash, tile.End()-ct.TreeSize(tile.Start()))
+	for offset := 0; offset < len(hashes); offset += ct.TileWidth {
+		start, count := tile.Start()+ct.LeafIndex(offset), min(ct.TileWidth, len(hashes)-offset)
+		var err error
+		if *buffer, err = l.appendEntries((*buffer)[:0], start, ct.TreeSize(start)+ct.TreeSize(count)); err != nil {
+			return nil, err
+		}
+		leaves, err := ct.ParseLeaves(*buffer)
+		if err != nil {
+			return nil, err
+		}
+		ct.HashLeaves(leaves, hashes[offset:offset+count], nil)
+	}
+	return hashes, nil
 }
 
 // Log is immutable and safe for concurrent use.
 type Log struct {
 	Options
 	Checkpoint   ct.Checkpoint
+	templates    []template
 	segmentRoots []ct.Hash
 	// objects holds the checkpoint and the issuers, by path.
 	objects map[string][]byte
@@ -116,10 +143,13 @@ type Log struct {
 // New hashes every entry once, on all cores, and signs the tree.
 func New(ctx context.Context, options Options) (*Log, error) {
 	l := &Log{Options: options, segmentRoots: make([]ct.Hash, options.Size/ct.SegmentSize), objects: map[string][]byte{}}
-	err := parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
-		var frontier tree.Frontier
-		err := l.generateLeaves(ct.Tile{Level: 1, Index: index, Width: ct.TileWidth}, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) })
-		l.segmentRoots[index] = frontier.Root()
+	var err error
+	if l.templates, err = options.newTemplates(); err != nil {
+		return nil, err
+	}
+	err = parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
+		hashes, err := l.hashEntries(ct.Tile{Level: 1, Index: index, Width: ct.TileWidth})
+		l.segmentRoots[index] = tree.ComputeRoot(hashes)
 		return err
 	})
 	if err != nil {
@@ -128,10 +158,11 @@ func New(ctx context.Context, options Options) (*Log, error) {
 	var frontier tree.Frontier
 	frontier.Append(ct.SegmentLevel*ct.TileHeight, l.segmentRoots...)
 	for frontier.Size() < l.Size {
-		tile := ct.GetTile(l.Size, 0, uint64(frontier.Size()/ct.TileWidth))
-		if err := l.generateLeaves(tile, func(leaf ct.Leaf) { frontier.Append(0, leaf.Hash()) }); err != nil {
+		hashes, err := l.hashEntries(ct.GetTile(l.Size, 0, uint64(frontier.Size()/ct.TileWidth)))
+		if err != nil {
 			return nil, err
 		}
+		frontier.Append(0, hashes...)
 	}
 	l.Checkpoint, err = l.Signer.SignCheckpoint(ct.TreeHead{Size: l.Size, Root: frontier.Root(), Timestamp: max(l.CheckpointTimestamp, GetTimestamp(ct.LeafIndex(l.Size)))})
 	l.objects[ct.CheckpointPath] = l.Checkpoint.Note
@@ -147,22 +178,24 @@ func New(ctx context.Context, options Options) (*Log, error) {
 
 // ReadObject is a staticlog.Source.
 func (l *Log) ReadObject(_ context.Context, path string) ([]byte, error) {
-	if content, isFound := l.objects[path]; isFound {
-		return slices.Clone(content), nil
+	return l.appendObject(nil, path)
+}
+
+func (l *Log) appendObject(content []byte, path string) ([]byte, error) {
+	if object, isFound := l.objects[path]; isFound {
+		return append(content, object...), nil
 	}
 	tile, err := ct.ParseTilePath(path)
 	if err != nil || tile.End() > l.Size {
 		return nil, staticlog.ErrNotFound
 	}
-	var content []byte
 	if tile.Kind == ct.DataTile {
-		err = l.generateLeaves(tile, func(leaf ct.Leaf) { content = append(content, leaf.Bytes()...) })
-		return content, err
+		return l.appendEntries(content, tile.Start(), tile.End())
 	}
 	var descendants []ct.Hash
 	if tile.Level >= ct.SegmentLevel {
 		descendants = l.segmentRoots[tile.Start().Segment() : tile.End()/ct.SegmentSize]
-	} else if err := l.generateLeaves(tile, func(leaf ct.Leaf) { descendants = append(descendants, leaf.Hash()) }); err != nil {
+	} else if descendants, err = l.hashEntries(tile); err != nil {
 		return nil, err
 	}
 	for group := range slices.Chunk(descendants, len(descendants)/tile.Width) {
@@ -174,13 +207,16 @@ func (l *Log) ReadObject(_ context.Context, path string) ([]byte, error) {
 
 // ServeHTTP serves the log at the root path.
 func (l *Log) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	content, err := l.ReadObject(request.Context(), strings.TrimPrefix(request.URL.Path, "/"))
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	content, err := l.appendObject((*buffer)[:0], strings.TrimPrefix(request.URL.Path, "/"))
 	switch {
 	case errors.Is(err, staticlog.ErrNotFound):
 		http.NotFound(writer, request)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 	default:
+		*buffer = content
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 		_, _ = writer.Write(content) // The client detects a short body.
