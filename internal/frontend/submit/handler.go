@@ -162,7 +162,7 @@ func IsEndpoint(path string) bool {
 func IsReadEndpoint(path string) bool { return path == getRootsPath }
 
 // ServeShard answers a request for path, which must satisfy IsEndpoint.
-func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) (shedding admission.Shedding) {
+func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, name ct.ShardName, path string, timing admission.Timing) {
 	client := h.clients.IdentifyClient(request)
 	var err error
 	lacksReport := h.policy.roots.LacksReport() // It must be read before the roots.
@@ -177,7 +177,6 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 			isPrecertificate: path == addPreChainPath, clock: phaseClock{startTime: timing.HeaderTime},
 		}
 		err = h.serveSubmission(response, request, &pending, timing)
-		shedding = pending.classifyShedding(err)
 	}
 	// An accepted root need not have the extensions of a CA.
 	if invalid, ok := errors.AsType[*chain.Error](err); ok && lacksReport && (invalid.Reason == chain.ReasonUnknownRoot || invalid.Reason == chain.ReasonIssuerNotCA) {
@@ -189,7 +188,6 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	if err != nil {
 		h.refusals.Write(response, refusal.Endpoint(path[len(endpointPrefix):]), err)
 	}
-	return shedding
 }
 
 // ReportTraffic describes the recent requests.

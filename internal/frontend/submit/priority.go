@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
-	"navarretrust.example/tilelog/internal/frontend/refusal"
 )
 
 // Priorities, from last shed to first shed. See journal/overload.md.
@@ -64,23 +63,4 @@ func (s *submission) checkAdmission() error {
 		return err
 	}
 	return s.pipeline.checkBacklog(s.priority, s.client)
-}
-
-// classifyShedding takes the request's result.
-func (s *submission) classifyShedding(err error) admission.Shedding {
-	switch kind := refusal.GetKind(err); {
-	case err == nil:
-		return admission.Served
-	case kind == refusal.RequestTimeout:
-		return admission.ArrivedLate
-	case isRetryable(err):
-		return admission.ShedInOutage
-	case kind != refusal.QueueDelay && kind != refusal.MemoryLimit && kind != refusal.ClientLimit:
-		return admission.NotShed
-	case s.priority > priorityPrecertificate:
-		return admission.ShedByPriority
-	case !s.sequencer.IsInOutage(s.shard.Signer.Name):
-		return admission.ShedAtSaturation
-	}
-	return admission.ShedInOutage
 }
