@@ -17,14 +17,16 @@ import (
 
 const maxDetailBytes = 200
 
-// client makes HTTP/1.1 requests, one per connection at a time, and never
-// retries or follows a redirect by itself.
+// client makes HTTP/1.1 requests, one per connection at a time, or HTTP/2 requests.
+// It never retries or follows a redirect by itself.
 type client struct {
 	start     time.Time
 	newPool   func(target *url.URL) *pool
 	onConnect func()
 	// pools maps an origin, and each prefix that has been used, to its *pool.
 	pools sync.Map
+	// transports has an element for each instance, and replaces pools, if the client speaks HTTP/2.
+	transports []*http.Transport
 }
 
 type origin struct{ scheme, host string }
@@ -62,7 +64,7 @@ func (r *run) newClient(ctx context.Context, instanceCount int) *client {
 	c := &client{start: r.start, onConnect: func() {}}
 	c.newPool = func(target *url.URL) *pool {
 		return &pool{
-			slots: make(chan struct{}, slotCount), idle: make([][]*connection, max(instanceCount, 1)), idleLimit: idleLimit,
+			slots: make(chan struct{}, slotCount), isCA: instanceCount > 0, instances: make([]instanceConnections, max(instanceCount, 1)), idleLimit: idleLimit,
 			dial: func(deadline time.Time) (*connection, error) {
 				opened, err := r.dialConnection(ctx, target, deadline)
 				if err == nil {
@@ -71,6 +73,9 @@ func (r *run) newClient(ctx context.Context, instanceCount int) *client {
 				return opened, err
 			},
 		}
+	}
+	if r.options.HTTP2 {
+		c.transports = r.newTransports(ctx, max(instanceCount, 1), func() { c.onConnect() })
 	}
 	return c
 }
@@ -88,18 +93,22 @@ func (c *client) getPool(prefix string) *pool {
 // roundTrip sends request and fills in the event's times, status and error detail. It reports whether the
 // status is 200. A wait for a slot precedes event.Start and the timeout, and counts in a submission's latency.
 func (c *client) roundTrip(event *history.Event, request call, response *fasthttp.Response) bool {
-	connections := c.getPool(request.prefix)
-	connections.slots <- struct{}{}
+	send := c.sendHTTP2Request
+	if c.transports == nil {
+		connections := c.getPool(request.prefix)
+		connections.slots <- struct{}{}
+		defer func() { <-connections.slots }()
+		send = connections.sendRequest
+	}
 	event.Start = time.Since(c.start)
 	if request.abandonment > 0 {
 		request.timeout = min(request.timeout, request.abandonment-event.Start)
 	}
 	err := os.ErrDeadlineExceeded
 	if request.timeout > 0 {
-		err = sendRequest(connections, request, response)
+		err = send(request, response)
 	}
 	event.End = time.Since(c.start)
-	<-connections.slots
 	if err != nil {
 		event.Detail = truncateDetail([]byte(err.Error()))
 		return false
@@ -113,9 +122,9 @@ func (c *client) roundTrip(event *history.Event, request call, response *fasthtt
 	return event.Status == http.StatusOK
 }
 
-func sendRequest(connections *pool, request call, response *fasthttp.Response) error {
+func (p *pool) sendRequest(request call, response *fasthttp.Response) error {
 	deadline := time.Now().Add(request.timeout)
-	acquired, err := connections.acquireConnection(request.instance, deadline)
+	acquired, err := p.acquireConnection(request.instance, deadline)
 	if err != nil {
 		return err
 	}
@@ -128,7 +137,7 @@ func sendRequest(connections *pool, request call, response *fasthttp.Response) e
 	if err != nil || response.ConnectionClose() {
 		acquired.abort()
 	} else {
-		connections.releaseConnection(request.instance, acquired)
+		p.releaseConnection(request.instance, acquired)
 	}
 	return err
 }
@@ -137,14 +146,18 @@ func (c call) writeTo(output *connection) error {
 	request, writer := fasthttp.AcquireRequest(), writers.Get().(*bufio.Writer)
 	defer fasthttp.ReleaseRequest(request)
 	defer writers.Put(writer)
+	c.encodeRequest(request)
+	writer.Reset(output)
+	return cmp.Or(request.Write(writer), writer.Flush())
+}
+
+func (c call) encodeRequest(request *fasthttp.Request) {
 	request.SetRequestURI(history.JoinURL(c.prefix, c.path))
 	request.Header.SetUserAgent(history.UserAgent)
 	request.URI().DisablePathNormalizing = true
 	if c.completeRequest != nil {
 		c.completeRequest(request)
 	}
-	writer.Reset(output)
-	return cmp.Or(request.Write(writer), writer.Flush())
 }
 
 func truncateDetail(detail []byte) string { return string(detail[:min(len(detail), maxDetailBytes)]) }

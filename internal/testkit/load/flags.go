@@ -26,7 +26,8 @@ func (options *Options) AddTrafficFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&options.AttemptTimeout, "attempt-timeout", options.AttemptTimeout, "when an unanswered attempt moves to the next endpoint")
 	flags.DurationVar(&options.RetryTimeout, "retry-timeout", options.RetryTimeout, "how long a submission is retried")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "how long to wait for pending submissions at the end")
-	flags.IntVar(&options.Instances, "instances", 0, "CA instances that each keep 100 idle connections; 0 shares one pool without that limit")
+	flags.IntVar(&options.Instances, "instances", 0, "CA instances that each keep 100 idle connections and one backoff; 0 shares one pool without that limit")
 	flags.DurationVar(&options.AbandonAfter, "abandon-after", 0, "when a submission without a receipt is abandoned, and its connection closed; 0 is never")
+	flags.BoolVar(&options.HTTP2, "http2", false, "speak HTTP/2 instead of HTTP/1.1; without TLS, by prior knowledge")
 	flags.BoolVar(&options.FollowWeights, "follow-weights", true, "split the traffic by the weights that the endpoints' health checks announce, instead of equally")
 }

@@ -122,7 +122,7 @@ func (r *run) recordEvent(event *history.Event) {
 }
 
 func (r *run) sendTraffic(ctx context.Context) *Report {
-	initialCPU := measureCPU()
+	initialCPU := MeasureCPU()
 	// scheduleContext ends new submissions; drainContext ends everything else.
 	scheduleContext, stopSchedule := context.WithCancel(ctx)
 	defer stopSchedule()
@@ -151,7 +151,7 @@ func (r *run) sendTraffic(ctx context.Context) *Report {
 	r.readFinalCheckpoints(drainContext)
 	stopDrain()
 	r.background.Wait()
-	return r.buildReport(length, measureCPU()-initialCPU)
+	return r.buildReport(length, MeasureCPU()-initialCPU)
 }
 
 // TuneGarbageCollector trades memory for speed in a process that is dedicated to Run, unless GOGC is set. Each collection
@@ -162,7 +162,8 @@ func TuneGarbageCollector() {
 	}
 }
 
-func measureCPU() time.Duration {
+// MeasureCPU returns the CPU time of this process.
+func MeasureCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -72,12 +72,14 @@ type Options struct {
 	// DrainTimeout is how long after the end of the run submissions may be retried.
 	DrainTimeout time.Duration
 	// Instances, if positive, spreads the submissions over this many CA instances. Each keeps only
-	// idleConnectionsPerInstance, and opens another connection when none of its own is idle.
+	// idleConnectionsPerInstance, opens another connection when none of its own is idle, and has one backoff.
 	Instances int
-	// AbandonAfter, if positive, is when a submission ends without a receipt, and closes its connection.
+	// AbandonAfter, if positive, is how long after its scheduled time a submission ends without a receipt, and closes its connection.
 	AbandonAfter time.Duration
 	// FollowWeights splits the traffic by the weights that the endpoints' health checks announce, instead of equally.
 	FollowWeights bool
+	// HTTP2 replaces HTTP/1.1, except on StalledConnections.
+	HTTP2 bool
 	// TLS configures https endpoints; nil uses the system's roots.
 	TLS *tls.Config
 

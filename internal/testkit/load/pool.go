@@ -1,14 +1,10 @@
 package load
 
 import (
-	"cmp"
-	"context"
-	"crypto/tls"
 	"fmt"
-	"net"
-	"net/url"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +12,8 @@ import (
 
 const (
 	idleTimeout = 10 * time.Second
+	// instanceIdleTimeout is Boulder's.
+	instanceIdleTimeout = 90 * time.Second
 	// idleConnectionsPerInstance is Boulder's limit. It is divided among the endpoints, which a CA sees as one address.
 	idleConnectionsPerInstance = 100
 	// portPercent stays below half of the ephemeral ports. Linux tries every even
@@ -49,34 +47,96 @@ func growDescriptorTable() {
 // pool holds the connections to one address.
 type pool struct {
 	dial func(deadline time.Time) (*connection, error)
-	// slots has an element for each request in progress.
+	// slots has an element for each request in progress, and for each dial that can outlast its request.
 	slots chan struct{}
+	// isCA makes requests wait for connections as net/http's do.
+	isCA bool
 
-	mutex sync.Mutex
-	// idle holds up to idleLimit connections for each instance, in the order of release.
-	idle      [][]*connection
+	mutex     sync.Mutex
+	instances []instanceConnections
 	idleLimit int
+}
+
+type instanceConnections struct {
+	// idle holds up to idleLimit connections, in the order of release.
+	idle []*connection
+	// waiters is in the order of arrival, and may include served ones.
+	waiters []*waiter
+}
+
+// waiter is a request without a connection. Whoever sets isServed may send its result.
+type waiter struct {
+	isServed atomic.Bool
+	result   chan dialResult
+}
+
+type dialResult struct {
+	connection *connection
+	err        error
+}
+
+func (w *waiter) offerResult(result dialResult) bool {
+	isFirst := w.isServed.CompareAndSwap(false, true)
+	if isFirst {
+		w.result <- result
+	}
+	return isFirst
 }
 
 // acquireConnection skips the connections that the server has closed, as net/http does. The caller holds a slot.
 func (p *pool) acquireConnection(instance int, deadline time.Time) (*connection, error) {
-	for {
-		newest := p.takeNewest(instance)
-		if newest == nil {
-			return p.dial(deadline)
-		}
-		if time.Since(newest.releaseTime) < idleTimeout && !newest.isClosedByServer() {
+	for newest := p.takeNewest(instance); newest != nil; newest = p.takeNewest(instance) {
+		if !p.hasExpired(newest) && !newest.isClosedByServer() {
 			return newest, nil
 		}
 		newest.abort()
 	}
+	// Separate dials stop while half of the slots are in use, which leaves those to requests.
+	if p.isCA && len(p.slots) < cap(p.slots)/2 {
+		p.slots <- struct{}{}
+		return p.waitForConnection(instance, deadline)
+	}
+	return p.dial(deadline)
+}
+
+// waitForConnection starts a dial, and takes its connection or any that the instance releases earlier.
+// A handshake outlasts the request, and its connection then serves another. The dial releases a slot.
+func (p *pool) waitForConnection(instance int, deadline time.Time) (*connection, error) {
+	w := &waiter{result: make(chan dialResult, 1)}
+	p.mutex.Lock()
+	own := &p.instances[instance]
+	for len(own.waiters) > 0 && own.waiters[0].isServed.Load() {
+		own.waiters = own.waiters[1:]
+	}
+	own.waiters = append(own.waiters, w)
+	p.mutex.Unlock()
+	go func() {
+		defer func() { <-p.slots }()
+		opened, err := p.dial(deadline)
+		if err == nil {
+			err = opened.completeHandshake()
+		}
+		if !w.offerResult(dialResult{opened, err}) && err == nil {
+			p.releaseConnection(instance, opened)
+		}
+	}()
+	defer time.AfterFunc(time.Until(deadline), func() { w.offerResult(dialResult{err: os.ErrDeadlineExceeded}) }).Stop()
+	result := <-w.result
+	return result.connection, result.err
+}
+
+func (p *pool) hasExpired(idle *connection) bool {
+	if p.isCA {
+		return time.Since(idle.releaseTime) > instanceIdleTimeout
+	}
+	return time.Since(idle.releaseTime) > idleTimeout
 }
 
 func (p *pool) takeNewest(instance int) (newest *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if idle := p.idle[instance]; len(idle) > 0 {
-		newest, p.idle[instance] = idle[len(idle)-1], idle[:len(idle)-1]
+	if own := &p.instances[instance]; len(own.idle) > 0 {
+		newest, own.idle = own.idle[len(own.idle)-1], own.idle[:len(own.idle)-1]
 	}
 	return newest
 }
@@ -84,52 +144,21 @@ func (p *pool) takeNewest(instance int) (newest *connection) {
 // releaseConnection also closes the instance's oldest idle connection if that has expired or exceeds the limit.
 func (p *pool) releaseConnection(instance int, released *connection) {
 	released.releaseTime = time.Now()
+	if surplus := p.storeConnection(&p.instances[instance], released); surplus != nil {
+		surplus.abort()
+	}
+}
+
+func (p *pool) storeConnection(own *instanceConnections, released *connection) (surplus *connection) {
 	p.mutex.Lock()
-	p.idle[instance] = append(p.idle[instance], released)
-	if idle := p.idle[instance]; len(idle) > p.idleLimit || released.releaseTime.Sub(idle[0].releaseTime) > idleTimeout {
-		p.idle[instance] = idle[1:]
-		defer idle[0].abort()
+	defer p.mutex.Unlock()
+	for ; len(own.waiters) > 0; own.waiters = own.waiters[1:] {
+		if own.waiters[0].offerResult(dialResult{connection: released}) {
+			return nil
+		}
 	}
-	p.mutex.Unlock()
-}
-
-// connection is reset by abort, or when a context ends.
-type connection struct {
-	// Conn is socket, or TLS over it.
-	net.Conn
-	socket      *net.TCPConn
-	detach      func() bool
-	releaseTime time.Time
-}
-
-// dialConnection leaves the TLS handshake to the first write.
-func (r *run) dialConnection(ctx context.Context, target *url.URL, deadline time.Time) (*connection, error) {
-	socket, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)))
-	if err != nil {
-		return nil, err
+	if own.idle = append(own.idle, released); len(own.idle) > p.idleLimit || p.hasExpired(own.idle[0]) {
+		surplus, own.idle = own.idle[0], own.idle[1:]
 	}
-	r.connectionCount.Add(1)
-	result := &connection{Conn: socket, socket: socket.(*net.TCPConn), detach: context.AfterFunc(ctx, func() { _ = socket.Close() })}
-	// An orderly close would occupy the local port for another minute. If this fails, so does the first write.
-	_ = result.socket.SetLinger(0)
-	if target.Scheme == "https" {
-		config := cmp.Or(r.options.TLS, new(tls.Config)).Clone()
-		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
-		result.Conn = tls.Client(socket, config)
-	}
-	return result, nil
-}
-
-func (c *connection) abort() {
-	c.detach()
-	_ = c.socket.Close() // An error means that the connection is already closed.
-}
-
-func (c *connection) isClosedByServer() bool {
-	raw, _ := c.socket.SyscallConn() // It fails only for a nil connection.
-	readyCount := 0
-	err := raw.Control(func(descriptor uintptr) {
-		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-	})
-	return err != nil || readyCount > 0
+	return surplus
 }

@@ -25,7 +25,7 @@ func (r *run) submit(ctx context.Context, s *submission) {
 	deadline := time.Since(r.start) + r.options.RetryTimeout
 	var abandonment time.Duration
 	if r.options.AbandonAfter > 0 {
-		abandonment = time.Since(r.start) + r.options.AbandonAfter
+		abandonment = s.scheduled + r.options.AbandonAfter
 		deadline = min(deadline, abandonment)
 	}
 	retries := r.options.Retries

@@ -17,7 +17,7 @@ import (
 
 const (
 	// ratePerClient keeps the connections of a client within 20,000 file descriptors while nothing answers.
-	ratePerClient = 6000
+	ratePerClient = 4000
 	// ratePerInstance gives 100 CA instances at the default rate.
 	ratePerInstance = 240
 	// monitorsPerClient does so for monitors, each of which uses several connections.

@@ -147,7 +147,8 @@ func (r *run) measureEvent(ctx context.Context, output io.Writer) error {
 		fmt.Fprintf(output, "  Competing traffic. %s\n  Competing traffic. %s\n", describeClients(competitors), verdict)
 		err = errors.Join(err, failure)
 	}
-	fmt.Fprintf(output, "  At the start, %s: %v; %v\n", period.Start.UTC().Format(time.TimeOnly), current, r.cluster.network.Delay)
+	fmt.Fprintf(output, "  At the start, %s: %v. Network: %v, in %.1f CPU seconds\n",
+		period.Start.UTC().Format(time.TimeOnly), current, r.cluster.network.Delay, load.MeasureCPU().Seconds())
 	if exited := r.cluster.selectNodes(func(candidate *node) bool { return !candidate.process.IsAlive() }); len(exited) > 0 {
 		err = errors.Join(err, fmt.Errorf("the nodes %v have exited", exited))
 	}
