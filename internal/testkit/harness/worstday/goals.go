@@ -7,6 +7,9 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/throughput"
 )
 
+// maxSteadyP99 is in milliseconds.
+const maxSteadyP99 = 250
+
 // goal returns how f misses it, or "".
 type goal func(f *figures) string
 
@@ -27,7 +30,7 @@ func limitLostSeconds(limit float64) goal {
 var (
 	normalAfterwards = newLimit("s until normal afterwards", 5, func(f *figures) float64 { return f.after.recoverySeconds })
 
-	steadyGoals   = []goal{newLimit("p99 ms", 250, func(f *figures) float64 { return f.whole.getP99() })}
+	steadyGoals   = []goal{newLimit("p99 ms", maxSteadyP99, func(f *figures) float64 { return f.whole.getP99() })}
 	failoverGoals = []goal{limitLostSeconds(0.1), newLimit("write gap s", 1, func(f *figures) float64 { return f.whole.longestGap })}
 	siteGoals     = []goal{
 		newLimit("lost s", 0.25, func(f *figures) float64 { return f.during.lostSeconds }),

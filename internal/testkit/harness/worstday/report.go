@@ -76,6 +76,9 @@ func (f *figures) formatLine() string {
 	} else if hasGoals {
 		outcome = "met"
 	}
+	if f.before.getP99() > maxSteadyP99 {
+		outcome += ", BUT SLOW BEFORE THE EVENT"
+	}
 	formatWindows := func(format func(window) string) string {
 		return format(f.before) + ", " + format(f.during) + ", " + format(f.after)
 	}

@@ -177,8 +177,9 @@ func (r *run) injectFault(ctx context.Context, period *Period) (current roles, e
 			period.Excluded = append(period.Excluded, victim.String())
 		}
 	}
-	if delay := time.Since(period.Start); delay > 0 {
-		return current, fmt.Errorf("the roles were known %v after the planned start of the fault; lower the rate", delay)
+	// If the nodes were slow to tell their roles, the time after the fault is shorter.
+	for time.Now().After(period.Start) {
+		period.Start, period.End = period.Start.Add(time.Second), period.End.Add(time.Second)
 	}
 	wait.Sleep(ctx, time.Until(period.Start))
 	repair, err := r.event.fault(ctx, r.cluster, victims)

@@ -15,6 +15,8 @@ const (
 	// packetBytes holds the largest IP packet and its virtio header.
 	packetBytes       = 65 << 10
 	maxDelayedPackets = 8192
+	// tolerance is how early a packet may leave, so that one wakeup serves several.
+	tolerance = 250 * time.Microsecond
 	// lateLimit is how much longer than the delay a packet may take without counting as late.
 	lateLimit = 5 * time.Millisecond
 )
@@ -56,7 +58,7 @@ func startDelayLine(delay time.Duration) (*DelayLine, error) {
 	go func() {
 		for next := range queue {
 			// Go's timers have a resolution of 1 ms.
-			for remaining := time.Until(next.deadline); remaining > 0; remaining = time.Until(next.deadline) {
+			for remaining := time.Until(next.deadline); remaining > tolerance; remaining = time.Until(next.deadline) {
 				_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(remaining))), nil)
 			}
 			_, _ = unix.Write(device, next.buffer[:next.length])

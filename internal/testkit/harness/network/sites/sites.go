@@ -71,16 +71,17 @@ func New(ctx context.Context, group *process.Group, roundTrip time.Duration) (*N
 	if err != nil {
 		return nil, err
 	}
-	script := fmt.Sprintf("link set lo up\naddress add %s dev lo\nlink set %s txqueuelen %d up\n", routerAddress, delayDevice, maxDelayedPackets)
+	var script strings.Builder
+	fmt.Fprintf(&script, "link set lo up\naddress add %s dev lo\nlink set %s txqueuelen %d up\n", routerAddress, delayDevice, maxDelayedPackets)
 	// Routing table N is for the packets from site N.
 	for source := 1; source <= SiteCount && roundTrip > 0; source++ {
 		for destination := 1; destination <= SiteCount; destination++ {
 			if source != destination {
-				script += fmt.Sprintf("route add 10.%d.0.0/16 dev %s table %d\n", destination, delayDevice, source)
+				fmt.Fprintf(&script, "route add 10.%d.0.0/16 dev %s table %d\n", destination, delayDevice, source)
 			}
 		}
 	}
-	return &Network{Delay: line, group: group}, process.Run(ctx, script, "ip", "-batch", "-")
+	return &Network{Delay: line, group: group}, process.Run(ctx, script.String(), "ip", "-batch", "-")
 }
 
 // AddHost creates a host in site.
