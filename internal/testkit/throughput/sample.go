@@ -88,6 +88,11 @@ func newSample(now time.Time, families map[string]*dto.MetricFamily) *sample {
 	return s
 }
 
+// isSameProcess allows for a step of the wall clock, from which the start time is derived.
+func (s *sample) isSameProcess(other *sample) bool {
+	return math.Abs(s.gauges[startTimeName]-other.gauges[startTimeName]) <= 1
+}
+
 func buildKey(name string, metric *dto.Metric) string {
 	for _, label := range metric.GetLabel() {
 		if slices.Contains(distinguishingLabels, label.GetName()) {
@@ -153,7 +158,7 @@ func summarizeSamples(samples []*sample) NodeResult {
 		return NodeResult{Error: "fewer than 2 scrapes succeeded"}
 	}
 	first, last := samples[0], samples[len(samples)-1]
-	if last.counters[processCPUName] < first.counters[processCPUName] {
+	if !last.isSameProcess(first) {
 		return NodeResult{Error: "the process restarted"}
 	}
 	seconds := last.time.Sub(first.time).Seconds()

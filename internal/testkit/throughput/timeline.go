@@ -56,8 +56,7 @@ func (timeline *Timeline) getTime(index int) time.Time {
 
 // addSample adds the change from previous to next to the second that ends nearest to next.
 func (timeline *Timeline) addSample(name string, previous, next *sample) {
-	// The start time is derived from the wall clock, which can drift.
-	if math.Abs(next.gauges[startTimeName]-previous.gauges[startTimeName]) > 1 {
+	if !next.isSameProcess(previous) {
 		previous = &sample{time: time.UnixMilli(int64(1000 * next.gauges[startTimeName]))}
 	}
 	timeline.mutex.Lock()

@@ -95,7 +95,7 @@ func (r *run) collectResults(ctx context.Context, clients []client) (results []*
 		exitErr, result := awaited.process.Wait(ctx), new(throughput.Result)
 		if throughput.ReadJSON(r.getResultFile(awaited.name), result) != nil {
 			output, _ := os.ReadFile(r.cluster.getLogFile(awaited.name))
-			return nil, fmt.Errorf("client %s has no result: %w: %.1000s", awaited.name, exitErr, output)
+			return nil, fmt.Errorf("client %s has no result: %w: %s", awaited.name, exitErr, output[max(0, len(output)-1000):])
 		}
 		results = append(results, result)
 	}

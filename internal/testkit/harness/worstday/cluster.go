@@ -24,7 +24,7 @@ const (
 	publicPort = 8400
 	lockPort   = publicPort + 3
 	// hostNiceness lets this process, which delays packets and fsyncs, run before the hosts' programs.
-	hostNiceness = "10"
+	hostNiceness = "3"
 )
 
 // cluster runs each node, client and load balancer on a host of its own.
