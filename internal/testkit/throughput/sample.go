@@ -77,6 +77,10 @@ func newSample(now time.Time, families map[string]*dto.MetricFamily) *sample {
 			case dto.MetricType_COUNTER:
 				s.counters[key] += metric.GetCounter().GetValue()
 			case dto.MetricType_GAUGE:
+				// JSON has no infinity, which stands for the absence of a limit.
+				if math.IsInf(metric.GetGauge().GetValue(), 0) {
+					continue
+				}
 				if backlogPattern.MatchString(name) || slices.Contains([]string{residentBytesName, treeSizeName, startTimeName, servingName, recoveredName}, name) {
 					s.gauges[key] += metric.GetGauge().GetValue()
 				}
