@@ -73,6 +73,7 @@ A failover needs no guaranteed share, because the processors are idle while requ
 |---|---|
 | Overload from a fifth or a tenth of the delay limit | 255 and 1,576 refusals in a failover, and 1,974 and 5,539 on hosts that pause for 190 ms |
 | The overload mode lasts 1 s after each refusal, as before | Its own refusals renewed it: 74% of the precertificates were served, against 99.6% |
+| The wait for a signature counts as queue delay, above 100, 50 or 20 ms, to end the cycle below | A burst causes that wait itself, and the window shrinks too far: 7,277, 4,966 and 2,768/s against 14,467, and from 50 ms on a failover has refusals |
 | A standing delay of 50 or 25 ms | With commits of 900 ms, 4,670 and 4,442 of 5,000/s, against 4,880 |
 
 ### What remains
