@@ -88,6 +88,8 @@ type shardState struct {
 	log *ct.Log
 	// sealedSize is a hint: segments are tried first for the tiles below it.
 	sealedSize atomic.Uint64
+	// earlierSize is some result of GetKnownSize. It spares the reads of old tiles the commit path's mutexes.
+	earlierSize atomic.Uint64
 }
 
 type tileKey struct {
@@ -146,13 +148,23 @@ func (r *Reader) GetKnownSize(shard ct.ShardName) ct.TreeSize {
 
 // IsRecent reports whether tile covers any of the last ct.SegmentSize entries.
 func (r *Reader) IsRecent(shard ct.ShardName, tile ct.Tile) bool {
-	return tile.Full().End()+ct.SegmentSize > r.GetKnownSize(shard)
+	return !r.isKnownToReach(shard, tile.Full().End()+ct.SegmentSize)
+}
+
+func (r *Reader) isKnownToReach(shard ct.ShardName, size ct.TreeSize) bool {
+	earlierSize := &r.shards[shard].earlierSize
+	if uint64(size) <= earlierSize.Load() {
+		return true
+	}
+	knownSize := r.GetKnownSize(shard)
+	earlierSize.Store(uint64(knownSize))
+	return size <= knownSize
 }
 
 // CheckExistence returns ErrNotFound if tile is provably beyond the tree, writeset.ErrNotCreated if
 // there is no tree, and otherwise nil: without a majority, a committed tile may still be readable.
 func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct.Tile) error {
-	if tile.End() <= max(r.GetKnownSize(shard), ct.TreeSize(r.shards[shard].sealedSize.Load())) {
+	if uint64(tile.End()) <= r.shards[shard].sealedSize.Load() || r.isKnownToReach(shard, tile.End()) {
 		return nil
 	}
 	if checkpoint, err := r.ReadCheckpointForSize(ctx, shard, tile.End()); err == nil && checkpoint.Size < tile.End() {

@@ -66,6 +66,9 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 		return value, err
 	}
 	stages := []searchStage{localCopy, catalogedHolders, rankedNodes}
+	if c.options.Disk == nil || !c.options.Disk.Holds(id) || c.options.Monitor.GetPenalty(monitor.Read, c.options.Name) > 0 {
+		stages = stages[1:]
+	}
 	value, err := hedge.Read(ctx, stages, hedgeDelay, func(ctx context.Context, stage searchStage) (T, error) {
 		return hedge.Read(ctx, state.listNodes(ctx, stage), hedgeDelay, readNode)
 	})
@@ -127,9 +130,6 @@ func (s *search) listNodes(ctx context.Context, stage searchStage) []topology.No
 	c := s.client
 	switch stage {
 	case localCopy:
-		if c.options.Disk == nil || !c.options.Disk.Holds(s.id) || c.options.Monitor.GetPenalty(monitor.Read, c.options.Name) > 0 {
-			return nil
-		}
 		return []topology.NodeName{c.options.Name}
 	case catalogedHolders:
 		names, hasCatalog := c.locateHolders(ctx, s.id)

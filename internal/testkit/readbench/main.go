@@ -25,7 +25,7 @@ import (
 type options struct {
 	harness.DevOptions
 	workloads, profileDirectory  string
-	connectionCount              int
+	connectionCount, targetCount int
 	duration                     time.Duration
 	hasTLS, usesHTTP2, usesNginx bool
 }
@@ -40,6 +40,7 @@ func main() {
 	flag.StringVar(&o.workloads, "workloads", "", "regular `expression` that selects workloads")
 	flag.StringVar(&o.profileDirectory, "profiles", "", "`directory` for each node's CPU profile of each workload")
 	flag.IntVar(&o.connectionCount, "connections", 40, "number of concurrent clients")
+	flag.IntVar(&o.targetCount, "targets", 5, "number of nodes that receive requests")
 	flag.DurationVar(&o.duration, "duration", 3*time.Second, "duration of each workload")
 	flag.BoolVar(&o.hasTLS, "tls", false, "serve with TLS")
 	flag.BoolVar(&o.usesHTTP2, "http2", false, "use HTTP/2, which needs -tls")
@@ -91,7 +92,7 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 			return err
 		}
 	}
-	tilelog := server{name: "tilelog", workloads: log.listWorkloads(cluster.Nodes)}
+	tilelog := server{name: "tilelog", workloads: log.listWorkloads(cluster.Nodes[:min(o.targetCount, len(cluster.Nodes))])}
 	for _, node := range cluster.Nodes {
 		tilelog.pids = append(tilelog.pids, node.Process().PID())
 		tilelog.profileURLs = append(tilelog.profileURLs, node.AdminURL+"/debug/pprof/profile")
