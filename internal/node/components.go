@@ -192,7 +192,7 @@ func (n *node) openReplicas(c *components) error {
 func (n *node) openWriteSets(c *components) error {
 	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas, Scheduler: c.scheduler}
 	c.writeSets = writeset.NewClient(writeset.Options{
-		Transport: transport, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
+		Transport: transport, Monitor: c.monitor, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
 	})
 	checker := n.openShardCheck(c)
 	if c.replicas != nil {

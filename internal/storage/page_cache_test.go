@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {
+func TestCachedTilesAreVerified(t *testing.T) {
 	t.Parallel()
 	node := newTestCluster(t, 3).nodes[0]
 	writeCopies(0, node)
@@ -28,8 +29,7 @@ func TestCachedTilesAreVerifiedAndLocated(t *testing.T) {
 	testutil.WaitUntil(t, waitTimeout, "the segment is open", func() bool {
 		extent := node.store.ReadCachedTile(testShard, tile)
 		if extent.Content != nil {
-			require.Equal(t, expected, extent.Content)
-			require.Equal(t, expected, getSegmentFile(t, 0)[extent.Offset:][:len(expected)])
+			require.Equal(t, segment.NewExtent(expected, true), extent)
 		}
 		return extent.Content != nil
 	})

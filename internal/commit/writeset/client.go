@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/replica"
@@ -44,6 +44,8 @@ type Options struct {
 	// Lock may be nil in an operator's tool, which then asks the storage nodes.
 	Lock  Lock
 	Nodes func() []topology.Node
+	// Monitor ranks the sources of tiles. If it is nil, the client has its own.
+	Monitor *monitor.Monitor
 	// Zone is that of this node, in which it chooses relays.
 	Zone string
 	// WriteSetSize is 2f+1, according to the configuration.
@@ -55,7 +57,6 @@ type Client struct {
 	options    Options
 	shards     map[ct.ShardName]*shard
 	tiles      *tileServer
-	relays     relayClient
 	promises   promiseWatcher
 	sampleSeed maphash.Seed
 }
@@ -65,13 +66,9 @@ type shard struct {
 	log *ct.Log
 	// local is nil on a node without the storage role.
 	local *replica.Replica
-	// sampleSeed, queryingShardCount and readDelay are the same for all shards of a client.
+	// sampleSeed and queryingShardCount are the same for all shards of a client.
 	sampleSeed         maphash.Seed
 	queryingShardCount *atomic.Int64
-	// readDelay is the hedge delay of small reads.
-	readDelay *hedge.DelayEstimator
-	// dataTileDelay keeps hedging from multiplying the largest reads on saturated members.
-	dataTileDelay hedge.DelayEstimator
 	// wasProvenAbsent is set by ProveAbsence.
 	wasProvenAbsent atomic.Bool
 	// hasForked is set once the lock's record has a ForkReason.
@@ -95,13 +92,16 @@ type shard struct {
 
 // NewClient returns a client for options.Logs.
 func NewClient(options Options) *Client {
+	if options.Monitor == nil {
+		options.Monitor = monitor.New("", time.Now)
+	}
 	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, sampleSeed: maphash.MakeSeed()}
 	c.tiles = newTileServer(c.shards, c.readPage)
 	c.promises = promiseWatcher{transport: options.Transport, watches: map[topology.NodeName]*promiseWatch{}}
-	queryingShardCount, readDelay := new(atomic.Int64), new(hedge.DelayEstimator)
+	queryingShardCount := new(atomic.Int64)
 	for _, log := range options.Logs {
 		s := &shard{
-			Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: queryingShardCount, readDelay: readDelay,
+			Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: queryingShardCount,
 			issuerVerification: rate.Sometimes{Interval: time.Minute},
 		}
 		if replicas := options.Transport.Replicas; replicas != nil {

@@ -3,6 +3,7 @@ package writeset
 import (
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -15,7 +16,7 @@ func (c *Client) HasCompressed(name ct.ShardName, tile ct.Tile) bool {
 // SetRelayLatency makes the hedge delay of relays that of a mean latency.
 func (c *Client) SetRelayLatency(latency time.Duration) {
 	for range 100 {
-		c.relays.delay.RecordLatency(latency)
+		c.options.Monitor.RecordCall(monitor.Read, "relay", latency)
 	}
 }
 

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
@@ -26,21 +26,7 @@ const (
 	// maxRelayDistance excludes clusters whose round trip exceeds the time to compress a tile by much. A monitor
 	// reads one tile after another, so it would fall behind.
 	maxRelayDistance = 5 * time.Millisecond
-	// relayPenalty is how long a relay that was slower than the members is not asked.
-	relayPenalty = time.Second
 )
-
-// relayClient holds what a node has observed of the relays.
-type relayClient struct {
-	delay hedge.DelayEstimator
-	// penaltyEnds maps a topology.NodeName to a time.Time.
-	penaltyEnds sync.Map
-}
-
-func (r *relayClient) isPenalized(relay topology.NodeName) bool {
-	end, isStored := r.penaltyEnds.Load(relay)
-	return isStored && time.Now().Before(end.(time.Time))
-}
 
 // listRelays returns the serving storage nodes of zone that have the least work on the commit path of
 // head: those outside the write set, or else the members, or else the sequencer.
@@ -80,7 +66,7 @@ func (c *Client) selectRelay(s *shard, tile ct.Tile) (relay topology.NodeName, n
 		return "", next
 	}
 	relay = relays[tile.Index%uint64(len(relays))]
-	if c.relays.isPenalized(relay) || s.Transport.Pool.GetDistance() > maxRelayDistance {
+	if s.Monitor.GetPenalty(monitor.Read, relay) > 0 || s.Transport.Pool.GetDistance() > maxRelayDistance {
 		return "", next
 	}
 	next = tile
@@ -103,17 +89,17 @@ func (c *Client) readFullDataTile(ctx context.Context, s *shard, tile ct.Tile, r
 		page TilePage
 		err  error
 	}
-	delay, startTime := c.relays.delay.GetDelay(), time.Now()
+	delay, startTime := s.Monitor.GetHedgeDelay(monitor.Read), time.Now()
 	var hasRelayEnded atomic.Bool
 	first, err := hedge.Read(ctx, []bool{true, false}, delay, func(ctx context.Context, isRelay bool) (result answer, err error) {
 		if isRelay {
 			result.page, err = parsePage(c.readRelayPage(ctx, relay, relayRequest))
 			hasRelayEnded.Store(ctx.Err() == nil)
 			if err == nil {
-				c.relays.delay.RecordLatency(time.Since(startTime))
+				s.Monitor.RecordCall(monitor.Read, relay, time.Since(startTime))
 			}
 		} else if result.page, err = c.readPage(ctx, request); err == nil && !hasRelayEnded.Load() {
-			c.relays.penaltyEnds.Store(relay, time.Now().Add(relayPenalty))
+			s.Monitor.Demote(monitor.Read, relay)
 		}
 		if errors.Is(err, ErrSealed) {
 			return answer{err: err}, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -106,7 +107,7 @@ func (c *Client) ReadIssuer(ctx context.Context, name ct.ShardName, fingerprint 
 	}
 	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadIssuerFingerprint{ReadIssuerFingerprint: fingerprint[:]}}
 	// Only absence needs a majority.
-	response, _ := s.readFromAnyMember(ctx, request, s.readDelay.GetDelay(), func(*protocolpb.Response) bool { return true })
+	response, _ := s.readFromAnyMember(ctx, request, s.Monitor.GetHedgeDelay(monitor.Read), func(*protocolpb.Response) bool { return true })
 	if content := response.GetContent(); len(content) > 0 && sha256.Sum256(content) == fingerprint {
 		return content, nil
 	}
@@ -167,7 +168,7 @@ func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start 
 	}
 	read := &protocolpb.ReadKeys{Start: uint64(start), Limit: uint32(min(limit, ct.SegmentSize)), Wait: true, OmittedPrefixes: uint32(filter)}
 	request := &protocolpb.Request{Shard: string(name), Operation: &protocolpb.Request_ReadKeys{ReadKeys: read}}
-	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, s.readDelay.GetDelay()
+	isKnownToExist, delay := ct.TreeSize(start) < c.LatestCheckpoint(name).Size, s.Monitor.GetHedgeDelay(monitor.Lookup)
 	if !isKnownToExist {
 		delay += keyWaitTimeout
 	}

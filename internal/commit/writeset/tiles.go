@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -90,16 +90,12 @@ func (c *Client) readPublishedPage(ctx context.Context, s *shard, request *write
 }
 
 func (c *Client) readPageFromMembers(ctx context.Context, s *shard, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
-	delay := s.readDelay
-	if strings.HasPrefix(request.TilePath, "tile/data/") {
-		delay = &s.dataTileDelay
-	}
-	return hedgeMembers(ctx, s, s.listTileReadOrder, delay.GetDelay(), func(ctx context.Context, member topology.NodeName) (*writesetpb.Page, error) {
-		startedAt := time.Now()
-		page, err := c.readMemberPage(ctx, member, request)
-		if len(page.GetContent()) > 0 {
-			delay.RecordLatency(time.Since(startedAt))
-		}
+	listMembers := func() []topology.NodeName { return s.Monitor.SortSources(monitor.Read, s.listTileReadOrder()) }
+	return hedgeMembers(ctx, s, listMembers, s.Monitor.GetHedgeDelay(monitor.Read), func(ctx context.Context, member topology.NodeName) (page *writesetpb.Page, err error) {
+		err = s.Monitor.MeasureCall(ctx, monitor.Read, member, func() error {
+			page, err = c.readMemberPage(ctx, member, request)
+			return err
+		})
 		return page, err
 	})
 }

@@ -2,29 +2,29 @@ package public
 
 import "sync"
 
-// writeBatch collects the TLS records of a response. crypto/tls writes each record of 16 KiB by itself,
-// and those system calls cost more than the encryption. See journal/sealed-tile-reads.md.
+// writeBatch collects the parts of a response. Otherwise the header and each TLS record of 16 KiB
+// take a system call, and those cost more than the encryption. See journal/sealed-tile-reads.md.
 type writeBatch struct {
 	// mutex is needed because another goroutine may close the TLS connection, which writes an alert.
 	mutex sync.Mutex
-	// records is nil outside a batch.
-	records []byte
+	// pending is nil outside a batch.
+	pending []byte
 }
 
 // collect reports whether content has joined a batch.
 func (b *writeBatch) collect(content []byte) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.records != nil {
-		b.records = append(b.records, content...)
+	if b.pending != nil {
+		b.pending = append(b.pending, content...)
 	}
-	return b.records != nil
+	return b.pending != nil
 }
 
 func (b *writeBatch) swap(next []byte) (previous []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	previous, b.records = b.records, next
+	previous, b.pending = b.pending, next
 	return previous
 }
 

@@ -114,9 +114,7 @@ func (r *http1Response) WriteHeader(status int) {
 	}
 }
 
-func (r *http1Response) GetSocket() (connection read.Socket, isEncrypted bool) {
-	return r.connection.client, r.connection.client.isEncrypted
-}
+func (r *http1Response) GetSocket() read.Socket { return r.connection.client }
 
 func (r *http1Response) SetReadDeadline(deadline time.Time) error {
 	if deadline.Equal(r.connection.client.getReadDeadline()) {
@@ -125,11 +123,10 @@ func (r *http1Response) SetReadDeadline(deadline time.Time) error {
 	return r.connection.SetReadDeadline(deadline)
 }
 
-func (r *http1Response) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
+func (r *http1Response) DeferBody(body io.ReadCloser, length int) {
 	if length < 0 && r.isHTTP10 {
 		r.unframedBody = body
 		return
 	}
-	r.encoder.ImmediateHeaderFlush = isHeaderFlushed
 	r.encoder.SetBodyStream(body, length)
 }

@@ -6,11 +6,9 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -22,10 +20,10 @@ const (
 	progressInterval = 250 * time.Millisecond
 	unknownLength    = -1
 
-	// A batch of TLS records takes an ordinary tile. batchOverheadBytes covers a header and the records' own bytes.
-	batchBytes, batchOverheadBytes = 240 << 10, 16 << 10
+	// A batch takes an ordinary tile. batchOverheadBytes covers the response's header and those of TLS records.
+	maxBatchBytes, batchOverheadBytes = 252 << 10, 4 << 10
 	// batchMemoryBytes bounds the batches that blocked writes retain. Beyond it, responses are sent in chunks.
-	batchMemoryBytes = 16 << 20
+	batchMemoryBytes = 32 << 20
 )
 
 var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
@@ -38,7 +36,6 @@ type ProgressObserver interface {
 
 // Socket is a connection below TLS that carries no concurrent response.
 type Socket interface {
-	syscall.Conn
 	ProgressObserver
 	// StartBatch appends all writes to buffer[:0], without blocking, until SendBatch sends them.
 	StartBatch(buffer []byte)
@@ -48,10 +45,10 @@ type Socket interface {
 // DeferredWriter is an http.ResponseWriter whose Write would copy the body, because
 // the response is sent after the handler has returned.
 type DeferredWriter interface {
-	GetSocket() (connection Socket, isEncrypted bool)
+	GetSocket() Socket
 	// DeferBody has the server call body's WriteTo, unless sending has already failed, and then
-	// Close. length is -1 if unknown. With isHeaderFlushed, WriteTo may write to the socket itself.
-	DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool)
+	// Close. length is -1 if unknown.
+	DeferBody(body io.ReadCloser, length int)
 }
 
 // sendResource returns an error only if it has written nothing. response must be a
@@ -116,21 +113,17 @@ func (d *download) writeHeader(response http.ResponseWriter, length int) {
 }
 
 func sendDownload(response http.ResponseWriter, body *transfer) {
-	length := unknownLength
+	body.length = unknownLength
 	if body.isLastPage {
-		length = len(body.page.Content) - body.pageOffset
+		body.length = len(body.page.Content) - body.pageOffset
 	}
-	body.writeHeader(response, length)
+	body.writeHeader(response, body.length)
 	body.startIdleTimer()
 	if deferred, isDeferred := response.(DeferredWriter); isDeferred {
-		socket, isEncrypted := deferred.GetSocket()
-		if body.observer = socket; isEncrypted {
-			body.encrypted = socket
-		} else if length > chunkBytes {
-			body.socket, _ = socket.SyscallConn() // It fails only for a nil connection.
-		}
+		body.socket = deferred.GetSocket()
+		body.observer = body.socket
 		body.reportProgress()
-		deferred.DeferBody(body, length, body.socket != nil)
+		deferred.DeferBody(body, body.length)
 		return
 	}
 	defer body.Close()
@@ -146,12 +139,11 @@ func sendDownload(response http.ResponseWriter, body *transfer) {
 // transfer writes a download to its client.
 type transfer struct {
 	*download
+	length    int
 	observer  ProgressObserver
 	sentBytes prometheus.Counter
-	// socket is nil unless the body may be written to it directly.
-	socket syscall.RawConn
-	// encrypted is set if the output is the TLS connection above it.
-	encrypted  Socket
+	// socket is nil unless it carries only this response.
+	socket     Socket
 	reportTime time.Time
 }
 
@@ -160,12 +152,10 @@ func (*transfer) SupportsBodyWriteTo() bool { return true }
 
 func (t *transfer) WriteTo(output io.Writer) (total int64, err error) {
 	defer func() { t.sentBytes.Add(float64(total)) }()
-	total = int64(t.sendWithoutBlocking())
 	for err == nil {
 		var count int
-		if t.encrypted != nil && t.handler.batchMemory.TryAcquire(batchBytes+batchOverheadBytes) {
-			count, err = t.writeBatch(output)
-			t.handler.batchMemory.Release(batchBytes + batchOverheadBytes)
+		if buffer := t.takeBatchBuffer(total); buffer != nil {
+			count, err = t.writeBatch(output, buffer)
 		} else {
 			count, err = t.writeChunk(output)
 		}
@@ -192,14 +182,32 @@ func (t *transfer) writeChunk(output io.Writer) (int, error) {
 	return count, readErr
 }
 
-// writeBatch is like writeChunk, but encrypts directly from the page, and makes one system call.
-func (t *transfer) writeBatch(output io.Writer) (int, error) {
-	buffer := segment.TakeBuffer(batchBytes + batchOverheadBytes)
+// takeBatchBuffer returns nil if the next part, which follows sentBytes, must be a chunk.
+func (t *transfer) takeBatchBuffer(sentBytes int64) []byte {
+	length := maxBatchBytes
+	if t.length != unknownLength {
+		length = min(length, t.length-int(sentBytes))
+	}
+	if t.socket == nil || length <= chunkBytes {
+		return nil
+	}
+	buffer := segment.TakeBuffer(length + batchOverheadBytes)
+	if !t.handler.batchMemory.TryAcquire(int64(cap(buffer))) {
+		segment.ReleaseBuffer(buffer)
+		return nil
+	}
+	return buffer
+}
+
+// writeBatch is like writeChunk, but sends the header and all TLS records with one system call.
+// It releases buffer. See journal/sealed-tile-reads.md.
+func (t *transfer) writeBatch(output io.Writer, buffer []byte) (int, error) {
+	defer t.handler.batchMemory.Release(int64(cap(buffer)))
 	defer segment.ReleaseBuffer(buffer)
-	t.encrypted.StartBatch(buffer)
-	count, readErr := t.consume(func(content []byte) (int, error) { return output.Write(content[:min(len(content), batchBytes)]) })
+	t.socket.StartBatch(buffer)
+	count, readErr := t.consume(func(content []byte) (int, error) { return output.Write(content[:min(len(content), maxBatchBytes)]) })
 	t.reportProgress()
-	if err := t.encrypted.SendBatch(); err != nil {
+	if err := t.socket.SendBatch(); err != nil {
 		return 0, err
 	}
 	return count, readErr
@@ -210,29 +218,4 @@ func (t *transfer) reportProgress() {
 		t.reportTime = now
 		t.observer.ObserveProgress()
 	}
-}
-
-// sendWithoutBlocking passes to the socket what it takes at once, which is all of an ordinary
-// tile. It calls sendfile(2) only now, while the pages whose checksum was just verified are
-// still cached, so a slow client causes no second, unverified read of the disk.
-func (t *transfer) sendWithoutBlocking() (sentCount int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.socket == nil || t.pageCount == 0 {
-		return 0
-	}
-	// The next write repeats what fails here.
-	_ = t.socket.Control(func(destination uintptr) {
-		content := t.page.Content[t.pageOffset:]
-		if t.page.File == nil {
-			sentCount, _ = unix.Write(int(destination), content)
-			return
-		}
-		_ = t.page.File.Control(func(source uintptr) {
-			sentCount, _ = unix.Sendfile(int(destination), int(source), new(t.page.Offset+int64(t.pageOffset)), len(content))
-		})
-	})
-	sentCount = max(sentCount, 0)
-	t.pageOffset += sentCount
-	return sentCount
 }

@@ -4,84 +4,66 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
-	"strconv"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-type deferredWriter struct {
+// recordingSocket is a DeferredWriter and its Socket. It counts the writes that would reach the kernel.
+type recordingSocket struct {
 	http.ResponseWriter
-	exchange    *fasthttp.RequestCtx
-	isEncrypted bool
+	body        io.ReadCloser
+	sent, batch []byte
+	writeCount  int
 }
 
-type unlimitedSocket struct{ *net.TCPConn }
+func (s *recordingSocket) GetSocket() Socket                   { return s }
+func (s *recordingSocket) DeferBody(body io.ReadCloser, _ int) { s.body = body }
+func (*recordingSocket) ObserveProgress()                      {}
+func (s *recordingSocket) StartBatch(buffer []byte)            { s.batch = buffer[:0] }
 
-func (unlimitedSocket) ObserveProgress()  {}
-func (unlimitedSocket) StartBatch([]byte) {}
-func (unlimitedSocket) SendBatch() error  { return nil }
-
-func (w deferredWriter) GetSocket() (Socket, bool) {
-	return unlimitedSocket{w.exchange.Conn().(*net.TCPConn)}, w.isEncrypted
+func (s *recordingSocket) SendBatch() error {
+	batch := s.batch
+	s.batch = nil
+	_, err := s.Write(batch)
+	return err
 }
 
-func (w deferredWriter) DeferBody(body io.ReadCloser, length int, isHeaderFlushed bool) {
-	w.exchange.Response.ImmediateHeaderFlush = isHeaderFlushed
-	w.exchange.SetBodyStream(body, length)
+func (s *recordingSocket) Write(content []byte) (int, error) {
+	if s.batch != nil {
+		s.batch = append(s.batch, content...)
+	} else {
+		s.sent, s.writeCount = append(s.sent, content...), s.writeCount+1
+	}
+	return len(content), nil
 }
 
 func TestExtentIsSentCompletely(t *testing.T) {
-	class := newBudgets(nil, 0).recent
-	handler := &Handler{batchMemory: semaphore.NewWeighted(batchMemoryBytes)}
-	const offset, rangeStart = 12345, 77
-	// The largest extent exceeds the socket buffer, so sendfile takes only a part.
-	content := make([]byte, 16<<20)
+	const rangeStart = 77
+	class, content := newBudgets(nil, 0).recent, make([]byte, segment.PageBytes)
 	_, _ = rand.Read(content)
-	path := filepath.Join(t.TempDir(), "segment")
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	for _, isEncrypted := range []bool{false, true} {
-		file, err := os.Open(path)
-		require.NoError(t, err)
-		descriptor, err := file.SyscallConn()
-		require.NoError(t, err)
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		t.Cleanup(func() { listener.Close() })
-		go func() {
-			_ = fasthttp.Serve(listener, func(exchange *fasthttp.RequestCtx) {
-				length, _ := strconv.Atoi(string(exchange.URI().QueryString()))
-				extent := segment.Extent{Content: content[offset:][:length], File: descriptor, Offset: offset}
-				_ = class.memory.Acquire(t.Context(), budgetBytes)
-				body := &download{resource: resource{budget: class}, handler: handler, position: position{reservedBytes: budgetBytes}}
-				body.setPage(extent, true)
-				body.pageOffset = rangeStart
-				response := deferredWriter{httptest.NewRecorder(), exchange, isEncrypted}
-				sendDownload(response, &transfer{download: body, sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "sent"})})
-			})
-		}()
-		for i, length := range []int{8192, rangeStart + chunkBytes + 1, 170_000, 15 << 20, 170_000} {
-			if i == 4 {
-				require.NoError(t, file.Close())
-			}
-			response, err := http.Get("http://" + listener.Addr().String() + "/?" + strconv.Itoa(length))
+	for batchMemory, partBytes := range map[int64]int{batchMemoryBytes: maxBatchBytes, 0: chunkBytes} {
+		handler := &Handler{batchMemory: semaphore.NewWeighted(batchMemory)}
+		for _, length := range []int{8192, chunkBytes + 1, 170_000, maxBatchBytes + 1, segment.PageBytes - rangeStart} {
+			require.True(t, class.memory.TryAcquire(budgetBytes), "memory is still reserved")
+			body := &download{resource: resource{budget: class}, handler: handler, position: position{reservedBytes: budgetBytes}}
+			body.setPage(segment.NewExtent(content[:rangeStart+length], false), true)
+			body.pageOffset = rangeStart
+			socket := &recordingSocket{ResponseWriter: httptest.NewRecorder()}
+			sendDownload(socket, &transfer{download: body, sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "sent"})})
+			_, err := io.Copy(socket, socket.body)
 			require.NoError(t, err)
-			body, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			require.True(t, bytes.Equal(content[offset:][rangeStart:length], body), "isEncrypted %t: response %d of %d bytes differs", isEncrypted, i, length)
-			require.NoError(t, class.memory.Acquire(t.Context(), budgetBytes))
-			class.memory.Release(budgetBytes)
+			require.NoError(t, socket.body.Close())
+			require.True(t, bytes.Equal(content[rangeStart:][:length], socket.sent), "the response of %d bytes differs", length)
+			require.Equal(t, (length+partBytes-1)/partBytes, socket.writeCount, "length %d", length)
 		}
+		require.True(t, class.memory.TryAcquire(budgetBytes) && handler.batchMemory.TryAcquire(batchMemory), "memory is still reserved")
+		class.memory.Release(budgetBytes)
 	}
 }

@@ -81,14 +81,14 @@ type Disk struct {
 	inventories map[ct.LogID]catalog.Inventory
 	damageCount uint64
 	// openCopies has a nil value while the file is being opened.
-	openCopies map[copyKey]*openCopy
+	openCopies map[copyKey]*segment.Reader
 }
 
 // Open lists the segment files without opening any of them.
 func Open(options Options) (*Disk, error) {
 	d := &Disk{
 		options: options, changed: make(chan struct{}, 1), lossFound: make(map[ct.LogID]chan struct{}),
-		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*openCopy),
+		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*segment.Reader),
 	}
 	if options.IsReadOnly {
 		for _, logID := range options.LogIDs {

@@ -26,25 +26,19 @@ type copyKey struct {
 	damageCount uint64
 }
 
-type openCopy struct {
-	file   syscall.RawConn
-	reader *segment.Reader
-}
-
 // ReadCachedTile reads a tile of segment id and verifies its checksum,
 // without ever waiting for the disk. It returns zero if the tile is not in the page
 // cache, the file is not open yet, or anything fails; Read handles those cases.
 func (d *Disk) ReadCachedTile(id segment.ID, tile ct.Tile) segment.Extent {
 	if opened := d.findOpenCopy(id); opened != nil {
-		if extent, err := opened.reader.ReadExtent(tile); err == nil {
-			extent.File = opened.file
+		if extent, err := opened.ReadExtent(tile); err == nil {
 			return extent
 		}
 	}
 	return segment.Extent{}
 }
 
-func (d *Disk) findOpenCopy(id segment.ID) *openCopy {
+func (d *Disk) findOpenCopy(id segment.ID) *segment.Reader {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if inventory, found := d.inventories[id.Log]; !found || !inventory.Held.Contains(uint32(id.Index)) {
@@ -82,7 +76,7 @@ func (d *Disk) keepCopyOpen(key copyKey) {
 		return
 	}
 	d.mutex.Lock()
-	d.openCopies[key] = &openCopy{descriptor, reader}
+	d.openCopies[key] = reader
 	d.mutex.Unlock()
 	time.Sleep(openDuration)
 }

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"fmt"
-	"syscall"
 
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -14,12 +13,9 @@ type Extent struct {
 	Checksum uint32
 	// IsPrivate means that nothing else refers to Content.
 	IsPrivate bool
-	// File, if set by its owner, has Content at Offset. It may be closed at any time.
-	File   syscall.RawConn
-	Offset int64
 }
 
-// NewExtent describes content that is in no file.
+// NewExtent computes the checksum of content.
 func NewExtent(content []byte, isPrivate bool) Extent {
 	return Extent{Content: content, Checksum: computeChecksum(content), IsPrivate: isPrivate}
 }
@@ -51,5 +47,5 @@ func (r *Reader) ReadExtent(tile ct.Tile) (Extent, error) {
 		ReleaseBuffer(buffer)
 		return Extent{}, err
 	}
-	return Extent{Content: buffer, Checksum: r.checksums[block], IsPrivate: true, Offset: r.offsets[block]}, nil
+	return Extent{Content: buffer, Checksum: r.checksums[block], IsPrivate: true}, nil
 }
