@@ -58,7 +58,7 @@ func TestBulkBuildReadsEachSegmentOnceAndResumesAfterARestart(t *testing.T) {
 	segments := &sparseSegments{firstUnsorted: batchEntries / ct.SegmentSize}
 	r, store, stop := startBuild(segments)
 	testutil.WaitUntil(t, waitTimeout, "the second batch is retried", func() bool {
-		return store.Watermarks().Min(partitions) == batchEntries && segments.unsortedCount.Load() > 2*segmentReaderCount
+		return store.Watermarks().Min(partitions) == batchEntries && segments.unsortedCount.Load() > 2*maxBuildReaders
 	})
 	result, err := r.lookup(keys[:1], (*keystore.Store).Lookup)
 	require.NoError(t, err)

@@ -12,8 +12,8 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// scanStepSegments are read by one call of Scan.
-const scanStepSegments = 64
+// scanStepSegments are read by one call of Scan, scanReaderCount at a time.
+const scanStepSegments, scanReaderCount = 64, 8
 
 // Scan searches the log itself for key, because the index has only a key's lowest entry. It searches a bounded
 // part of the published entries [start, end). A hit is the first one, and untrusted. A miss holds for [start, Watermark).
@@ -44,7 +44,7 @@ func (x *Index) readKeysWithPrefix(ctx context.Context, shard ct.ShardName, pref
 	first := ct.LeafIndex(start).Segment()
 	keysBySegment := make([][]segment.IndexedKey, ct.LeafIndex(end).Segment()-first)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(segmentReaderCount)
+	group.SetLimit(scanReaderCount)
 	for i := range keysBySegment {
 		group.Go(func() (err error) {
 			index := first + ct.SegmentIndex(i)

@@ -39,7 +39,7 @@ func makeRandomKey(random *rand.Rand, position uint64) (key ct.DedupKey) {
 func writeLiveRuns(t testing.TB, store *Store, size ct.TreeSize, density, sampleCount float64) (samples []segment.IndexedKey) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for id := (runID{}); id.end < size; {
-		id.start, id.end = id.end, min(size, id.end+min(max((size-id.end)*6/10, flushEntries), maxRunEntries))
+		id.start, id.end = id.end, min(size, id.end+min(max((size-id.end)*7/10, flushEntries), maxRunEntries))
 		meanGap := PartitionCount / (float64(id.countEntries()) * density)
 		require.NoError(t, store.createRun(t.Context(), id, 0, nil, func(add func(*record) error) (err error) {
 			var encoded record

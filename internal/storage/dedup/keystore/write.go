@@ -94,7 +94,7 @@ func (s *Store) flushMemtable(ctx context.Context, partition Partition, entryCou
 	if err != nil || id.countEntries() < entryCount {
 		return err
 	}
-	return s.createRun(ctx, id, snapshot.dropCount, nil, func(add func(*record) error) error { return visitSorted(snapshot.memtable.records, partitionBits, add) })
+	return s.createRun(ctx, id, snapshot.dropCount, nil, sortRecords(snapshot.memtable.records, partitionBits).visitRecords)
 }
 
 // createRun writes run id and installs it.
