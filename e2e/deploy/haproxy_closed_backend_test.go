@@ -2,57 +2,61 @@ package deploy
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// See journal/bug-haproxy-restart-reads-fail.md.
+// The body exceeds HAProxy's buffer, so it is not retried. See journal/bug-haproxy-restart-reads-fail.md.
 func TestHAProxyAnswersLargeSubmissionToAStoppingNode(t *testing.T) {
-	var usedAddresses sync.Map
-	var hasClosed atomic.Bool
-	// Like a node that stops, the handler closes a connection that HAProxy has reused.
-	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 600ms", "timeout server 60s", "server 1800ms", "server 60s", "connect 600ms", "connect 60s"),
-		func(_ http.ResponseWriter, request *http.Request) {
-			if request.Method != http.MethodPost {
-				return
+	const healthCheckDuration = 550 * time.Millisecond
+	requireProgram(t, "haproxy")
+	cluster := startCluster(t, 1)
+	require.NoError(t, cluster.EditConfigurations(func(node *config.Node) { node.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")} }))
+	require.NoError(t, errors.Join(harness.KillNodes(cluster.Nodes...), harness.StartNodes(cluster.Nodes...)))
+	require.NoError(t, harness.WaitForWrites(t.Context(), cluster.Nodes...))
+	stopped := cluster.Exclude(findSequencer(t, cluster.Nodes))[0]
+	openConnection := func(url string) (submitBody func() error) {
+		connection := testutil.Must(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://")))
+		t.Cleanup(func() { _ = connection.Close() })
+		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		reader, body := bufio.NewReader(connection), strings.Repeat("x", 20_000)
+		return func() error {
+			const format = "POST /%s/ct/v1/add-chain HTTP/1.1\r\nHost: log.example\r\nContent-Length: %d\r\n\r\n%s"
+			if _, err := fmt.Fprintf(connection, format, cluster.Target.Logs[0].Name, len(body), body); err != nil {
+				return err
 			}
-			_, _ = io.Copy(io.Discard, request.Body)
-			if _, isReused := usedAddresses.LoadOrStore(request.RemoteAddr, true); isReused {
-				hasClosed.Store(true)
-				panic(http.ErrAbortHandler)
+			response, err := http.ReadResponse(reader, nil)
+			if err != nil {
+				return err
 			}
-		})
-	connection := testutil.Must(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://")))
-	defer connection.Close()
-	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
-	reader, body := bufio.NewReader(connection), strings.Repeat("x", 20_000)
-	submitBody := func() error {
-		if _, err := fmt.Fprintf(connection, "POST /shard/ct/v1/add-chain HTTP/1.1\r\nHost: log.example\r\nContent-Length: %d\r\n\r\n%s", len(body), body); err != nil {
+			defer response.Body.Close()
+			_, err = io.Copy(io.Discard, response.Body)
 			return err
 		}
-		response, err := http.ReadResponse(reader, nil)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		_, err = io.Copy(io.Discard, response.Body)
-		return err
 	}
-	var err error
-	for err == nil && !hasClosed.Load() {
-		err = submitBody()
+	submitDirectly, submitThroughProxy := openConnection(stopped.URL), openConnection(startHAProxyBefore(t, strings.NewReplacer(), cluster.Nodes...))
+	require.NoError(t, errors.Join(submitDirectly(), submitThroughProxy()))
+
+	startTime := time.Now()
+	var stopping errgroup.Group
+	stopping.Go(func() error { return stopped.Stop(t.Context()) })
+	for submitDirectly() == nil {
+		require.NoError(t, submitThroughProxy())
 	}
-	require.True(t, hasClosed.Load(), "the request failed before the backend closed a connection: %v", err)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.Greater(t, time.Since(startTime), healthCheckDuration, "the node closed a connection before its proxy could notice the stop")
+	require.NoError(t, errors.Join(submitThroughProxy(), stopping.Wait()))
 }

@@ -17,7 +17,7 @@ import (
 const smallFlowCount = 16
 
 // deterministicEdits make the counts independent of the machine's speed and of concurrent threads.
-var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(250ms)", "(1h)", "expire 10s", "expire 1h", "600ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(250ms)", "(1h)", "expire 10s", "expire 1h", "900ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 
 const burstSize = 40
 
@@ -67,7 +67,7 @@ func TestHAProxyLimitsPendingSubmissions(t *testing.T) {
 		"in an outage":             {[]string{"gt 500", "gt 0"}, 1, 0, smallFlowCount},
 		"after an outage":          {[]string{"gt 500", "gt 0"}, 1, 14, 28},
 		"in a takeover":            {[]string{"gt 500", "gt 0", "(250ms)", "(1ms)"}, 1, 31, 30},
-		"at the total limit":       {[]string{"gt 3000", "gt 0"}, 0, 30, smallFlowCount},
+		"at the total limit":       {[]string{"gt 24000", "gt 0"}, 0, 30, smallFlowCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forwardedCount := countForwardedRequests(t, test.edits, func(url string) {
@@ -84,10 +84,10 @@ func TestHAProxyLimitsPendingSubmissions(t *testing.T) {
 }
 
 func TestHAProxyShedsLoadAfterResponseTimeout(t *testing.T) {
-	const rule = "    http-request track-sc0 "
-	for name, backlogLimit := range map[string]string{"with retries": "gt 2000", "without retries in a backlog": "ge 0"} {
+	const rule = "    # A frozen node is out"
+	for name, backlogLimit := range map[string]string{"with retries": "(txn.backlog_limit) gt 2000", "without retries in a backlog": "(txn.backlog_limit) gt 0"} {
 		t.Run(name, func(t *testing.T) {
-			edits := []string{"gt 500", "gt 0", "gt 2000", backlogLimit, "1800ms", "1m", rule, "    http-request set-timeout server 50ms if { query -m str silent }\n" + rule}
+			edits := []string{"gt 500", "gt 0", "(txn.backlog_limit) gt 0", backlogLimit, "1800ms", "1m", rule, "    http-request set-timeout server 50ms if { query -m str silent }\n" + rule}
 			require.Equal(t, smallFlowCount, countForwardedRequests(t, edits, func(url string) {
 				require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"?silent", "{}"))
 			}))
@@ -98,7 +98,7 @@ func TestHAProxyShedsLoadAfterResponseTimeout(t *testing.T) {
 func TestHAProxyShedsLoadAfterConnectTimeout(t *testing.T) {
 	const option = "    option allbackups\n"
 	edits := []string{
-		"gt 500", "gt 0", "timeout connect 600ms", "timeout connect 1s", "retries 2", "retries 0",
+		"gt 500", "gt 0", "timeout connect 900ms", "timeout connect 1s", "retries 1", "retries 0",
 		option, option + "    server unreachable " + listenWithFullBacklog(t) + " weight 0\n    use-server unreachable if { query -m str unreachable }\n",
 	}
 	forwardedCount := countForwardedRequests(t, edits, func(url string) {

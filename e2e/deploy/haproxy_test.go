@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,6 +25,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/scenario"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 func TestHAProxyHidesNodeFailures(t *testing.T) {
@@ -103,7 +106,7 @@ func TestLossOfMachineWithBalancerAndSequencerIsNoOutage(t *testing.T) {
 }
 
 // The balancer has no connection for these requests, so their handshakes wait for the stall's end.
-// It is serial, because each receipt must arrive within three attempts of 600 ms.
+// It is serial, because each receipt must arrive within two attempts of 900 ms.
 func TestHAProxyKeepsHandshakesThroughStall(t *testing.T) {
 	cluster := startBalancers(t)
 	for _, node := range cluster.Nodes {
@@ -188,28 +191,39 @@ func TestHAProxyForwardsClientAddress(t *testing.T) {
 }
 
 func TestHAProxyRetriesSubmissionOnAnotherNode(t *testing.T) {
-	var attemptCount atomic.Int32
-	addresses := make(chan net.Addr, 3)
-	serve := func(response http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodPost {
-			return
-		}
-		body, _ := io.ReadAll(request.Body)
-		addresses <- request.Context().Value(http.LocalAddrContextKey).(net.Addr)
-		switch attemptCount.Add(1) {
-		case 1:
-			<-request.Context().Done()
-		case 2:
-			panic(http.ErrAbortHandler)
-		}
-		_, _ = response.Write(body)
+	for name, fail := range map[string]func(*http.Request){
+		"frozen":  func(request *http.Request) { <-request.Context().Done() },
+		"crashed": func(*http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var attemptCount atomic.Int32
+			addresses := make(chan net.Addr, 2)
+			serve := func(response http.ResponseWriter, request *http.Request) {
+				if request.Method != http.MethodPost {
+					return
+				}
+				body, _ := io.ReadAll(request.Body)
+				addresses <- request.Context().Value(http.LocalAddrContextKey).(net.Addr)
+				if attemptCount.Add(1) == 1 {
+					fail(request)
+				}
+				_, _ = response.Write(body)
+			}
+			url := startHAProxy(t, serve, serve, serve)
+			body := strings.Repeat("x", 12000)
+			require.Equal(t, body, fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", body))
+			require.NotEqual(t, <-addresses, <-addresses)
+		})
 	}
-	url := startHAProxy(t, serve, serve, serve)
-	body := strings.Repeat("x", 12000)
-	require.Equal(t, body, fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", body))
-	frozen, crashed, healthy := <-addresses, <-addresses, <-addresses
-	require.NotEqual(t, frozen, crashed)
-	require.NotEqual(t, crashed, healthy)
+}
+
+// The test reads the settings, since a measured duration would depend on the machine.
+func TestHAProxyAttemptsOutlastASlowCommitAndEndWithinTwoSeconds(t *testing.T) {
+	const slowCommitDuration = 750 * time.Millisecond
+	settings := regexp.MustCompile(`(?s)\nbackend writes\n.*?timeout server (\S+)\n +retries (\d+)`).FindStringSubmatch(harness.FormatHAProxyConfig("fd@3", nil))
+	timeout, retryCount := testutil.Must(time.ParseDuration(settings[1])), testutil.Must(strconv.Atoi(settings[2]))
+	require.Greater(t, timeout, slowCommitDuration)
+	require.Less(t, time.Duration(1+retryCount)*timeout, 2*time.Second)
 }
 
 func TestHAProxyMakesOneLongAttemptDuringBacklog(t *testing.T) {
@@ -221,7 +235,7 @@ func TestHAProxyMakesOneLongAttemptDuringBacklog(t *testing.T) {
 			<-request.Context().Done()
 		}
 	}
-	url := startEditedHAProxy(t, strings.NewReplacer("be_conn gt 2000", "be_conn gt 0"), serve, serve, serve)
+	url := startEditedHAProxy(t, strings.NewReplacer("be_conn gt 500", "be_conn gt 0"), serve, serve, serve)
 	start := time.Now()
 	require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", "{}"))
 	require.Greater(t, time.Since(start), 1500*time.Millisecond, "a node holds a request for up to 1.5 s")

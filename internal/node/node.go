@@ -26,6 +26,9 @@ const (
 	// bindTimeout is how long a process that was just killed may hold its ports.
 	bindTimeout     = 2 * time.Second
 	handoverTimeout = time.Second
+	// proxyNoticeDelay is the time in which deploy/haproxy.cfg sees that /health fails. Until then it sends
+	// submissions on idle connections, and cannot repeat a large one if its connection closes.
+	proxyNoticeDelay = 600 * time.Millisecond
 	// requestTimeout exceeds the longest time for which a submission is held.
 	requestTimeout = 2 * time.Second
 	// downloadTimeout keeps a whole stop within the 15 s of the systemd unit.
@@ -158,6 +161,7 @@ func (c *components) handOver(ctx context.Context) {
 	if c.submissions != nil {
 		c.submissions.Drain()
 	}
+	noticeTime := time.Now().Add(proxyNoticeDelay)
 	if c.sequencer != nil {
 		runStep("resign as sequencer", handoverTimeout, c.sequencer.Resign)
 	}
@@ -165,6 +169,9 @@ func (c *components) handOver(ctx context.Context) {
 		runStep("resign as lock leader", handoverTimeout, c.lockMember.Resign)
 	}
 	if c.publicServer != nil {
+		if len(c.publicServer.Clients.TrustedProxies) > 0 {
+			time.Sleep(time.Until(noticeTime))
+		}
 		runStep("finish requests", requestTimeout, c.publicServer.Shutdown)
 		runStep("finish downloads", downloadTimeout, c.publicServer.WaitForReads)
 	}
