@@ -4,14 +4,15 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
 const (
-	// handshakeProcessorShare is more than the handshake's part of a submission on a new connection.
-	handshakeProcessorShare = 0.5
+	// handshakeProcessorShare is what handshakes get of processors that have other work.
+	handshakeProcessorShare = 0.05
 	// handshakeBurst is for how long an unused share accumulates.
 	handshakeBurst = 100 * time.Millisecond
 	// A step is charged estimatedStepDuration in advance, and its measured duration in the end. One that exceeds
@@ -19,10 +20,13 @@ const (
 	estimatedStepDuration, maxStepDuration = 200 * time.Microsecond, 5 * time.Millisecond
 )
 
-// handshakeBudget is a token bucket of CPU time for the steps of TLS handshakes. While it is empty, addresses take turns. An
-// address first continues its started handshakes, and then starts the newest, whose client has the most time left.
-// See journal/connections.md.
+// handshakeBudget gives the steps of TLS handshakes a share of the CPU time, from a token bucket, and the time in which
+// a processor has nothing else to do. A larger share would sustain an overload, in which clients open a connection for
+// each request. Addresses take turns. An address first continues its started handshakes, and then starts the newest,
+// whose client has the most time left. See journal/connections.md.
 type handshakeBudget struct {
+	// waitForProcessor returns once all work that was ready at its call has begun.
+	waitForProcessor func()
 	// processorCount is the CPU time that each second adds.
 	processorCount float64
 
@@ -33,9 +37,9 @@ type handshakeBudget struct {
 	// rotation lists the values of queues in service order.
 	rotation     list.List
 	queues       map[admission.Client]*handshakeQueue
-	waitingCount int
-	// timer runs while rotation is not empty.
-	timer *time.Timer
+	waitingCount atomic.Int64
+	// isDispatching holds while rotation is not empty, and dispatchTurns runs.
+	isDispatching bool
 }
 
 // handshakeQueue exists only while its address has a waiter.
@@ -46,18 +50,21 @@ type handshakeQueue struct {
 }
 
 type handshakeWaiter struct {
-	granted chan struct{}
-	queue   *handshakeQueue
-	list    *list.List
+	granted     chan struct{}
+	arrivalTime time.Time
+	// isCharged is false for a turn in idle time. It is final once granted is closed.
+	isCharged bool
+	queue     *handshakeQueue
+	list      *list.List
 	// position is nil once the waiter has left list.
 	position *list.Element
 }
 
 func newHandshakeBudget(processorCount int) *handshakeBudget {
-	b := &handshakeBudget{processorCount: handshakeProcessorShare * float64(processorCount), queues: map[admission.Client]*handshakeQueue{}}
-	b.refill()
-	b.timer = time.AfterFunc(0, func() { b.addCredit(0) })
-	return b
+	return &handshakeBudget{
+		waitForProcessor: admission.YieldToNetwork, processorCount: handshakeProcessorShare * float64(processorCount),
+		queues: map[admission.Client]*handshakeQueue{},
+	}
 }
 
 // requestTurn returns nil if the step may begin at once. Otherwise the caller must call waitForTurn.
@@ -76,13 +83,16 @@ func (b *handshakeBudget) requestTurn(source admission.Client, hasStarted bool) 
 		queue.position = b.rotation.PushBack(queue)
 		b.queues[source] = queue
 	}
-	waiter := &handshakeWaiter{granted: make(chan struct{}), queue: queue, list: &queue.starting}
+	waiter := &handshakeWaiter{granted: make(chan struct{}), arrivalTime: b.refillTime, queue: queue, list: &queue.starting}
 	if hasStarted {
 		waiter.list = &queue.started
 	}
 	waiter.position = waiter.list.PushFront(waiter)
-	b.waitingCount++
-	b.scheduleRefill()
+	b.waitingCount.Add(1)
+	if !b.isDispatching {
+		b.isDispatching = true
+		go b.dispatchTurns()
+	}
 	return waiter
 }
 
@@ -102,24 +112,46 @@ func (b *handshakeBudget) waitForTurn(ctx context.Context, waiter *handshakeWait
 	return isGranted
 }
 
-// chargeStep replaces the estimate of a granted step.
+// chargeStep replaces the estimate of a charged step.
 func (b *handshakeBudget) chargeStep(duration time.Duration) {
-	b.addCredit(estimatedStepDuration - min(duration, maxStepDuration))
-}
-
-func (b *handshakeBudget) addCredit(credit time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.credit += credit
+	b.credit += estimatedStepDuration - min(duration, maxStepDuration)
 	b.refill()
 	b.grantTurns()
-	b.scheduleRefill()
 }
 
-func (b *handshakeBudget) countWaiters() int {
+func (b *handshakeBudget) dispatchTurns() {
+	for isDispatching := true; isDispatching; isDispatching = b.grantIdleTurn() {
+		b.waitForProcessor()
+	}
+}
+
+// grantIdleTurn grants at least one turn, and reports whether waiters remain.
+func (b *handshakeBudget) grantIdleTurn() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.waitingCount
+	if b.refill(); b.credit <= 0 && b.rotation.Len() > 0 {
+		b.grantTurn(false)
+	}
+	b.grantTurns()
+	b.isDispatching = b.rotation.Len() > 0
+	return b.isDispatching
+}
+
+func (b *handshakeBudget) countWaiters() int { return int(b.waitingCount.Load()) }
+
+// getOldestDelay returns the wait of the oldest handshake of source that has not started, or 0.
+func (b *handshakeBudget) getOldestDelay(source admission.Client) time.Duration {
+	if b.countWaiters() == 0 {
+		return 0
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if queue := b.queues[source]; queue != nil && queue.starting.Len() > 0 {
+		return time.Since(queue.starting.Back().Value.(*handshakeWaiter).arrivalTime)
+	}
+	return 0
 }
 
 // The remaining methods require the mutex.
@@ -132,29 +164,30 @@ func (b *handshakeBudget) refill() {
 
 // grantTurns leaves either no credit or no waiter.
 func (b *handshakeBudget) grantTurns() {
-	for ; b.credit > 0 && b.rotation.Len() > 0; b.credit -= estimatedStepDuration {
-		queue := b.rotation.Front().Value.(*handshakeQueue)
-		b.rotation.MoveToBack(queue.position)
-		next := queue.started.Front()
-		if next == nil {
-			next = queue.starting.Front()
-		}
-		waiter := next.Value.(*handshakeWaiter)
-		b.removeWaiter(waiter)
-		close(waiter.granted)
+	for b.credit > 0 && b.rotation.Len() > 0 {
+		b.grantTurn(true)
 	}
 }
 
-func (b *handshakeBudget) scheduleRefill() {
-	if b.rotation.Len() > 0 {
-		b.timer.Reset(time.Duration(float64(estimatedStepDuration-b.credit) / b.processorCount))
+func (b *handshakeBudget) grantTurn(isCharged bool) {
+	queue := b.rotation.Front().Value.(*handshakeQueue)
+	b.rotation.MoveToBack(queue.position)
+	next := queue.started.Front()
+	if next == nil {
+		next = queue.starting.Front()
 	}
+	waiter := next.Value.(*handshakeWaiter)
+	b.removeWaiter(waiter)
+	if waiter.isCharged = isCharged; isCharged {
+		b.credit -= estimatedStepDuration
+	}
+	close(waiter.granted)
 }
 
 func (b *handshakeBudget) removeWaiter(waiter *handshakeWaiter) {
 	waiter.list.Remove(waiter.position)
 	waiter.position = nil
-	b.waitingCount--
+	b.waitingCount.Add(-1)
 	if queue := waiter.queue; queue.started.Len()+queue.starting.Len() == 0 {
 		b.rotation.Remove(queue.position)
 		delete(b.queues, queue.source)

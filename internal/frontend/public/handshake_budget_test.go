@@ -17,46 +17,48 @@ func newPeer(host byte) admission.Client {
 	return admission.Client(netip.AddrFrom4([4]byte{192, 0, 2, host}))
 }
 
-func TestHandshakesUseHalfOfTheProcessorsWhateverTheyCost(t *testing.T) {
-	const processorCount, duration = 4, 5 * time.Second
-	for _, cost := range []time.Duration{estimatedStepDuration / 2, estimatedStepDuration, 10 * estimatedStepDuration} {
-		synctest.Test(t, func(t *testing.T) {
-			budget, startTime := newHandshakeBudget(processorCount), time.Now()
-			var stepCount atomic.Int64
-			var clients sync.WaitGroup
-			for range 2 * processorCount {
-				clients.Go(func() {
-					for time.Since(startTime) < duration {
-						if queued := budget.requestTurn(newPeer(1), false); queued != nil {
-							budget.waitForTurn(t.Context(), queued)
-						}
-						time.Sleep(cost)
-						budget.chargeStep(cost)
-						stepCount.Add(1)
+// runHandshakes returns the processors that an unlimited demand for steps of cost gets, if other work delays each turn by roundDuration.
+func runHandshakes(t *testing.T, processorCount int, cost, roundDuration time.Duration) (usedCount float64) {
+	const duration = 20 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		budget, startTime := newHandshakeBudget(processorCount), time.Now()
+		budget.waitForProcessor = func() { time.Sleep(roundDuration) }
+		var stepCount atomic.Int64
+		var clients sync.WaitGroup
+		for range 200 {
+			clients.Go(func() {
+				for time.Since(startTime) < duration {
+					queued := budget.requestTurn(newPeer(1), false)
+					if queued != nil {
+						budget.waitForTurn(t.Context(), queued)
 					}
-				})
-			}
-			clients.Wait()
-			require.InEpsilon(t, processorCount/2*duration, time.Duration(stepCount.Load())*cost, 0.03, "steps of %s", cost)
-		})
+					if time.Sleep(cost); queued == nil || queued.isCharged {
+						budget.chargeStep(cost)
+					}
+					stepCount.Add(1)
+				}
+			})
+		}
+		clients.Wait()
+		usedCount = float64(stepCount.Load()) * cost.Seconds() / time.Since(startTime).Seconds()
+	})
+	return usedCount
+}
+
+func TestHandshakesGetTheirShareOfBusyProcessorsWhateverTheyCost(t *testing.T) {
+	const processorCount = 8
+	for _, cost := range []time.Duration{estimatedStepDuration, 10 * estimatedStepDuration} {
+		require.InEpsilon(t, handshakeProcessorShare*processorCount, runHandshakes(t, processorCount, cost, handshakeBurst/2), 0.15, "steps of %s", cost)
 	}
 }
 
-func TestHandshakesWithinTheirShareNeverWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		budget := newHandshakeBudget(4)
-		for range 100 {
-			for range 400 {
-				require.Nil(t, budget.requestTurn(newPeer(1), false))
-			}
-			time.Sleep(400 * estimatedStepDuration / 2)
-		}
-	})
+func TestHandshakesGetAnIdleProcessor(t *testing.T) {
+	require.GreaterOrEqual(t, runHandshakes(t, 1, time.Millisecond, time.Millisecond), 0.99)
 }
 
 func TestPauseWithinAHandshakeLeavesNoDebt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newHandshakeBudget(1)
+		budget := newHandshakeBudget(4)
 		require.Nil(t, budget.requestTurn(newPeer(1), false))
 		budget.chargeStep(5 * time.Second)
 		require.Nil(t, budget.requestTurn(newPeer(1), false))
@@ -66,7 +68,8 @@ func TestPauseWithinAHandshakeLeavesNoDebt(t *testing.T) {
 func TestAddressesTakeTurnsWithStartedAndThenNewestHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newHandshakeBudget(1)
-		budget.addCredit(-time.Second)
+		budget.waitForProcessor = func() { time.Sleep(time.Millisecond) }
+		budget.credit, budget.refillTime = -time.Second, time.Now()
 		granted := make(chan string)
 		for _, name := range []string{"a started", "a old", "a new", "b only"} {
 			queued := budget.requestTurn(newPeer(name[0]), name == "a started")

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/crypto/acme"
-
-	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
 // helloBytes holds a ClientHello with a post-quantum key share.
@@ -72,7 +70,7 @@ type handshake struct {
 	drops  *dropReporter
 	client *socket
 
-	hasStarted, isInStep bool
+	hasStarted, isMeasuring bool
 	// clockTime is when the step last began to compute, and duration is what it had computed until then.
 	clockTime time.Time
 	duration  time.Duration
@@ -81,9 +79,9 @@ type handshake struct {
 // beginStep waits for the client's turn. It fails if the client has gone by then.
 func (h *handshake) beginStep() error {
 	client := h.client
-	// Unlike peer, remoteAddress follows a PROXY protocol header.
-	source := admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: client.remoteAddress})
-	if queued := h.budget.requestTurn(source, h.hasStarted); queued != nil {
+	source := client.identifySource()
+	queued := h.budget.requestTurn(source, h.hasStarted)
+	if queued != nil {
 		ctx, cancel := context.WithDeadline(client.clientContext, client.getReadDeadline())
 		defer cancel()
 		client.startDisconnectPolling()
@@ -92,10 +90,13 @@ func (h *handshake) beginStep() error {
 			h.drops.reportDrop(handshakeLimit, source)
 			return net.ErrClosed
 		}
+		// The client's timeout excludes the wait. If this fails, so does the handshake.
+		_ = client.SetDeadline(client.getReadDeadline().Add(time.Since(queued.arrivalTime)))
 	}
 	// A started handshake is finished, since a client may close its side after a request that follows at once.
 	isAbandoned := !h.hasStarted && client.isDisconnected()
-	h.hasStarted, h.isInStep = true, true
+	h.hasStarted = true
+	h.isMeasuring = queued == nil || queued.isCharged
 	h.clockTime, h.duration = time.Now(), 0
 	if isAbandoned {
 		return net.ErrClosed
@@ -104,14 +105,14 @@ func (h *handshake) beginStep() error {
 }
 
 func (h *handshake) endStep() {
-	if h.isInStep {
-		h.isInStep = false
+	if h.isMeasuring {
+		h.isMeasuring = false
 		h.budget.chargeStep(h.duration + time.Since(h.clockTime))
 	}
 }
 
 // skipMeasurement leaves the current step at its estimated cost.
-func (h *handshake) skipMeasurement() { h.isInStep = false }
+func (h *handshake) skipMeasurement() { h.isMeasuring = false }
 
 // pauseClock excludes a write, in which the goroutine may lose its processor, until resumeClock.
 func (h *handshake) pauseClock()  { h.duration += time.Since(h.clockTime) }

@@ -1,13 +1,16 @@
 package public
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,14 +28,16 @@ type handshakeFixture struct {
 	exchangeCount atomic.Int64
 }
 
-// newHandshakeFixture has a budget that grows only by grantSteps.
+// newHandshakeFixture has busy processors, and a budget that grows only by grantSteps.
 func newHandshakeFixture(t *testing.T, curves ...tls.CurveID) *handshakeFixture {
 	certificate := httptest.NewTLSServer(nil)
 	certificate.Close()
 	f := &handshakeFixture{fixture: &fixture{test: t, server: NewServer(refusal.NewWriter(nil)), metrics: prometheus.NewRegistry()}}
 	f.tlsConfig = certificate.Client().Transport.(*http.Transport).TLSClientConfig
-	f.server.handshakes = newHandshakeBudget(1)
-	f.server.handshakes.addCredit(-time.Hour)
+	f.server.handshakes.waitForProcessor = func() { <-t.Context().Done() }
+	f.server.handshakes.processorCount = 1e-9
+	f.grantSteps(0)
+	f.server.SetHandlers(Handlers{})
 	f.server.RegisterMetrics(f.metrics)
 	f.server.TLSConfig = &tls.Config{CurvePreferences: curves, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		f.exchangeCount.Add(1)
@@ -52,7 +57,7 @@ func (f *handshakeFixture) grantSteps(stepCount int) {
 	defer budget.mutex.Unlock()
 	budget.credit = time.Duration(stepCount) * estimatedStepDuration
 	budget.grantTurns()
-	budget.credit = -time.Hour
+	budget.credit, budget.refillTime = -time.Hour, time.Now()
 }
 
 func (f *handshakeFixture) waitForWaiters(count int) {
@@ -83,6 +88,36 @@ func TestConnectionFloodDelaysNoOtherAddress(t *testing.T) {
 	f.waitForWaiters(floodCount + 1)
 	f.grantSteps(2)
 	require.NoError(t, <-result)
+}
+
+func TestClientThatLacksConnectionsIsRefusedAtOnce(t *testing.T) {
+	f := newHandshakeFixture(t)
+	submitFrom := func(host byte) (submitBody func() string) {
+		client, result := f.startHandshake(host)
+		f.waitUntil("the handshake has ended", func() bool {
+			f.grantSteps(1)
+			return len(result) > 0 && f.sumMetric("tilelog_http_waiting_handshakes") == 0
+		})
+		responses := bufio.NewReader(client)
+		return func() string {
+			testutil.Must(io.WriteString(client, formatPost(2, "{}")))
+			response, err := http.ReadResponse(responses, nil)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			return string(testutil.Must(io.ReadAll(response.Body)))
+		}
+	}
+	submitLacking, submitOther := submitFrom(2), submitFrom(3)
+	f.waitUntil("both connections are established", func() bool {
+		f.grantSteps(1)
+		f.server.pools.mutex.Lock()
+		defer f.server.pools.mutex.Unlock()
+		return len(f.server.pools.bySource) == 2
+	})
+	require.Contains(t, submitLacking(), "role_missing")
+	f.startHandshake(2)
+	f.waitUntil("a submission is refused", func() bool { return strings.Contains(submitLacking(), "wait for their TLS handshakes") })
+	require.Contains(t, submitOther(), "role_missing")
 }
 
 func TestAbandonedHandshakeCostsNoKeyExchange(t *testing.T) {

@@ -25,8 +25,12 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/submit"
 )
 
-// usualHeaderBytes is the read buffer of a connection until it sends a larger header. Bodies bypass it.
-const usualHeaderBytes = 1 << 10
+const (
+	// usualHeaderBytes is the read buffer of a connection until it sends a larger header. Bodies bypass it.
+	usualHeaderBytes = 1 << 10
+	// shutdownIdleTimeout lets a request arrive that has already been sent.
+	shutdownIdleTimeout = 100 * time.Millisecond
+)
 
 var (
 	requestHeaders = sync.Pool{New: func() any { return new(fasthttp.RequestHeader) }}
@@ -41,7 +45,9 @@ type http1Connection struct {
 	server *Server
 	client *socket
 	input  *bufio.Reader
-	// isIdle is cleared by whichever comes first: the next request, or Shutdown.
+	// pool is nil without TLS.
+	pool *connectionPool
+	// isIdle holds while no byte of the next request has arrived.
 	isIdle atomic.Bool
 }
 
@@ -54,9 +60,13 @@ type http1Request struct {
 
 func (s *Server) serveHTTP1(connection net.Conn) {
 	c := &http1Connection{Conn: connection, server: s, client: getSocket(connection), input: bufio.NewReaderSize(connection, usualHeaderBytes)}
+	if c.client.isEncrypted {
+		c.pool = s.pools.addConnection(c.client.identifySource())
+		defer s.pools.removeConnection(c.pool)
+	}
 	defer context.AfterFunc(s.shutdownContext, func() {
-		if c.isIdle.Swap(false) {
-			_ = c.SetReadDeadline(time.Now()) // If it fails, so does the read.
+		if c.isIdle.Load() {
+			_ = c.SetReadDeadline(time.Now().Add(shutdownIdleTimeout)) // If it fails, so does the read.
 		}
 	})()
 	defer func() {
@@ -64,23 +74,27 @@ func (s *Server) serveHTTP1(connection net.Conn) {
 			slog.Error("a public request handler panicked", "panic", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	_ = c.SetReadDeadline(time.Now().Add(readTimeout)) // If it fails, so does the read.
-	_, err := c.input.Peek(1)
-	for hasRequest := err == nil; hasRequest; {
-		hasRequest = c.serveRequest() && c.waitForRequest()
+	timeout := readTimeout
+	if c.client.isEncrypted {
+		timeout = idleTimeout // Go's client keeps a connection that another one has overtaken, for a later request.
+	}
+	for c.waitForRequest(timeout) && c.serveRequest() {
+		timeout = idleTimeout
+		c.client.isDownloading.Store(false)
+		c.client.slot.unprotect()
 	}
 }
 
-func (c *http1Connection) waitForRequest() bool {
-	c.client.isDownloading.Store(false)
-	c.client.slot.unprotect()
-	_ = c.SetReadDeadline(time.Now().Add(idleTimeout)) // If it fails, so does the read.
+func (c *http1Connection) waitForRequest(timeout time.Duration) bool {
+	// If these calls fail, so does the read.
+	_ = c.SetReadDeadline(time.Now().Add(timeout))
 	c.isIdle.Store(true)
+	defer c.isIdle.Store(false)
 	if c.server.shutdownContext.Err() != nil {
-		return false
+		_ = c.SetReadDeadline(time.Now().Add(shutdownIdleTimeout))
 	}
 	_, err := c.input.Peek(1)
-	return c.isIdle.Swap(false) && err == nil
+	return err == nil
 }
 
 // serveRequest reports whether the connection can carry another request.
@@ -110,13 +124,19 @@ func (c *http1Connection) serveRequest() bool {
 func (c *http1Connection) handleRequest(response *http1Response, request *http1Request) bool {
 	now, client := time.Now(), c.client
 	timing := admission.Timing{HeaderTime: now, Deadline: now.Add(admission.HoldTimeout)}
-	isPost, delay := request.Method == http.MethodPost, time.Duration(0)
+	isPost := request.Method == http.MethodPost
+	var backlogErr error
 	if isPost {
-		var isAbandoned bool
-		if delay, isAbandoned = client.inspectInput(); isAbandoned {
+		delay, isAbandoned := client.inspectInput()
+		if isAbandoned {
 			return false
 		}
 		timing.Deadline = timing.Deadline.Add(-delay) // The client's timeout has been running.
+		if c.pool != nil {
+			c.pool.busyCount.Add(1)
+			defer c.pool.busyCount.Add(-1)
+		}
+		backlogErr = c.checkBacklog(request, delay)
 	}
 	_ = c.SetReadDeadline(now.Add(submit.BodyTimeout)) // If it fails, so does the read.
 	if request.ContentLength > submit.MaxBodyBytes {
@@ -127,9 +147,9 @@ func (c *http1Connection) handleRequest(response *http1Response, request *http1R
 		_ = c.SetWriteDeadline(now.Add(writeTimeout))
 		_, _ = io.WriteString(c.Conn, "HTTP/1.1 100 Continue\r\n\r\n")
 	}
-	if delay >= admission.HoldTimeout {
+	if backlogErr != nil {
 		allowAnyOrigin(response)
-		c.server.router.refusals.Write(response, refusal.OtherEndpoint, errWaitedInSocket)
+		c.server.router.refusals.Write(response, refusal.OtherEndpoint, backlogErr)
 	} else {
 		client.startDisconnectPolling()
 		c.server.router.serveRequest(response, request.WithContext(client.clientContext), client.slot, timing)
@@ -140,6 +160,17 @@ func (c *http1Connection) handleRequest(response *http1Response, request *http1R
 		request.Close = true
 	}
 	return true
+}
+
+// checkBacklog covers the queues that the handler cannot see: the socket, and the client's pool of connections.
+func (c *http1Connection) checkBacklog(submission *http1Request, socketDelay time.Duration) error {
+	if socketDelay >= admission.HoldTimeout {
+		return errWaitedInSocket
+	}
+	if c.pool == nil {
+		return nil
+	}
+	return c.server.getConnectionUse(c.pool).CheckBacklog(strings.HasSuffix(submission.URL.Path, "/add-pre-chain"))
 }
 
 func (c *http1Connection) readRequest() (*http1Request, error) {

@@ -64,6 +64,7 @@ type Server struct {
 	router     router
 	limiter    *limiter
 	handshakes *handshakeBudget
+	pools      connectionPools
 	throttle   throttle
 	drops      *dropReporter
 	http2      *http.Server
@@ -77,6 +78,7 @@ type Server struct {
 // NewServer returns a server that is not yet listening. Until SetHandlers, it refuses every request.
 func NewServer(refusals *refusal.Writer) *Server {
 	s := &Server{router: router{refusals: refusals}, handshakes: newHandshakeBudget(runtime.GOMAXPROCS(0)), drops: newDropReporter()}
+	s.pools.bySource = map[admission.Client]*connectionPool{}
 	s.limiter = newLimiter(s.drops, int(min(maxConnections, descriptors.GetLimit()/2)), maxStreams)
 	s.http2 = s.newHTTP2Server(slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug))
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())

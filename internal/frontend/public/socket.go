@@ -68,7 +68,7 @@ type socket struct {
 func newSocket(connection *net.TCPConn) *socket {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &socket{TCPConn: connection, remoteAddress: connection.RemoteAddr().String(), clientContext: ctx, cancel: cancel}
-	s.peer = admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
+	s.peer = s.identifySource()
 	s.disconnectTimer = time.AfterFunc(time.Hour, func() {
 		switch {
 		case !s.isWatched.Load():
@@ -80,6 +80,11 @@ func newSocket(connection *net.TCPConn) *socket {
 	})
 	s.disconnectTimer.Stop()
 	return s
+}
+
+// identifySource, unlike peer, follows a PROXY protocol header.
+func (s *socket) identifySource() admission.Client {
+	return admission.Identifier{}.IdentifyClient(&http.Request{RemoteAddr: s.remoteAddress})
 }
 
 func getSocket(connection net.Conn) *socket {
