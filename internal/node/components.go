@@ -70,7 +70,6 @@ type components struct {
 	submissions *submit.Handler
 
 	scheduler      *scheduler.Scheduler
-	congestion     admission.Congestion
 	refusals       *refusal.Writer
 	publicServer   *public.Server
 	publicHandlers public.Handlers

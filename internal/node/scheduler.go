@@ -45,12 +45,8 @@ func (n *node) openScheduler(c *components) error {
 
 // newWALFileSystem reports the WAL's fsyncs to the scheduler and the monitor.
 func (n *node) newWALFileSystem(c *components) vfs.FS {
-	seesReceipts := n.config.HasRole(topology.RoleSubmit)
 	return wal.MeasureSyncs(n.options.FS, n.metrics, func(latency time.Duration) {
 		c.scheduler.RecordSyncLatency(latency)
 		c.monitor.RecordDelay(monitor.JournalWrite, latency)
-		if !seesReceipts {
-			c.congestion.RecordLatency("", latency) // All shards share the journal.
-		}
 	})
 }

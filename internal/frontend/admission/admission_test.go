@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 var clientA, clientB = Client(netip.MustParseAddr("192.0.2.1")), findClientInOtherBucket()
@@ -153,24 +152,6 @@ func TestQueueHoldsABurstButNotAnOverload(t *testing.T) {
 		require.NoError(t, queue.CheckBacklog(0, clientB))
 		offerLoad(0, 2*standingDelay)
 		require.Zero(t, offerLoad(450, time.Millisecond)+offerLoad(1, time.Second), "a burst after the overload")
-	})
-}
-
-func TestCongestionIsRelativeToEachShard(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var congestion Congestion
-		measureExcess := func(shard ct.ShardName, latency time.Duration) time.Duration {
-			for range 200 {
-				time.Sleep(10 * time.Millisecond)
-				congestion.RecordLatency(shard, latency)
-			}
-			return congestion.GetExcessLatency().Round(time.Millisecond)
-		}
-		require.Zero(t, measureExcess("near", 5*time.Millisecond))
-		require.Zero(t, measureExcess("far", 100*time.Millisecond))
-		require.Equal(t, 75*time.Millisecond, measureExcess("near", 100*time.Millisecond))
-		time.Sleep(2 * maxSampleAge)
-		require.Zero(t, congestion.GetExcessLatency())
 	})
 }
 
