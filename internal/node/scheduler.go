@@ -16,6 +16,7 @@ func (n *node) openScheduler(c *components) error {
 	treeSizes := map[ct.ShardName]ct.TreeSize{}
 	c.scheduler = scheduler.New(scheduler.Options{
 		MeasureProcessorDelay: scheduler.NewProcessorMeter(),
+		GetRoundTrip:          c.pool.GetDistance,
 		CountNewEntries: func() (entryCount uint64) {
 			for _, log := range n.keys.Logs {
 				checkpoint := c.writeSets.LatestCheckpoint(log.Name)

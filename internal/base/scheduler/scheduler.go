@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// targetDelay is the mean queueing delay that other work may cause.
-	targetDelay = 5 * time.Millisecond
+	// The target for the mean queueing delay is a sixth of an undelayed receipt's latency, which about doubles
+	// its 99th percentile: targetDelay, plus half a round trip for the three that a commit takes.
+	targetDelay = 3 * time.Millisecond
 	// controlInterval is the time between changes of the speed.
 	controlInterval = 100 * time.Millisecond
-	// One interval multiplies the speed by 1 + gain × (1 − delay/targetDelay), and at least by minSpeedFactor.
+	// One interval multiplies the speed by 1 + gain × (1 − delay/target), and at least by minSpeedFactor.
 	gain           = 0.25
 	minSpeedFactor = 0.5
 	// unusedSpeedHalfLife lets new work start near the speed that recent work has tested.
@@ -31,6 +32,8 @@ type Options struct {
 	CountNewEntries func() uint64
 	// CountReadNodes returns the number of nodes that share the monitors.
 	CountReadNodes func() int
+	// GetRoundTrip returns the distance to the other nodes.
+	GetRoundTrip func() time.Duration
 	// MeasureProcessorDelay returns a receipt's mean wait for processors since its previous call.
 	MeasureProcessorDelay func() time.Duration
 }
@@ -133,8 +136,8 @@ func (s *Scheduler) updateRates(now time.Time) {
 		return
 	}
 	s.controlTime = now
-	receiptDelay, hasReceipts := s.receiptDelay.takeMean()
-	diskDelay, _ := s.diskDelay.takeMean()
+	receiptDelay, hasReceipts := s.receiptDelay.takeMean(now)
+	diskDelay, _ := s.diskDelay.takeMean(now)
 	s.delay = max(receiptDelay, diskDelay)
 	if s.options.MeasureProcessorDelay != nil {
 		s.delay = max(s.delay, s.options.MeasureProcessorDelay())
@@ -156,7 +159,11 @@ func (s *Scheduler) updateRates(now time.Time) {
 }
 
 func (s *Scheduler) computeSpeedFactor(elapsed time.Duration) float64 {
-	factor := max(minSpeedFactor, 1+gain*(1-s.delay.Seconds()/targetDelay.Seconds()))
+	target := targetDelay
+	if s.options.GetRoundTrip != nil {
+		target += s.options.GetRoundTrip() / 2
+	}
+	factor := max(minSpeedFactor, 1+gain*(1-s.delay.Seconds()/target.Seconds()))
 	for class := range classCount {
 		if s.queues[class].hasWaited && elapsed < unusedSpeedHalfLife {
 			return factor

@@ -196,6 +196,25 @@ func TestOnlyTheQueueOfADiskSlowsWork(t *testing.T) {
 	})
 }
 
+func TestRareSamplesOfALongDelayKeepWorkAtItsFloor(t *testing.T) {
+	runModel(t, 3000, 5, func(t *testing.T, m *model) {
+		m.startPeriodic(func() {
+			m.RecordQueueDelay(time.Second)
+			time.Sleep(time.Second)
+		})
+		require.InEpsilon(t, classes[Repair].minimumRate, measureRates(m.startClient(Repair, 2, negligibleCost))[0], 0.05)
+	})
+}
+
+func TestDistantSitesTolerateALongerDelay(t *testing.T) {
+	const tileCost = time.Millisecond
+	runModel(t, 3000, 5, func(t *testing.T, m *model) {
+		m.options.GetRoundTrip = func() time.Duration { return 30 * time.Millisecond }
+		m.startPeriodic(func() { m.RecordQueueDelay(3 * targetDelay) })
+		require.Greater(t, measureRates(m.startClient(Repair, 2, tileCost))[0], 0.9*tileEntries/tileCost.Seconds())
+	})
+}
+
 func TestUnusedSpeedDoesNotPermitABurst(t *testing.T) {
 	runModel(t, 3000, 5, func(t *testing.T, m *model) {
 		m.startPeriodic(func() { m.RecordQueueDelay(0) })

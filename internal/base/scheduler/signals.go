@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	maxMeanAge = 2 * time.Second
 	// growthWindow exceeds the time in which a node learns the size of a growing shard.
 	growthWindow = 2 * time.Second
 	// An fsync explains up to baselineFactor times the minimum of the current and the previous baselineWindow.
@@ -23,6 +24,9 @@ type meanDelay struct {
 	mutex       sync.Mutex
 	sum         time.Duration
 	sampleCount int64
+	// mean is the last result, which was computed at meanTime.
+	mean     time.Duration
+	meanTime time.Time
 }
 
 func (m *meanDelay) addSample(delay time.Duration) {
@@ -32,16 +36,20 @@ func (m *meanDelay) addSample(delay time.Duration) {
 	m.sampleCount++
 }
 
-// takeMean returns the mean of the samples since its previous call.
-func (m *meanDelay) takeMean() (mean time.Duration, hasSamples bool) {
+// takeMean returns the mean of the samples since its previous call. A long delay is
+// reported only at its end, so without samples the last mean stays valid for maxMeanAge.
+func (m *meanDelay) takeMean(now time.Time) (mean time.Duration, isValid bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.sampleCount == 0 {
+	if m.sampleCount > 0 {
+		m.mean = m.sum / time.Duration(m.sampleCount)
+		m.meanTime = now
+		m.sum, m.sampleCount = 0, 0
+	}
+	if now.Sub(m.meanTime) > maxMeanAge {
 		return 0, false
 	}
-	mean = m.sum / time.Duration(m.sampleCount)
-	m.sum, m.sampleCount = 0, 0
-	return mean, true
+	return m.mean, true
 }
 
 // baseline separates a device's queue from its own latency. It is safe for concurrent use.

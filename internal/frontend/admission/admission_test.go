@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 var clientA, clientB = Client(netip.MustParseAddr("192.0.2.1")), findClientInOtherBucket()
