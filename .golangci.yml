@@ -47,6 +47,7 @@ linters:
           deny:
             - pkg: navarretrust.example/tilelog/
           allow:
+            - navarretrust.example/tilelog/internal/base/descriptors
             - navarretrust.example/tilelog/internal/base/durable
             - navarretrust.example/tilelog/internal/testkit/history
             - navarretrust.example/tilelog/internal/base/parallel

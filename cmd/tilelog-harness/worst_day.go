@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"navarretrust.example/tilelog/internal/node"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/network/sites"
 	"navarretrust.example/tilelog/internal/testkit/harness/worstday"
@@ -39,14 +40,14 @@ func newWorstDayCommand(space *workspace) *cobra.Command {
 	flags.Float64Var(&options.Capacity, "capacity", 0, "receipts per second that the event overload doubles (default measured)")
 	flags.StringArrayVar(&options.ClientFlags, "client-flag", nil, "further `flag` of each client's \"throughput run\", such as --client-flag=--http2")
 	flags.DurationVar(&options.StartDelay, "start-delay", 3*time.Second, "time in which the clients prepare")
-	flags.DurationVar(&options.Warmup, "warmup", 6*time.Second, "unmeasured start of the load")
+	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "unmeasured start of the load")
 	flags.DurationVar(&options.Before, "before", 12*time.Second, "measured time before the fault")
 	flags.DurationVar(&options.MaxFault, "max-fault", 0, "longest time of a fault (default the event's own)")
 	flags.DurationVar(&options.After, "after", 15*time.Second, "measured time after the fault; twice as long after a node's return")
-	isShort := flags.Bool("short", false, "change the defaults to --start-delay 2s --warmup 3s --before 4s --max-fault 11s --after 6s")
+	isShort := flags.Bool("short", false, "change the defaults to --start-delay 2s --warmup 5s --before 4s --max-fault 11s --after 6s")
 	flags.BoolVar(&options.HasTimeline, "timeline", false, "also print each second, and the phases of a receipt and a commit")
 	command.RunE = func(_ *cobra.Command, names []string) (err error) {
-		for name, value := range map[string]string{"start-delay": "2s", "warmup": "3s", "before": "4s", "max-fault": "11s", "after": "6s"} {
+		for name, value := range map[string]string{"start-delay": "2s", "warmup": "5s", "before": "4s", "max-fault": "11s", "after": "6s"} {
 			if *isShort && !flags.Changed(name) {
 				_ = flags.Set(name, value) // The values are valid.
 			}
@@ -85,6 +86,8 @@ func (space *workspace) runIsolatedEvents(command *cobra.Command, executable str
 		}
 	}
 	space.keep = false // The directory holds only the binary.
+	// The children inherit this, without which the Go runtime's monitor thread doubles the cost of delaying packets.
+	node.RaiseTimerSlack()
 	var failures []error
 	err := space.runInDirectory(command, []harness.Program{harness.Tilelog}, func() error {
 		for _, name := range names {

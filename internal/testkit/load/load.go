@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
@@ -64,7 +65,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	defer cancel()
 	// A failure of the leaf supply or of the record ends the run.
 	group, ctx := errgroup.WithContext(ctx)
-	growDescriptorTable()
+	descriptors.GrowTable(maxPendingSubmissions)
 	r.startWeightPolls(ctx)
 	r.workload = r.startWorkload(ctx, group)
 	wait.Sleep(ctx, time.Until(options.StartTime))

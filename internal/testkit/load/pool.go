@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"navarretrust.example/tilelog/internal/base/descriptors"
 )
 
 const (
@@ -29,19 +29,7 @@ func computeConnectionLimit(endpointCount int) int {
 	// Linux's default applies if the file is unreadable.
 	content, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
 	_, _ = fmt.Sscan(string(content), &firstPort, &lastPort)
-	var descriptors unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors) // It fails only for an invalid argument.
-	return max(1, min((lastPort-firstPort)*portPercent, int(descriptors.Cur)*descriptorPercent/endpointCount)/100)
-}
-
-// growDescriptorTable makes room for all connections in advance. Each time that Linux doubles the table, it blocks every
-// new socket for tens of milliseconds, and the open loop reacts by opening yet more.
-func growDescriptorTable() {
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	if highest, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur-1, maxPendingSubmissions))); err == nil {
-		_ = unix.Close(highest)
-	}
+	return max(1, min((lastPort-firstPort)*portPercent, int(descriptors.GetLimit())*descriptorPercent/endpointCount)/100)
 }
 
 // pool holds the connections to one address.

@@ -3,6 +3,7 @@ package sites
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,9 @@ func startDelayLine(delay time.Duration) (*DelayLine, error) {
 		}
 	}()
 	go func() {
+		// The process may have a larger timer slack. If this fails, packets are that much later.
+		runtime.LockOSThread()
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(tolerance), 0, 0, 0)
 		for next := range queue {
 			// Go's timers have a resolution of 1 ms.
 			for remaining := time.Until(next.deadline); remaining > tolerance; remaining = time.Until(next.deadline) {
