@@ -191,13 +191,14 @@ func (c *cursor) fetchPage(ctx context.Context) (fetchedPage, error) {
 	}
 	type source func(context.Context) (fetchedPage, error)
 	sources, delay := []source{position.fetchUnsealedPage, position.fetchSealedPage}, unlikelySourceDelay
-	segmentEnd, knownSize := c.tile.Start().Segment().End(), c.reader.GetKnownSize(c.shard)
+	read, segmentEnd := hedge.Read[source, fetchedPage], c.tile.Start().Segment().End()
 	if uint64(segmentEnd) <= c.reader.shards[c.shard].sealedSize.Load() {
 		slices.Reverse(sources)
-	} else if isInLastSegment := c.tile.End() <= knownSize && knownSize < segmentEnd; !isInLastSegment {
-		delay = likelySourceDelay
+		read = hedge.ReadInline
+	} else if knownSize := c.reader.GetKnownSize(c.shard); knownSize < c.tile.End() || knownSize >= segmentEnd {
+		delay = likelySourceDelay // Only the last, incomplete segment is known to be unsealed.
 	}
-	page, err := hedge.Read(ctx, sources, delay, func(ctx context.Context, fetch source) (fetchedPage, error) { return fetch(ctx) })
+	page, err := read(ctx, sources, delay, func(ctx context.Context, fetch source) (fetchedPage, error) { return fetch(ctx) })
 	if err != nil {
 		return fetchedPage{}, fmt.Errorf("%s: %w", c.tile.Path(), singleLineError{err})
 	}

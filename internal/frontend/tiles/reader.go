@@ -52,7 +52,8 @@ type WriteSet interface {
 	ReadIssuer(context.Context, ct.ShardName, ct.Fingerprint) ([]byte, error)
 }
 
-// Segments is the part of *storage.Store that a Reader uses. The content that it returns belongs to the caller.
+// Segments is the part of *storage.Store that a Reader uses. The content that it returns belongs
+// to the caller, and a read returns as soon as its context ends.
 type Segments interface {
 	OpenTile(ct.ShardName, ct.Tile) paged.Reader
 	ReadCachedTile(shard ct.ShardName, tile ct.Tile) segment.Extent

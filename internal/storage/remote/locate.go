@@ -47,9 +47,17 @@ func (c *Client) locateHolders(ctx context.Context, id segment.ID) (holders []to
 	cached, _ := c.locations.Get(getGroup(id))
 	holders = cached.view.FindHolders(id.Index)
 	if (len(holders) == 0 || cached.isStale) && time.Since(cached.receivedAt) >= locateInterval {
-		cached = location{view: c.fetchLocations(ctx, table.ListCoordinatorCandidates(id.Log), id), receivedAt: time.Now()}
-		c.locations.Add(getGroup(id), cached)
-		holders = cached.view.FindHolders(id.Index)
+		results := make(chan location, 1)
+		go func() {
+			fetched := location{view: c.fetchLocations(ctx, table.ListCoordinatorCandidates(id.Log), id), receivedAt: time.Now()}
+			c.locations.Add(getGroup(id), fetched)
+			results <- fetched
+		}()
+		select {
+		case cached = <-results:
+			holders = cached.view.FindHolders(id.Index)
+		case <-ctx.Done():
+		}
 	}
 	return holders, cached.view != nil
 }

@@ -69,8 +69,12 @@ func readHedged[T any](ctx context.Context, c *Client, id segment.ID,
 	if c.options.Disk == nil || !c.options.Disk.Holds(id) || c.options.Monitor.GetPenalty(monitor.Read, c.options.Name) > 0 {
 		stages = stages[1:]
 	}
-	value, err := hedge.Read(ctx, stages, hedgeDelay, func(ctx context.Context, stage searchStage) (T, error) {
-		return hedge.Read(ctx, state.listNodes(ctx, stage), hedgeDelay, readNode)
+	value, err := hedge.ReadInline(ctx, stages, hedgeDelay, func(ctx context.Context, stage searchStage) (T, error) {
+		names := state.listNodes(ctx, stage)
+		if len(names) > 0 && names[0] == c.options.Name {
+			return hedge.Read(ctx, names, hedgeDelay, readNode) // A read of the disk can outlast ctx.
+		}
+		return hedge.ReadInline(ctx, names, hedgeDelay, readNode)
 	})
 	if err == nil {
 		return value, nil
