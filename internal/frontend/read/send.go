@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// chunkBytes is all that a blocked write retains, apart from a batch. It equals a TLS record and an HTTP/2 frame.
-	chunkBytes = 16 << 10
+	// chunkBytes is all that a blocked write retains, apart from a batch. With the header of an
+	// HTTP/2 frame it fills one TLS record, and so takes one system call.
+	chunkBytes = 16<<10 - 9
 	// progressInterval limits the rate of ObserveProgress calls.
 	progressInterval = 250 * time.Millisecond
 	unknownLength    = -1
