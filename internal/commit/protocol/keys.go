@@ -8,6 +8,9 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
+// MaxReadKeyCount bounds the answer to one ReadKeys, which then has 5 MiB.
+const MaxReadKeyCount = 1 << 17
+
 const keyRecordLength = len(ct.DedupKey{}) + 8
 
 // KeyFilter has bit i set to omit the keys whose first four bits are i. An omitted

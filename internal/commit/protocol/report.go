@@ -38,6 +38,8 @@ type Report struct {
 	ProposedSettings Settings
 	// WasSuspended means that the member's process was suspended, and Head has not advanced since. Only a poll reports it.
 	WasSuspended bool
+	// UnsealedCount is the number of entries in its tail. Only a poll reports it.
+	UnsealedCount uint64
 	// EncodedRestriction is the member's copy of the shard's Restriction. It is not yet verified.
 	EncodedRestriction []byte
 }
@@ -59,6 +61,7 @@ func ParseReport(member topology.NodeName, response *protocolpb.Response, index 
 		CommittedSize: ct.TreeSize(message.CommittedSize), HeartbeatAge: time.Duration(message.HeartbeatAgeNanoseconds),
 		SuspicionCount: int(message.SuspicionCount), Bindings: ParseBindings(message.Bindings), Checkpoint: ParseCheckpoint(message.Checkpoint),
 		ProposedSettings: parseSettings(message.ProposedSettings), EncodedRestriction: message.Restriction, WasSuspended: message.WasSuspended,
+		UnsealedCount: message.UnsealedCount,
 	}, nil
 }
 

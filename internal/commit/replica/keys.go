@@ -39,7 +39,7 @@ func (r *Replica) findKeys(request *protocolpb.ReadKeys) (t *tail, start, end ct
 	if request.IncludesUnpublished {
 		end = t.end.Size()
 	}
-	end = min(end, start+ct.TreeSize(min(request.Limit, ct.SegmentSize)))
+	end = min(end, start+ct.TreeSize(min(request.Limit, protocol.MaxReadKeyCount)))
 	if start = max(start, t.base.Size()); start >= end {
 		return t, start, start
 	}

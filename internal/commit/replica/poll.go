@@ -40,6 +40,7 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 		report.SuspicionCount, report.Restriction = uint32(suspicionCount), current.restriction
 		report.ProposedSettings = settings.Encode()
 		report.WasSuspended = suspensions.WasSuspendedAt(current.head, current.maxSuspendedHeadTime)
+		report.UnsealedCount = uint64(current.tail.countEntries(current.tail.end.Size()))
 		reports = append(reports, report)
 	}
 	return reports

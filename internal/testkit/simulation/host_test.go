@@ -20,7 +20,8 @@ import (
 // limits are small enough that a few dozen entries reach each of them.
 var limits = machine.Limits{
 	BatchInterval: 2 * time.Millisecond, PipelineDepth: machine.DefaultLimits.PipelineDepth, QueueBytes: 2000, BatchBytes: 3000, UnpublishedBytes: 4000, RetainedBytes: 3000,
-	Window: machine.WindowLimit{MinKeyCount: 8, MaxKeyCount: 8}, LoadedWindow: machine.WindowLimit{MinKeyCount: 6, MaxKeyCount: 6},
+	UnsealedCount: machine.DefaultLimits.UnsealedCount,
+	Window:        machine.WindowLimit{MinKeyCount: 8, MaxKeyCount: 8}, LoadedWindow: machine.WindowLimit{MinKeyCount: 6, MaxKeyCount: 6},
 }
 
 // host is a machine with a disk. Clones share a name.

@@ -2038,6 +2038,8 @@ type Report struct {
 	ProposedSettings *Settings `protobuf:"bytes,15,opt,name=proposed_settings,json=proposedSettings,proto3" json:"proposed_settings,omitempty"`
 	// For poll: the member's process was suspended, and head has not advanced since.
 	WasSuspended bool `protobuf:"varint,22,opt,name=was_suspended,json=wasSuspended,proto3" json:"was_suspended,omitempty"`
+	// For poll: the number of entries in the member's tail.
+	UnsealedCount uint64 `protobuf:"varint,23,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
 	// For poll, fence and query: the strictest value of store_restriction.
 	Restriction   []byte `protobuf:"bytes,21,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2163,6 +2165,13 @@ func (x *Report) GetWasSuspended() bool {
 		return x.WasSuspended
 	}
 	return false
+}
+
+func (x *Report) GetUnsealedCount() uint64 {
+	if x != nil {
+		return x.UnsealedCount
+	}
+	return 0
 }
 
 func (x *Report) GetRestriction() []byte {
@@ -2400,7 +2409,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x13service_nanoseconds\x18\n" +
 	" \x01(\x03H\x00R\x12serviceNanoseconds\x88\x01\x01\x129\n" +
 	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromisesB\x16\n" +
-	"\x14_service_nanoseconds\"\xe9\x04\n" +
+	"\x14_service_nanoseconds\"\x90\x05\n" +
 	"\x06Report\x126\n" +
 	"\bpromised\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\bpromised\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\fR\x04head\x12\x1c\n" +
@@ -2417,7 +2426,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	" \x01(\rR\x0esuspicionCount\x12%\n" +
 	"\x0ecommitted_head\x18\v \x01(\fR\rcommittedHead\x12J\n" +
 	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\x12#\n" +
-	"\rwas_suspended\x18\x16 \x01(\bR\fwasSuspended\x12 \n" +
+	"\rwas_suspended\x18\x16 \x01(\bR\fwasSuspended\x12%\n" +
+	"\x0eunsealed_count\x18\x17 \x01(\x04R\runsealedCount\x12 \n" +
 	"\vrestriction\x18\x15 \x01(\fR\vrestriction*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x11\n" +

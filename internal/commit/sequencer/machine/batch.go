@@ -73,7 +73,7 @@ func (c *committer) cutBatch() {
 func (c *committer) dequeueRequests(b *batch) {
 	c.firstDequeueTime = cmp.Or(c.firstDequeueTime, c.env.Now())
 	var size entrySize
-	for issuersLength := 0; len(c.queue) > 0; {
+	for issuersLength := 0; c.hasDueRequest(); {
 		r := c.queue[0]
 		issuersLength += r.issuersLength
 		if len(b.requests) > 0 && c.replicator.getAppendLength(size.add(r.submissions.size))+issuersLength > c.machine.Limits.BatchBytes {
@@ -81,6 +81,7 @@ func (c *committer) dequeueRequests(b *batch) {
 		}
 		b.requests, size = append(b.requests, c.dequeue()), size.add(r.submissions.size)
 		c.lifecycle = max(c.lifecycle, r.lifecycle)
+		c.sealingLimit.chargeEntries(r.submissions.Count(), c.env.Now())
 		r.roundDelay = c.computeRoundDelay(r)
 	}
 	b.blocks = make([]byte, 0, size.compressed)

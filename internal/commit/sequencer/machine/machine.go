@@ -35,6 +35,8 @@ type Limits struct {
 	UnpublishedBytes int
 	// RetainedBytes bounds the published batches that all shards together keep for lagging members, each for at most retentionDuration.
 	RetainedBytes int
+	// UnsealedCount is the number of unsealed entries at which a shard is limited to sealingLimitRate.
+	UnsealedCount int
 	// Window is the recent keys that a shard retains at least, and LoadedWindow those that a takeover reads.
 	Window, LoadedWindow WindowLimit
 }
@@ -53,8 +55,9 @@ var DefaultLimits = Limits{
 	BatchBytes:       4 << 20,  // 80 ms
 	UnpublishedBytes: 64 << 20, // 1.3 s
 	RetainedBytes:    64 << 20, // 1.3 s
+	UnsealedCount:    32 * ct.SegmentSize,
 	Window:           WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 16, MaxKeyCount: 400_000},
-	LoadedWindow:     WindowLimit{Duration: time.Second, MinKeyCount: 1 << 14, MaxKeyCount: ct.SegmentSize},
+	LoadedWindow:     WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 14, MaxKeyCount: protocol.MaxReadKeyCount},
 }
 
 // Options configures a Machine.
@@ -146,6 +149,7 @@ func (m *Machine) tick() {
 		s.refreshStalls()
 		s.refreshPlan()
 		s.refreshHint()
+		s.refreshSealingLimit()
 		s.replicateRestriction()
 		s.refreshClock(s.latestHead.Membership.Current)
 	}

@@ -14,7 +14,7 @@ import (
 const queueTimeout = 1500 * time.Millisecond
 
 var (
-	// ErrOverloaded refuses submissions while the queue is full.
+	// ErrOverloaded refuses submissions while the queue is full, or after their timeout if sealing lags.
 	ErrOverloaded = errors.New("sequencer queue is full")
 	// ErrUnknownIssuer asks for the same submissions with their issuers attached.
 	ErrUnknownIssuer = errors.New("sequencer lacks an issuer")
@@ -126,7 +126,11 @@ func (s *shard) dequeue() *request {
 // refuseQueue answers the requests that have expired, or all if there is no term.
 func (s *shard) refuseQueue() {
 	for len(s.queue) > 0 && (s.term == nil || s.env.Now().After(s.queue[0].deadline)) {
-		s.refuseRequest(s.dequeue())
+		if r := s.dequeue(); s.isServing() && s.sealingLimit.isReached(s.env.Now()) {
+			r.done(Answer{QueueDelay: queueTimeout}, ErrOverloaded)
+		} else {
+			s.refuseRequest(r)
+		}
 	}
 }
 

@@ -80,7 +80,7 @@ func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
 	if c.window == nil || c.isFlushing || c.unpublishedBytes > c.machine.Limits.UnpublishedBytes {
 		return false
 	}
-	if len(c.queue) > 0 {
+	if c.hasDueRequest() {
 		oldest := len(c.batches) - c.machine.Limits.PipelineDepth
 		return oldest < c.publishedCount || c.replicator.isDurable(c.batches[oldest].head)
 	}

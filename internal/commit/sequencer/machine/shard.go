@@ -36,8 +36,9 @@ type shard struct {
 	restrictionCopies restrictionCopies
 
 	// queue survives a change of term on this node.
-	queue      []*request
-	queueBytes int
+	queue        []*request
+	queueBytes   int
+	sealingLimit sealingLimit
 	// issuers caches certificates, so that submit nodes need not send them each time.
 	issuers           *issuerCache
 	queuedIssuerBytes int

@@ -52,6 +52,9 @@ func (w *window) add(key ct.DedupKey, result Result) {
 func (t *takeover) readWindow(f *follower) {
 	size, limit := t.adopted.Size, t.machine.Limits.LoadedWindow
 	start := size - min(size, ct.TreeSize(limit.MaxKeyCount))
+	if !f.acceptsBlocks {
+		start = max(start, size-min(size, ct.SegmentSize)) // Its release returns no more keys.
+	}
 	read := &protocolpb.ReadKeys{
 		Start: uint64(start), Limit: uint32(size - start), IncludesUnpublished: !t.published.Exists(), MinCount: uint32(limit.MinKeyCount),
 		MinTimestamp: uint64(t.adopted.Timestamp - min(t.adopted.Timestamp, ct.Timestamp(limit.Duration.Milliseconds()))),
