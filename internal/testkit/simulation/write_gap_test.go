@@ -163,3 +163,22 @@ func TestTakeoverSurvivesFailureBetweenFences(t *testing.T) {
 		w.expectTakeoverWithin(250 * time.Millisecond)
 	}
 }
+
+// The late member's first fence then reports the bindings of the takeover's own epoch.
+func TestTakeoverRepeatsItsFencesWithAMemberThatWasBoundFirst(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, 5, 5)
+	faultTarget, late := w.hosts[2], w.hosts[4]
+	w.hosts[0].crash()
+	held := w.holdMessages(func(m message) bool {
+		fence := m.request.GetFence()
+		return fence != nil && (m.to == late && len(fence.Bindings) == 0 || m.to == faultTarget && len(fence.Bindings) > 0)
+	})
+	w.expect(w.runUntil(time.Second, func() bool { return len(*held) == 2 }), "the second fence")
+	epoch := w.getRecord().Epoch
+	w.runFor(20 * time.Millisecond)
+	faultTarget.crash()
+	w.releaseMessages(held)
+	w.expectTakeoverWithin(250 * time.Millisecond)
+	w.expect(w.getRecord().Epoch == epoch, "no further epoch")
+}

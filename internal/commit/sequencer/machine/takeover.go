@@ -305,7 +305,11 @@ func (t *takeover) bindFollowers(reports protocol.Reports) error {
 	for _, report := range reports {
 		bindings = append(bindings, report.Bindings...)
 	}
-	if slices.ContainsFunc(bindings, func(binding protocol.Binding) bool { return binding.Counter >= t.epoch.Counter }) {
+	// A late report may follow a fence with this term's own bindings, which an earlier quorum has let pass.
+	isReused := func(binding protocol.Binding) bool {
+		return binding.Counter >= t.epoch.Counter && !slices.Contains(t.replicator.bindings, binding)
+	}
+	if slices.ContainsFunc(bindings, isReused) {
 		return fmt.Errorf("%w: epoch counter %d was used before", errSuperseded, t.epoch.Counter)
 	}
 	t.replicator.followers = t.replicator.filterFollowers(func(member topology.NodeName) bool { return !t.replicator.findFollower(member).hasRestarted })
