@@ -193,9 +193,9 @@ func (c *coordinator) executePlan(ctx context.Context, planner *planner, previou
 		}
 	}
 	startTasks(planner.planRepairs())
-	// Moves need exact counts, so they wait for running tasks and for nodes that may be about to return.
+	// Moves need exact counts, so they wait for all repairs, and for nodes that may be about to return.
 	isAnyRebooting := slices.ContainsFunc(planner.table, func(node topology.Node) bool { return node.IsRebooting })
-	if len(busy) == 0 && len(planner.writable) == len(planner.eligible) && !isAnyRebooting {
+	if c.isSettled && len(planner.writable) == len(planner.eligible) && !isAnyRebooting {
 		startTasks(planner.planMoves())
 		drainContext, cancel := context.WithTimeout(ctx, c.options.Delay/pollsPerDelay)
 		defer cancel()
