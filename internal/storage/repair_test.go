@@ -144,3 +144,21 @@ func TestRebootCopiesNoSegmentUntilItsAllowanceEnds(t *testing.T) {
 	rebooting.updateRow(func(row *topology.Node) { row.IsRebooting = false })
 	cluster.waitForRedundancy(spare.store, topology.Redundancy{3: 1})
 }
+
+func TestEmptiedNodeReceivesItsOwnSegments(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 6)
+	cluster.configure = disableRepair
+	// Placement by itself would choose other nodes for most of these segments.
+	for index := range ct.SegmentIndex(3) {
+		writeCopies(index, cluster.nodes[:3]...)
+	}
+	cluster.startAll()
+	cluster.nodes[0].wipe()
+	cluster.nodes[0].start()
+	cluster.nodes[0].waitUntilReady()
+	for index := range ct.SegmentIndex(3) {
+		cluster.waitForCopies(index, 3)
+		require.True(t, cluster.nodes[0].holds(index), "segment %d", index)
+	}
+}

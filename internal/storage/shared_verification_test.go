@@ -109,6 +109,32 @@ func TestHeaderHashOfAnotherFileDoesNotReplaceVerification(t *testing.T) {
 	require.NoFileExists(t, cluster.nodes[1].getPath(getID(0)))
 }
 
+func TestRepairVerifiesTheEntriesUnlessTwoHostsHaveTheSameFile(t *testing.T) {
+	t.Parallel()
+	for holderCount, expectsVerification := range map[int]bool{1: true, 2: false} {
+		cluster := newTestCluster(t, 3)
+		var recorders []*fetchRecorder
+		cluster.configure = func(options *storage.Options) {
+			recorder := &fetchRecorder{Pool: options.Pool}
+			options.Pool, recorders = recorder, append(recorders, recorder)
+		}
+		writeCopies(0, cluster.nodes[:holderCount]...)
+		cluster.startAll()
+		var reports []*storagepb.CopyStatus
+		testutil.WaitUntil(t, waitTimeout, "each missing copy was fetched", func() bool {
+			reports = nil
+			for _, recorder := range recorders {
+				recorder.mutex.Lock()
+				reports = append(reports, recorder.reports...)
+				recorder.mutex.Unlock()
+			}
+			return len(reports) >= 3-holderCount
+		})
+		isVerified := slices.ContainsFunc(reports, func(report *storagepb.CopyStatus) bool { return len(report.GetVerifiedHeaderHash()) > 0 })
+		require.Equal(t, expectsVerification, isVerified, "%d holders", holderCount)
+	}
+}
+
 // buildOtherSegment returns a segment 0 with other timestamps than the log's.
 func buildOtherSegment(t *testing.T) []byte {
 	file := testutil.Must(os.Create(t.TempDir() + "/segment"))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/disk"
@@ -84,7 +85,7 @@ func (s *shard) restoreSegment(ctx context.Context, id segment.ID) error {
 	}
 	retainedHolders, failures := client.Replicate(ctx, remote.Replication{
 		ID: id, Holders: holders, Candidates: client.GetTable().Filter(placement.IsWritable),
-		Timeout: restoreTransferTimeout,
+		FormerHolders: []topology.NodeName{s.options.Name}, Timeout: restoreTransferTimeout,
 	})
 	hostCount := client.GetTable().Select(append(retainedHolders, holders...)).CountHosts()
 	if requiredCopies := s.options.GetRequiredCopies(); hostCount < requiredCopies {

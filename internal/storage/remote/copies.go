@@ -56,10 +56,13 @@ func (c *Client) FindCopies(ctx context.Context, id segment.ID, timeout time.Dur
 	live := c.GetTable().Filter(placement.IsLive)
 	ranked := live.Rank(id)
 	names := slices.Concat(extraNodes, cataloged, ranked[:min(len(ranked), searchWidth)], live.Choose(id, nil))
-	return callAll(ctx, c, live.Select(names).Names(), timeout,
-		func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
-			return node.Stat(ctx, storagepb.EncodeID(id))
-		})
+	return c.statCopies(ctx, id, live.Select(names).Names(), timeout)
+}
+
+func (c *Client) statCopies(ctx context.Context, id segment.ID, names []topology.NodeName, timeout time.Duration) []Copy {
+	return callAll(ctx, c, names, timeout, func(ctx context.Context, node storagepb.SegmentsClient) (*storagepb.CopyStatus, error) {
+		return node.Stat(ctx, storagepb.EncodeID(id))
+	})
 }
 
 // VerifyCopies has each node read its whole copy of segment id and verify the

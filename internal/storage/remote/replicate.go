@@ -27,6 +27,8 @@ type Replication struct {
 	ID segment.ID
 	// Holders are assumed to have a copy. The live ones are the sources.
 	Holders []topology.NodeName
+	// FormerHolders have lost their copies. They are the first choice, unless they outnumber the missing copies.
+	FormerHolders []topology.NodeName
 	// Candidates are the nodes that may keep or, if live, receive a copy.
 	Candidates placement.Table
 	Priority   storagepb.Priority
@@ -52,10 +54,15 @@ func (c *Client) Replicate(ctx context.Context, replication Replication) (retain
 	holders := slices.Clone(replication.Holders)
 	for {
 		sources := c.GetTable().Select(holders).Filter(placement.IsLive).Names()
-		retainedHolders = replication.Candidates.Filter(func(node topology.Node) bool {
+		candidates := replication.Candidates.Filter(func(node topology.Node) bool {
 			canReceive := placement.IsLive(node) && !HasReply(failures, node.Name) && len(sources) > 0 && len(failures) < maxFailedTargets
 			return canReceive || slices.Contains(holders, node.Name)
-		}).Choose(replication.ID, holders)
+		})
+		preferred := slices.Concat(holders, replication.FormerHolders)
+		if len(candidates.Select(preferred)) > placement.CopyCount {
+			preferred = holders
+		}
+		retainedHolders = candidates.Choose(replication.ID, preferred)
 		targets := slices.DeleteFunc(slices.Clone(retainedHolders), func(name topology.NodeName) bool { return slices.Contains(holders, name) })
 		if len(targets) == 0 {
 			return retainedHolders, failures
@@ -74,7 +81,7 @@ func (c *Client) Replicate(ctx context.Context, replication Replication) (retain
 func (c *Client) createCopies(ctx context.Context, replication Replication, sources, targets []topology.NodeName) []Copy {
 	policy := replication.Verifier
 	if policy == nil || len(targets) == 1 {
-		return c.callFetch(ctx, replication, sources, targets, nil)
+		return c.callFetch(ctx, replication, sources, targets, c.findSharedHeaderHash(ctx, replication.ID, sources))
 	}
 	slices.SortStableFunc(targets, func(a, b topology.NodeName) int {
 		return cmp.Compare(slices.Index(policy.BusyNodes, a), slices.Index(policy.BusyNodes, b))
@@ -91,6 +98,24 @@ func (c *Client) createCopies(ctx context.Context, replication Replication, sour
 		replies := c.callFetch(ctx, replication, sources, others, nil)
 		return append(replies, <-verified...)
 	}
+}
+
+// findSharedHeaderHash returns the header hash that the copies of two hosts have, or nil. Such a file needs no
+// further verification of its entries: a host has verified them on receipt, or both have built the same bytes.
+func (c *Client) findSharedHeaderHash(ctx context.Context, id segment.ID, sources []topology.NodeName) []byte {
+	if len(sources) < 2 {
+		return nil
+	}
+	holdersByHash := map[string][]topology.NodeName{}
+	for _, reply := range c.statCopies(ctx, id, sources, StatTimeout) {
+		if headerHash := string(reply.Value.GetHeaderHash()); headerHash != "" {
+			holdersByHash[headerHash] = append(holdersByHash[headerHash], reply.Node)
+			if c.GetTable().Select(holdersByHash[headerHash]).CountHosts() > 1 {
+				return []byte(headerHash)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *Client) callFetch(ctx context.Context, replication Replication, sources, targets []topology.NodeName, verifiedHeaderHash []byte) []Copy {

@@ -227,7 +227,8 @@ func (c *coordinator) waitForTasks(ctx context.Context, runningCount int) {
 func (c *coordinator) executeTask(ctx context.Context, planned task) outcome {
 	id := segment.ID{Log: c.log.ID, Index: planned.index}
 	retainedHolders, failures := c.options.Client.Replicate(ctx, remote.Replication{
-		ID: id, Holders: planned.holders, Candidates: planned.candidates, Timeout: remote.TransferTimeout,
+		ID: id, Holders: planned.holders, FormerHolders: planned.formerHolders, Candidates: planned.candidates,
+		Timeout: remote.TransferTimeout,
 	})
 	result := outcome{index: planned.index, failures: failures, err: remote.JoinErrors(failures)}
 	table := c.options.Client.GetTable()

@@ -14,9 +14,9 @@ import (
 
 // task places one segment on the best of candidates, and then removes it from its other holders.
 type task struct {
-	index      ct.SegmentIndex
-	holders    []topology.NodeName
-	candidates placement.Table
+	index                  ct.SegmentIndex
+	holders, formerHolders []topology.NodeName
+	candidates             placement.Table
 }
 
 // planner makes the tasks of a snapshot. It does work for a segment only when its task is taken.
@@ -51,13 +51,23 @@ func (p *planner) planRepairs() iter.Seq[task] {
 	return func(yield func(task) bool) {
 		for _, group := range p.pending {
 			for index := range roaring.Backward(group) {
-				holders := p.view.FindHolders(ct.SegmentIndex(index))
-				if !yield(task{index: ct.SegmentIndex(index), holders: holders, candidates: p.selectCandidates(holders)}) {
+				if !yield(p.planRepair(ct.SegmentIndex(index))) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func (p *planner) planRepair(index ct.SegmentIndex) task {
+	planned := task{index: index, holders: p.view.FindHolders(index)}
+	planned.candidates = p.selectCandidates(planned.holders)
+	for name, inventory := range p.view {
+		if inventory.Lost.Contains(uint32(index)) {
+			planned.formerHolders = append(planned.formerHolders, name)
+		}
+	}
+	return planned
 }
 
 // selectCandidates returns the eligible nodes, unless the writable holders suffice. It then takes surplus

@@ -461,8 +461,8 @@ type TransferRequest struct {
 	Priority Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=tilelog.storage.v1.Priority" json:"priority,omitempty"`
 	// Node names. ReadFile ignores them.
 	Sources []string `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	// Another node's CopyStatus.verified_header_hash. In a file with that header, Fetch
-	// verifies only the checksums and the root.
+	// Another node's CopyStatus.verified_header_hash, or the header_hash of two hosts. In a file
+	// with that header, Fetch verifies only the checksums and the root.
 	VerifiedHeaderHash []byte `protobuf:"bytes,5,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -788,6 +788,8 @@ type CopyStatus struct {
 	// The SHA-256 hash of the file's header, which has the checksum of every block. Only
 	// Fetch sets it, and only if it has recomputed the hashes and keys from the entries.
 	VerifiedHeaderHash []byte `protobuf:"bytes,6,opt,name=verified_header_hash,json=verifiedHeaderHash,proto3" json:"verified_header_hash,omitempty"`
+	// The same hash, of any copy.
+	HeaderHash []byte `protobuf:"bytes,7,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	// From Verify with verify_entries, if every precertificate matches its logged TBSCertificate.
 	Summary       *EntrySummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -862,6 +864,13 @@ func (x *CopyStatus) GetWalRoot() []byte {
 func (x *CopyStatus) GetVerifiedHeaderHash() []byte {
 	if x != nil {
 		return x.VerifiedHeaderHash
+	}
+	return nil
+}
+
+func (x *CopyStatus) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
 	}
 	return nil
 }
@@ -1255,7 +1264,7 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\ffingerprints\x18\x02 \x01(\fR\ffingerprints\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xff\x01\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xa0\x02\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
@@ -1264,7 +1273,9 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\n" +
 	"is_sealing\x18\x04 \x01(\bR\tisSealing\x12\x19\n" +
 	"\bwal_root\x18\x05 \x01(\fR\awalRoot\x120\n" +
-	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\x12:\n" +
+	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\x12\x1f\n" +
+	"\vheader_hash\x18\a \x01(\fR\n" +
+	"headerHash\x12:\n" +
 	"\asummary\x18\x14 \x01(\v2 .tilelog.storage.v1.EntrySummaryR\asummary\"\xb6\x01\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\x06R\vcontentHash\x12\x1f\n" +
