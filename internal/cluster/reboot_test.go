@@ -30,3 +30,14 @@ func TestOnlyANodeThatRecentlyWentDownIsRebooting(t *testing.T) {
 		require.False(t, node.KeepsCopy(1), name)
 	}
 }
+
+func TestAllNodesSeeARebootUntilAnOperatorEndsIt(t *testing.T) {
+	c := startCluster(t, 3)
+	stopped, others := c.nodes[2], c.nodes[:2]
+	stopped.stop()
+	c.waitForNode(others, stopped.peer.Name, "rebooting", func(node topology.Node) bool { return node.IsRebooting })
+	require.NoError(t, others[0].SetDraining(t.Context(), stopped.peer.Name, false))
+	c.waitForNode(others, stopped.peer.Name, "down and not rebooting", func(node topology.Node) bool {
+		return node.State == topology.StateDown && !node.IsRebooting
+	})
+}

@@ -150,10 +150,11 @@ func (r *Registry) updateRecord(ctx context.Context, name topology.NodeName, cha
 	}
 }
 
-// SetDraining stores a node's draining flag, which outlasts its restarts.
+// SetDraining stores a node's draining flag, which outlasts its restarts. It also ends a down node's reboot allowance.
 func (r *Registry) SetDraining(ctx context.Context, name topology.NodeName, isDraining bool) error {
 	return r.updateRecord(ctx, name, func(current *record) error {
 		current.Draining, current.DrainCount = isDraining, max(current.DrainCount, r.getRow(name).DrainCount)+1
+		current.DownSince = time.Time{}
 		return nil
 	})
 }

@@ -26,6 +26,7 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 	if err := c.setDraining(ctx, name, false); err != nil {
 		return err
 	}
+	repaired := map[topology.NodeName]bool{}
 	return waitUntilDone(ctx, progress, func() (pending []string, _ error) {
 		now, status := time.Now(), c.ReadStatus(ctx)
 		if err := errors.Join(c.checkWriteSetSizes(status.Nodes), c.CheckShardsAreKnown(ctx, status.Nodes)); err != nil {
@@ -39,6 +40,9 @@ func (c *Connection) AddNode(ctx context.Context, progress io.Writer, name topol
 				if problems := c.listShardProblems(shard, now); shard.State != ShardNotCreated && len(problems) > 0 && !c.hasForked(ctx, c.Logs[i]) {
 					pending = append(pending, problems...)
 				}
+			}
+			for _, other := range status.Nodes {
+				c.startRepair(ctx, other.Name, repaired)
 			}
 		}
 		return pending, nil
@@ -114,6 +118,7 @@ func (c *Connection) ListRemainingEntries(ctx context.Context, name topology.Nod
 // needs it and its data has f+1 copies elsewhere.
 func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name topology.NodeName) error {
 	var remaining []NodeStatus
+	repaired := map[topology.NodeName]bool{}
 	err := waitUntilDone(ctx, progress, func() ([]string, error) {
 		nodes, shards := c.describeNodes(ctx), c.describeShards(ctx)
 		if err := errors.Join(c.checkRemoval(nodes, shards, name), c.CheckShardsAreKnown(ctx, nodes)); err != nil {
@@ -124,6 +129,9 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 		}
 		_, remaining = splitNodes(nodes, name)
 		pending, err := c.listMissingCopies(ctx, name)
+		if len(pending) > 0 {
+			c.startRepair(ctx, name, repaired)
+		}
 		row, _ := c.Table.FindNode(name) // checkRemoval reports an unknown node.
 		pending.addIf(row.State != topology.StateDown, "the cluster has not yet marked the node down")
 		return append(pending, listDependentShards(shards, name)...), err
@@ -142,6 +150,14 @@ func (c *Connection) RemoveNode(ctx context.Context, progress io.Writer, name to
 	return c.callAnyNode(ctx, remaining, func(ctx context.Context, client operatorpb.OperatorClient) (*operatorpb.Empty, error) {
 		return client.RemoveNode(ctx, &operatorpb.RemoveNodeRequest{Node: string(name)})
 	})
+}
+
+// startRepair ends the reboot allowance of a down storage node that is not in repaired, so that a command
+// that needs its copies replaced does not wait for that. The caller's next poll repeats a failed call.
+func (c *Connection) startRepair(ctx context.Context, name topology.NodeName, repaired map[topology.NodeName]bool) {
+	if row, _ := c.Table.FindNode(name); row.State == topology.StateDown && row.HasRole(topology.RoleStorage) && !row.Draining && !repaired[name] {
+		repaired[name] = c.setDraining(ctx, name, false) == nil
+	}
 }
 
 // listMissingCopies ignores index partitions, which are rebuilt from the segments.
