@@ -93,7 +93,7 @@ func (s *Service) repairTiles(ctx context.Context, state *shard) (hasLoss, isCom
 	}
 	var lastErr error
 	missingCount := 0
-	for _, firstTile := range mirror.ListTileGroups(uploaded.checkpoint.Size) {
+	for firstTile := range mirror.IterateTileGroups(uploaded.checkpoint.Size) {
 		if uploaded = state.waitForUpload(ctx); uploaded == nil {
 			return false, false
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/remote"
@@ -15,9 +17,13 @@ import (
 
 // importRoots caches the results of checkImportedRoot.
 type importRoots struct {
-	// createdLogs has a key for each ct.LogID, and confirmed for each segmentRoot.
-	createdLogs, confirmed sync.Map
+	// createdLogs has a key for each ct.LogID.
+	createdLogs sync.Map
+	confirmed   *lru.Cache[segmentRoot, struct{}]
 }
+
+// maxConfirmedRoots takes about 12 MB.
+const maxConfirmedRoots = 1 << 16
 
 type segmentRoot struct {
 	id   segment.ID
@@ -28,7 +34,7 @@ type segmentRoot struct {
 // Such a shard has no published roots, and the importer accepts a segment once f+1 hosts have the source's root.
 func (s *Store) checkImportedRoot(ctx context.Context, id segment.ID, root ct.Hash) error {
 	_, isCreated := s.importRoots.createdLogs.Load(id.Log)
-	if _, isConfirmed := s.importRoots.confirmed.Load(segmentRoot{id, root}); isCreated || isConfirmed {
+	if _, isConfirmed := s.importRoots.confirmed.Get(segmentRoot{id, root}); isCreated || isConfirmed {
 		return nil
 	}
 	log := s.options.Logs[slices.IndexFunc(s.options.Logs, func(log *ct.Log) bool { return log.ID == id.Log })]
@@ -43,6 +49,6 @@ func (s *Store) checkImportedRoot(ctx context.Context, id segment.ID, root ct.Ha
 	if hostCount := s.client.GetTable().Select(remote.ListHolders(copies)).CountHosts(); hostCount < s.GetRequiredCopies() {
 		return fmt.Errorf("%d hosts have the root of this copy of %s, expected %d", hostCount, id, s.GetRequiredCopies())
 	}
-	s.importRoots.confirmed.Store(segmentRoot{id, root}, true)
+	s.importRoots.confirmed.Add(segmentRoot{id, root}, struct{}{})
 	return nil
 }

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -133,6 +134,7 @@ type Store struct {
 // not use the network.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options}
+	s.importRoots.confirmed, _ = lru.New[segmentRoot, struct{}](maxConfirmedRoots) // The size is positive.
 	clientOptions := remote.Options{Registry: options.Registry, Pool: options.Pool, Monitor: options.Monitor}
 	if options.Directory == "" {
 		s.client = remote.NewClient(clientOptions)

@@ -58,7 +58,7 @@ func TestGraduallyEmptiedBucketIsRefilled(t *testing.T) {
 }
 
 func (f *fixture) repairAllTiles(uploader *Shard, checkpoint ct.Checkpoint) (missingCount int) {
-	for _, firstTile := range ListTileGroups(checkpoint.Size) {
+	for firstTile := range IterateTileGroups(checkpoint.Size) {
 		count, err := uploader.RepairTiles(f.t.Context(), checkpoint, firstTile)
 		require.NoError(f.t, err)
 		missingCount += count
@@ -79,7 +79,7 @@ func (f *fixture) writeListing(response io.Writer, prefix string) {
 
 func TestTileGroupsBeginEachDirectory(t *testing.T) {
 	var paths []string
-	for _, tile := range ListTileGroups(directoryTileCount*ct.TileWidth + 1) {
+	for tile := range IterateTileGroups(directoryTileCount*ct.TileWidth + 1) {
 		paths = append(paths, tile.Path())
 	}
 	require.Equal(t, []string{"tile/0/000", "tile/data/000", "tile/0/x001/000", "tile/data/x001/000", "tile/1/000", "tile/2/000"}, paths)

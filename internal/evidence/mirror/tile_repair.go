@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"iter"
 	"path"
 	"slices"
 
@@ -13,14 +14,19 @@ import (
 // directoryTileCount consecutive full tiles of one kind and level share a directory.
 const directoryTileCount = 1000
 
-// ListTileGroups returns the first tile of each directory that a tree of size has.
-func ListTileGroups(size ct.TreeSize) (firstTiles []ct.Tile) {
-	for level := 0; size > 0; level, size = level+1, size/ct.TileWidth {
-		for index := uint64(0); index*ct.TileWidth < uint64(size); index += directoryTileCount {
-			firstTiles = appendTile(firstTiles, ct.Tile{Level: level, Index: index, Width: ct.TileWidth})
+// IterateTileGroups yields the first tile of each directory that a tree of size has.
+func IterateTileGroups(treeSize ct.TreeSize) iter.Seq[ct.Tile] {
+	return func(yield func(ct.Tile) bool) {
+		for level, size := 0, treeSize; size > 0; level, size = level+1, size/ct.TileWidth {
+			for index := uint64(0); index*ct.TileWidth < uint64(size); index += directoryTileCount {
+				for _, firstTile := range appendTile(nil, ct.Tile{Level: level, Index: index, Width: ct.TileWidth}) {
+					if !yield(firstTile) {
+						return
+					}
+				}
+			}
 		}
 	}
-	return firstTiles
 }
 
 // RepairTiles uploads the tiles of checkpoint that the bucket lacks, among those of the group that begins

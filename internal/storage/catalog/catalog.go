@@ -4,6 +4,9 @@
 // that node writes it, from its own disk, so the catalog rebuilds itself after
 // etcd was rolled back or wiped. A record is a hint: no decision that could lose
 // data rests on it.
+//
+// That key holds page 0 of the record, the first 65,536 segments. Page N is at that key
+// followed by #N, so the size of a write does not depend on the size of the tree.
 package catalog
 
 import (
@@ -13,42 +16,66 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
-	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
-const requestTimeout = 2 * time.Second
+const (
+	requestTimeout = 2 * time.Second
+	// maxReadPages keeps a response within one message.
+	maxReadPages = 1000
+)
 
 // ReadView returns all records of a log. Its cost grows with the cluster, so it
 // is for the log's coordinator and for operators, not for every node.
 func ReadView(ctx context.Context, etcd clientv3.KV, logID ct.LogID, options ...clientv3.OpOption) (View, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	prefix := formatKey(logID, "")
-	response, err := etcd.Get(ctx, prefix, append(options, clientv3.WithPrefix())...)
-	if err != nil {
-		return nil, fmt.Errorf("read segment catalog: %w", err)
-	}
-	view := make(View, len(response.Kvs))
-	for _, record := range response.Kvs {
-		inventory, err := parseRecord(record.Value)
-		if errors.Is(err, ErrVersion) {
-			return nil, fmt.Errorf("catalog record %s: %w", record.Key, err)
+	prefix, view := formatKey(logID, ""), View{}
+	options = append(options, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(maxReadPages))
+	for start := prefix; ; {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		response, err := etcd.Get(requestContext, start, options...)
+		if cancel(); err != nil {
+			return nil, fmt.Errorf("read segment catalog: %w", err)
 		}
-		// A malformed record counts as absent until its node rewrites it.
-		if err == nil {
-			view[topology.NodeName(record.Key[len(prefix):])] = inventory
+		for _, stored := range response.Kvs {
+			if err := view.addPage(stored.Key[len(prefix):], stored.Value); err != nil {
+				return nil, fmt.Errorf("catalog record %s: %w", stored.Key, err)
+			}
 		}
+		if !response.More {
+			return view, nil
+		} else if start == prefix {
+			options = append(options, clientv3.WithRev(response.Header.Revision))
+		}
+		start = string(response.Kvs[len(response.Kvs)-1].Key) + "\x00"
 	}
-	return view, nil
+}
+
+// addPage takes the pages in the order of their keys. A record without
+// page 0, or with a malformed page, counts as absent until its node rewrites it.
+func (v View) addPage(relativeKey, value []byte) error {
+	recordKey, page, keyErr := parsePageKey(relativeKey)
+	inventory, err := parsePage(value)
+	name := topology.NodeName(recordKey)
+	switch record, exists := v[name]; {
+	case keyErr != nil:
+	case errors.Is(err, ErrVersion):
+		return err
+	case err != nil:
+		delete(v, name)
+	case page == 0:
+		v[name] = inventory
+	case exists:
+		record.merge(inventory)
+	}
+	return nil
 }
 
 // DeleteRecord deletes the record of a node that has left the cluster.
 func DeleteRecord(ctx context.Context, etcd clientv3.KV, logID ct.LogID, name topology.NodeName) error {
-	_, err := etcd.Delete(ctx, formatKey(logID, name))
+	key := formatKey(logID, name)
+	_, err := etcd.Delete(ctx, key, clientv3.WithRange(key+afterPageSeparator))
 	return err
 }
 
@@ -56,16 +83,4 @@ func DeleteRecord(ctx context.Context, etcd clientv3.KV, logID ct.LogID, name to
 func DeleteLog(ctx context.Context, etcd clientv3.KV, logID ct.LogID) error {
 	_, err := etcd.Delete(ctx, formatKey(logID, ""), clientv3.WithPrefix())
 	return err
-}
-
-func formatKey(logID ct.LogID, name topology.NodeName) string {
-	return fmt.Sprintf("/segments/%x/%s", logID[:], name)
-}
-
-func parseRecord(value []byte) (Inventory, error) {
-	var encoded storagepb.Inventory
-	if err := proto.Unmarshal(value, &encoded); err != nil {
-		return Inventory{}, err
-	}
-	return ParseInventory(&encoded)
 }
