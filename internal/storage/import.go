@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,22 +16,21 @@ import (
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
-const (
-	// relayDuration is how long the caller relays the source to a node that has failed to read its URL.
-	relayDuration = 10 * time.Minute
-	// importHedgeDelay exceeds a verifier's queue, because an import keeps every node busy.
-	importHedgeDelay = time.Minute
-)
+// importHedgeDelay exceeds a verifier's queue, because an import keeps every node busy.
+const importHedgeDelay = time.Minute
 
-// ImportSegment has one of the nodes that placement chooses build a segment from its source, and the others copy
+// ImportSegment has the least busy of the nodes that placement chooses build a segment from its source, and the others copy
 // it; one of those verifies every entry again. It succeeds once IsDurable holds, and may be retried unless
 // the error is remote.ErrSource. It needs an operator's certificate. The shard must be configured on the nodes,
 // but need not have been created. warn receives a node's reason for not reading imported.SourceURL.
 func (s *Store) ImportSegment(ctx context.Context, imported remote.Import, warn func(error)) error {
 	writable := s.client.GetTable().Filter(placement.IsWritable)
 	var errs []error
-	for _, builder := range writable.Choose(imported.ID, nil) {
-		if err := s.buildCopy(ctx, builder, imported, warn); status.Code(err) == codes.AlreadyExists || errors.Is(err, remote.ErrSource) {
+	for candidates := writable.Choose(imported.ID, nil); len(candidates) > 0; {
+		builder := s.builders.startBuild(candidates)
+		candidates = slices.DeleteFunc(candidates, func(name topology.NodeName) bool { return name == builder })
+		err := s.buildCopy(ctx, builder, imported, warn)
+		if s.builders.finishBuild(builder); status.Code(err) == codes.AlreadyExists || errors.Is(err, remote.ErrSource) {
 			return err
 		} else if err != nil {
 			errs = append(errs, err)
@@ -52,12 +52,12 @@ func (s *Store) ImportSegment(ctx context.Context, imported remote.Import, warn 
 
 // buildCopy relays the source if builder cannot get the segment from its URL, which may be reachable only from this host.
 func (s *Store) buildCopy(ctx context.Context, builder topology.NodeName, imported remote.Import, warn func(error)) error {
-	if failureTime, hasFailed := s.sourceFailures.Load(builder); imported.SourceURL != "" && (!hasFailed || time.Since(failureTime.(time.Time)) > relayDuration) {
+	if imported.SourceURL != "" && !s.builders.needsRelay(builder) {
 		err := s.client.BuildCopy(ctx, builder, imported)
 		if !errors.Is(err, remote.ErrSource) {
 			return err
 		}
-		if previous, _ := s.sourceFailures.Swap(builder, time.Now()); previous == failureTime {
+		if s.builders.startRelay(builder) {
 			warn(err)
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/remote"
 )
 
@@ -98,6 +101,24 @@ func TestOnlyAnOperatorMakesANodeReadAURL(t *testing.T) {
 
 	imported.SourceURL = t.TempDir()
 	require.ErrorContains(t, operator.ImportSegment(t.Context(), imported, nil), "is not an http or https URL")
+}
+
+func TestAnotherNodeBuildsAfterTheBuilderStops(t *testing.T) {
+	t.Parallel()
+	cluster, operator := startImportCluster(t)
+	imported := newImport(t, 0)
+	firstChoice := placement.NewTable(cluster.Nodes()).Choose(imported.ID, nil)[0]
+	builder := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node.Name == firstChoice })]
+	stopBuilder := sync.OnceFunc(builder.stop)
+	imported.Source = func(ctx context.Context, path string) ([]byte, error) {
+		if path == "tile/data/100" {
+			stopBuilder()
+		}
+		return readSourceObject(ctx, path)
+	}
+	require.NoError(t, operator.ImportSegment(t.Context(), imported, nil))
+	require.NotContains(t, cluster.listHolders(0), firstChoice)
+	require.True(t, operator.IsDurable(t.Context(), imported.ID, imported.Root))
 }
 
 func TestSourceIsRelayedToANodeThatCannotReadItsURL(t *testing.T) {

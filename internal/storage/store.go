@@ -126,8 +126,7 @@ type Store struct {
 	repair   *repair.Service
 
 	importRoots importRoots
-	// sourceFailures maps a node's name to the time at which it last failed to read the URL of an import.
-	sourceFailures sync.Map
+	builders    importBuilders
 }
 
 // Open lists the local segment files and registers the gRPC services. It does

@@ -1,6 +1,7 @@
 package staticlog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,10 @@ const (
 
 	// maxObjectBytes bounds a checkpoint or an issuer.
 	maxObjectBytes = 1 << 20
-	requestTimeout = time.Minute
-	retryTimeout   = 30 * time.Second
+	// maxInitialBytes bounds what a stated length allocates before the content arrives.
+	maxInitialBytes = 4 << 20
+	requestTimeout  = time.Minute
+	retryTimeout    = 30 * time.Second
 )
 
 // IsDirectory reports whether location is a path, as opposed to a URL of any scheme.
@@ -74,7 +77,11 @@ func readFile(directory, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	return readLimited(file, path)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return readLimited(file, path, info.Size())
 }
 
 func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path string) ([]byte, error) {
@@ -91,7 +98,7 @@ func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path
 	defer func() { _ = response.Body.Close() }()
 	switch response.StatusCode {
 	case http.StatusOK:
-		content, err := readLimited(response.Body, path)
+		content, err := readLimited(response.Body, path, response.ContentLength)
 		if err == nil && response.Header.Get("Content-Encoding") == "gzip" {
 			return segment.DecompressTile(content)
 		}
@@ -103,14 +110,16 @@ func fetchObject(ctx context.Context, client *http.Client, prefix *url.URL, path
 	}
 }
 
-func readLimited(input io.ReadCloser, path string) ([]byte, error) {
+// readLimited allocates once if expectedLength is correct.
+func readLimited(input io.Reader, path string, expectedLength int64) ([]byte, error) {
 	limit := int64(segment.MaxTileBytes)
 	if path == ct.CheckpointPath || strings.HasPrefix(path, ct.IssuerPathPrefix) {
 		limit = maxObjectBytes
 	}
-	content, err := io.ReadAll(io.LimitReader(input, limit+1))
-	if int64(len(content)) > limit {
+	content := bytes.NewBuffer(make([]byte, 0, min(max(expectedLength, 0), maxInitialBytes)+bytes.MinRead))
+	_, err := content.ReadFrom(io.LimitReader(input, limit+1))
+	if int64(content.Len()) > limit {
 		return nil, &ObjectError{path, fmt.Errorf("exceeds %d bytes", limit)}
 	}
-	return content, err
+	return content.Bytes(), err
 }

@@ -52,6 +52,7 @@ func (s *Server) Verify(ctx context.Context, request *storagepb.VerifyRequest) (
 		if err == nil {
 			report.Summary = summary
 		}
+		s.options.Disk.EvictPages(id) // A pass over all segments would otherwise displace the index's filters.
 	}
 	return report, convertError(err)
 }
