@@ -103,16 +103,19 @@ func TestOnlyAnOperatorMakesANodeReadAURL(t *testing.T) {
 	require.ErrorContains(t, operator.ImportSegment(t.Context(), imported, nil), "is not an http or https URL")
 }
 
-func TestAnotherNodeBuildsAfterTheBuilderStops(t *testing.T) {
+func TestAnotherNodeBuildsOnceTheBuilderIsDown(t *testing.T) {
 	t.Parallel()
 	cluster, operator := startImportCluster(t)
 	imported := newImport(t, 0)
 	firstChoice := placement.NewTable(cluster.Nodes()).Choose(imported.ID, nil)[0]
 	builder := cluster.nodes[slices.IndexFunc(cluster.nodes, func(node *testNode) bool { return node.Name == firstChoice })]
-	stopBuilder := sync.OnceFunc(builder.stop)
+	var firstBuild sync.Once
 	imported.Source = func(ctx context.Context, path string) ([]byte, error) {
 		if path == "tile/data/100" {
-			stopBuilder()
+			firstBuild.Do(func() {
+				builder.updateRow(func(row *topology.Node) { row.State = topology.StateDown })
+				<-ctx.Done()
+			})
 		}
 		return readSourceObject(ctx, path)
 	}
