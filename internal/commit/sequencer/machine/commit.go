@@ -81,7 +81,7 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (c *committer) commitDurableBatches() {
-	if c.isCommitWithheld || len(c.swaps) >= c.machine.Limits.PipelineDepth || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
+	if c.isCommitWithheld || !c.hasRoomForSwap() || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
 		return
 	}
 	last := &c.record
@@ -99,6 +99,13 @@ func (c *committer) commitDurableBatches() {
 			return
 		}
 	}
+}
+
+// hasRoomForSwap overlaps only the time that swaps spend in transit. etcd runs one fsync at a time and meanwhile
+// neither sends nor applies anything, so a swap that finds it busy takes up to three fsyncs instead of one.
+func (c *committer) hasRoomForSwap() bool {
+	count := len(c.swaps)
+	return count == 0 || count < c.machine.Limits.PipelineDepth && c.env.Now().Sub(c.swaps[count-1].startTime) >= c.machine.swapDuration-c.machine.distance
 }
 
 // swapRecord is the commit point. It expects the last confirmed record or any that the term has
@@ -124,6 +131,7 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 			c.record, c.swaps = c.swaps[index].record, c.swaps[index+1:]
 			c.checkpoint, c.err = c.record.Head.SignCheckpoint(c.signer)
 			c.recordCommitTimes()
+			c.machine.swapDuration = c.env.Now().Sub(swap.startTime)
 		}
 		c.shard.advance()
 	})

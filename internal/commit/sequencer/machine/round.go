@@ -19,6 +19,8 @@ type roundTimer struct {
 	nextRoundTime time.Time
 	// stepDuration is a moving mean of the longest of each batch's append, swap and publication.
 	stepDuration time.Duration
+	// swapDuration is that of the last successful swap.
+	swapDuration time.Duration
 	// distance is the shortest round trip in which a majority of the polled nodes answers.
 	distance time.Duration
 	// forwardInterval is that of the submit nodes. More than two rounds in it would save little latency.
