@@ -15,6 +15,11 @@ const (
 	handshakeProcessorShare = 0.05
 	// handshakeBurst is for how long an unused share accumulates.
 	handshakeBurst = 100 * time.Millisecond
+	// An address opens no further connection while its waiting handshakes would take over maxHandshakeBacklog,
+	// at its rate of turns in the last backlogInterval. Even a waiting connection costs as much as a receipt.
+	maxHandshakeBacklog, backlogInterval = time.Second, 50 * time.Millisecond
+	// minBacklogCount handshakes of an address may always wait.
+	minBacklogCount = 64
 	// A step is charged estimatedStepDuration in advance, and its measured duration in the end. One that exceeds
 	// maxStepDuration, which covers a signature with RSA-4096, has been preempted.
 	estimatedStepDuration, maxStepDuration = 200 * time.Microsecond, 5 * time.Millisecond
@@ -27,6 +32,7 @@ const (
 type handshakeBudget struct {
 	// waitForProcessor returns once all work that was ready at its call has begun.
 	waitForProcessor func()
+	setPassShares    func(dropCause, passShares)
 	// processorCount is the CPU time that each second adds.
 	processorCount float64
 
@@ -39,7 +45,8 @@ type handshakeBudget struct {
 	queues       map[admission.Client]*handshakeQueue
 	waitingCount atomic.Int64
 	// isDispatching holds while rotation is not empty, and dispatchTurns runs.
-	isDispatching bool
+	isDispatching     bool
+	intervalStartTime time.Time
 }
 
 // handshakeQueue exists only while its address has a waiter.
@@ -47,6 +54,10 @@ type handshakeQueue struct {
 	source            admission.Client
 	position          *list.Element
 	started, starting list.List
+	// isExempt is for a trusted proxy, which needs new connections for its health checks.
+	isExempt bool
+	// startCount covers the current backlogInterval.
+	startCount int
 }
 
 type handshakeWaiter struct {
@@ -68,7 +79,7 @@ func newHandshakeBudget(processorCount int) *handshakeBudget {
 }
 
 // requestTurn returns nil if the step may begin at once. Otherwise the caller must call waitForTurn.
-func (b *handshakeBudget) requestTurn(source admission.Client, hasStarted bool) *handshakeWaiter {
+func (b *handshakeBudget) requestTurn(source admission.Client, hasStarted, isExempt bool) *handshakeWaiter {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.refill()
@@ -79,7 +90,7 @@ func (b *handshakeBudget) requestTurn(source admission.Client, hasStarted bool) 
 	}
 	queue := b.queues[source]
 	if queue == nil {
-		queue = &handshakeQueue{source: source}
+		queue = &handshakeQueue{source: source, isExempt: isExempt}
 		queue.position = b.rotation.PushBack(queue)
 		b.queues[source] = queue
 	}
@@ -90,7 +101,7 @@ func (b *handshakeBudget) requestTurn(source admission.Client, hasStarted bool) 
 	waiter.position = waiter.list.PushFront(waiter)
 	b.waitingCount.Add(1)
 	if !b.isDispatching {
-		b.isDispatching = true
+		b.isDispatching, b.intervalStartTime = true, b.refillTime
 		go b.dispatchTurns()
 	}
 	return waiter
@@ -136,6 +147,10 @@ func (b *handshakeBudget) grantIdleTurn() bool {
 	}
 	b.grantTurns()
 	b.isDispatching = b.rotation.Len() > 0
+	if elapsed := b.refillTime.Sub(b.intervalStartTime); elapsed >= backlogInterval || !b.isDispatching {
+		b.intervalStartTime = b.refillTime
+		b.limitBacklogs(elapsed)
+	}
 	return b.isDispatching
 }
 
@@ -162,6 +177,18 @@ func (b *handshakeBudget) refill() {
 	b.refillTime = now
 }
 
+func (b *handshakeBudget) limitBacklogs(elapsed time.Duration) {
+	shares := passShares{}
+	for source, queue := range b.queues {
+		limit := max(minBacklogCount, float64(queue.startCount)*maxHandshakeBacklog.Seconds()/elapsed.Seconds())
+		if !queue.isExempt && float64(queue.starting.Len()) > limit {
+			shares[source] = 0
+		}
+		queue.startCount = 0
+	}
+	b.setPassShares(handshakeLimit, shares)
+}
+
 // grantTurns leaves either no credit or no waiter.
 func (b *handshakeBudget) grantTurns() {
 	for b.credit > 0 && b.rotation.Len() > 0 {
@@ -175,6 +202,7 @@ func (b *handshakeBudget) grantTurn(isCharged bool) {
 	next := queue.started.Front()
 	if next == nil {
 		next = queue.starting.Front()
+		queue.startCount++
 	}
 	waiter := next.Value.(*handshakeWaiter)
 	b.removeWaiter(waiter)

@@ -80,7 +80,7 @@ type handshake struct {
 func (h *handshake) beginStep() error {
 	client := h.client
 	source := client.identifySource()
-	queued := h.budget.requestTurn(source, h.hasStarted)
+	queued := h.budget.requestTurn(source, h.hasStarted, client.isTrustedProxy)
 	if queued != nil {
 		ctx, cancel := context.WithDeadline(client.clientContext, client.getReadDeadline())
 		defer cancel()

@@ -156,6 +156,7 @@ func (c *http1Connection) handleRequest(response *http1Response, request *http1R
 		client.stopDisconnectPolling()
 	}
 	client.slot.startResponse()
+	client.hasResponded.Store(true)
 	if isPost && c.server.recordSubmission(client, response.encoder.StatusCode()) {
 		request.Close = true
 	}

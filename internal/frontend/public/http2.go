@@ -152,6 +152,7 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	}
 	// net/http would otherwise wait for the client after the slot has been released.
 	writer.startResponse()
+	connection.client.hasResponded.Store(true)
 	_ = http.NewResponseController(response).Flush() // An error means that the client has gone.
 }
 

@@ -27,7 +27,7 @@ func (s *Server) Serve(tcp net.Listener) error {
 	defer s.openCount.Add(-1)
 	defer context.AfterFunc(s.shutdownContext, func() { _ = tcp.Close() })() // An error means that it is already closed.
 	descriptors.GrowTable(2 * maxConnections)
-	s.throttle.setPassShares = (&synFilter{listener: tcp}).setPassShares
+	s.filter.setListener(tcp)
 	if s.TLSConfig != nil {
 		s.TLSConfig = adaptTLSConfig(s.TLSConfig)
 		s.limiter.limitReads(tlsReadCapacity)
@@ -49,6 +49,7 @@ func (s *Server) startConnection(client *socket) {
 	if !client.acquireSlot(s.limiter) {
 		return
 	}
+	s.throttle.recordConnection(client.peer)
 	client.isTrustedProxy = s.Clients.IsTrustedProxy(client.remoteAddress)
 	client.mayHaveProxyHeader = client.isTrustedProxy
 	client.getAgentWeight = s.router.getWeight
@@ -67,6 +68,10 @@ func (s *Server) serveConnection(connection net.Conn, serve func(net.Conn)) {
 	defer s.openCount.Add(-1)
 	defer connection.Close()
 	serve(connection)
+	// Most attempts that lose packets are abandoned before they can be refused.
+	if client := getSocket(connection); !client.hasResponded.Load() {
+		s.recordFailure(client)
+	}
 }
 
 // Shutdown closes the listener and idle connections, and waits for the others.

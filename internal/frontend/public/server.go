@@ -64,6 +64,7 @@ type Server struct {
 	router     router
 	limiter    *limiter
 	handshakes *handshakeBudget
+	filter     *synFilter
 	pools      connectionPools
 	throttle   throttle
 	drops      *dropReporter
@@ -79,6 +80,8 @@ type Server struct {
 func NewServer(refusals *refusal.Writer) *Server {
 	s := &Server{router: router{refusals: refusals}, handshakes: newHandshakeBudget(runtime.GOMAXPROCS(0)), drops: newDropReporter()}
 	s.pools.bySource = map[admission.Client]*connectionPool{}
+	s.filter = &synFilter{drops: s.drops, sharesByCause: map[dropCause]passShares{}}
+	s.throttle.setPassShares, s.handshakes.setPassShares = s.filter.setPassShares, s.filter.setPassShares
 	s.limiter = newLimiter(s.drops, int(min(maxConnections, descriptors.GetLimit()/2)), maxStreams)
 	s.http2 = s.newHTTP2Server(slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug))
 	s.shutdownContext, s.startShutdown = context.WithCancel(context.Background())
@@ -91,16 +94,20 @@ func (s *Server) SetHandlers(handlers Handlers) {
 	s.router.hasHandlers.Store(true)
 }
 
-// recordSubmission reports whether the connection is throttled. A trusted HTTP proxy never is: it can
-// refuse its clients itself, and needs new connections for its health checks.
+// recordSubmission reports whether the connection is throttled.
 func (s *Server) recordSubmission(client *socket, status int) bool {
 	isRefused := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
-	isHTTPProxy := client.isTrustedProxy && client.sourceAddress == nil
-	if !isRefused || isHTTPProxy || !s.throttle.recordRefusal(client.peer, client.hasLostPackets()) {
+	if !isRefused || !s.recordFailure(client) {
 		return false
 	}
 	s.drops.reportDrop(fullLink, client.peer)
 	return true
+}
+
+// recordFailure never throttles a trusted HTTP proxy: it can refuse its clients itself, and needs new connections for its health checks.
+func (s *Server) recordFailure(client *socket) (isThrottled bool) {
+	isHTTPProxy := client.isTrustedProxy && client.sourceAddress == nil
+	return !isHTTPProxy && s.throttle.recordFailure(client.peer, client.hasLostPackets())
 }
 
 // RefuseSubmissions makes every later submission and /health fail with reason.

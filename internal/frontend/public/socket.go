@@ -46,8 +46,10 @@ type socket struct {
 	unansweredBytes atomic.Int64
 	// reservedBytes is the largest argument of reserveMemory.
 	reservedBytes atomic.Int64
-	// reorderedCount is the kernel's count of packets that arrived out of order, as of the last refusal.
-	reorderedCount atomic.Uint32
+	// hasResponded is set once a request has been handled.
+	hasResponded atomic.Bool
+	// lossCount is the state of hasLostPackets.
+	lossCount atomic.Uint32
 	// slot is nil if the connection was refused.
 	slot *slot
 	// readDeadline is in nanoseconds after processStart, on the monotonic clock.
@@ -154,10 +156,11 @@ func (s *socket) inspectInput() (delay time.Duration, isAbandoned bool) {
 	return delay, info.State != unix.BPF_TCP_ESTABLISHED && (info.State != unix.BPF_TCP_CLOSE_WAIT || delay >= disconnectPollInterval)
 }
 
-// hasLostPackets reports whether a gap in the client's packets has occurred since the previous call.
+// hasLostPackets reports whether the kernel has seen a gap in the client's packets, or has repeated one of its own, since the previous call.
 func (s *socket) hasLostPackets() bool {
-	count := s.readTCPInfo().Rcv_ooopack
-	return s.reorderedCount.Swap(count) < count
+	info := s.readTCPInfo()
+	count := info.Rcv_ooopack + info.Total_retrans
+	return s.lossCount.Swap(count) < count
 }
 
 // abort returns once the file descriptor is free. It discards unsent bytes, which

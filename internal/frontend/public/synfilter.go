@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"log/slog"
+	"maps"
 	"math"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/net/bpf"
@@ -16,6 +19,8 @@ import (
 )
 
 const (
+	// maxThrottledPeers keeps the filter within the default of net.core.optmem_max.
+	maxThrottledPeers = 32
 	// The kernel numbers the sockets of a SO_REUSEPORT group in the order in which they joined.
 	publicListenerIndex, sinkIndex = 0, 1
 	// networkHeaderOffset is the kernel's SKF_NET_OFF.
@@ -27,14 +32,55 @@ const (
 // need CAP_NET_ADMIN. Instead, a SO_REUSEPORT program steers those attempts to a second listener,
 // the sink, which drops every packet whose TTL is below the maximum.
 type synFilter struct {
+	drops *dropReporter
+
+	mutex sync.Mutex
 	// listener is a *net.TCPListener.
 	listener net.Listener
 	// sink is nil while nothing is dropped.
-	sink net.Listener
+	sink          net.Listener
+	sharesByCause map[dropCause]passShares
 }
 
-// setPassShares replaces the share of each peer's attempts that passes. All attempts of other peers pass.
-func (f *synFilter) setPassShares(shares map[admission.Client]float64) (err error) {
+// passShares has the share of each listed peer's connection attempts that passes. All attempts of other peers pass.
+type passShares map[admission.Client]float64
+
+func (f *synFilter) setListener(listener net.Listener) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.listener = listener
+}
+
+// setPassShares replaces the shares of cause, and takes ownership of them.
+func (f *synFilter) setPassShares(cause dropCause, shares passShares) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.sharesByCause[cause]
+	if maps.Equal(shares, previous) {
+		return
+	}
+	for peer := range shares {
+		if _, wasListed := previous[peer]; !wasListed {
+			f.drops.reportThrottling(cause, peer)
+		}
+	}
+	f.sharesByCause[cause] = shares
+	merged := passShares{}
+	for _, shares := range f.sharesByCause {
+		for peer, share := range shares {
+			if other, isListed := merged[peer]; isListed {
+				merged[peer] = share * other
+			} else if len(merged) < maxThrottledPeers {
+				merged[peer] = share
+			}
+		}
+	}
+	if err := f.installShares(merged); err != nil {
+		slog.Debug("throttling connection attempts failed", "error", err)
+	}
+}
+
+func (f *synFilter) installShares(shares passShares) (err error) {
 	if len(shares) == 0 {
 		if f.sink != nil {
 			err, f.sink = f.sink.Close(), nil
@@ -52,7 +98,7 @@ func (f *synFilter) setPassShares(shares map[admission.Client]float64) (err erro
 		})
 	}
 	if err != nil {
-		return errors.Join(err, f.setPassShares(nil)) // Without a program, the sink would get half of all attempts.
+		return errors.Join(err, f.installShares(nil)) // Without a program, the sink would get half of all attempts.
 	}
 	return nil
 }
@@ -83,7 +129,7 @@ func controlSocket(socket syscall.RawConn, control func(descriptor int) error) (
 	return errors.Join(controlErr, err)
 }
 
-func assembleSelector(shares map[admission.Client]float64) (*unix.SockFprog, error) {
+func assembleSelector(shares passShares) (*unix.SockFprog, error) {
 	var instructions []bpf.Instruction
 	for peer, share := range shares {
 		instructions = append(instructions, buildPeerRule(peer, share)...)

@@ -35,23 +35,23 @@ func TestSYNFilterDropsAShareOfOnePeersAttempts(t *testing.T) {
 			defer tcp.Close()
 			target := netip.AddrPortFrom(source, tcp.Addr().(*net.TCPAddr).AddrPort().Port())
 			peer, otherPeer := admission.Client(netip.MustParseAddr(c.peer)), admission.Client(netip.MustParseAddr(c.otherPeer))
-			filter, shares := synFilter{listener: tcp}, map[admission.Client]float64{otherPeer: 0}
+			filter, shares := synFilter{listener: tcp}, passShares{otherPeer: 0}
 			for i := range maxThrottledPeers - 2 {
 				shares[admission.Client(netip.AddrFrom16([16]byte{0xfd, byte(i)}))] = 0
 			}
 
-			require.NoError(t, filter.setPassShares(shares))
+			require.NoError(t, filter.installShares(shares))
 			require.Equal(t, attemptCount, countConnections(t, target))
 			shares[peer] = 0.25
-			require.NoError(t, filter.setPassShares(shares))
+			require.NoError(t, filter.installShares(shares))
 			require.InDelta(t, attemptCount/4, countConnections(t, target), 40, "six standard deviations")
 			shares[peer] = 0
-			require.NoError(t, filter.setPassShares(shares))
+			require.NoError(t, filter.installShares(shares))
 			require.Zero(t, countConnections(t, target))
 			_, err := net.Listen("tcp", tcp.Addr().String())
 			require.ErrorIs(t, err, unix.EADDRINUSE)
 
-			require.NoError(t, filter.setPassShares(nil))
+			require.NoError(t, filter.installShares(nil))
 			require.Equal(t, attemptCount, countConnections(t, target))
 		})
 	}

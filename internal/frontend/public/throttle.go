@@ -1,9 +1,6 @@
 package public
 
 import (
-	"log/slog"
-	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,39 +9,41 @@ import (
 
 const (
 	throttleInterval = 250 * time.Millisecond
-	// An address fills a link in an interval in which it has minLinkRefusals refusals, and minLossPercent of them lost packets.
-	minLinkRefusals, minLossPercent = 10, 10
-	// An allowance halves in each such interval, and grows in the others. From maxAllowance
-	// it takes over a second to fall below 1, which outlasts the packet loss of a burst.
-	minAllowance, maxAllowance, allowanceGrowth = 1.0 / 256, 32, 1.15
-	// maxThrottledPeers keeps the kernel's filter within the default of net.core.optmem_max.
-	maxThrottledPeers = 32
+	// An interval is lossy for an address if it has minFailureCount failed attempts, and minLossPercent of them lost packets.
+	minFailureCount, minLossPercent = 10, 3
+	// An address is throttled after triggerIntervalCount more lossy intervals than others, which outlasts the loss of a
+	// burst. That ends throttleDuration after the last one, which outlasts the retransmission timeouts and a takeover.
+	triggerIntervalCount, throttleDuration = 6, 10 * time.Second
+	// A throttled address gets maxAttemptCount new connections and failures in an interval. Served connections stay open.
+	maxAttemptCount = 20
+	// A share grows by at most maxShareGrowth in an interval, which is about the delay until it causes refusals.
+	minPassShare, maxShareGrowth = 1.0 / 256, 2
 	// maxTrackedPeers bounds the memory of the throttle.
 	maxTrackedPeers = 4096
 )
 
-// throttle protects a link that refused submissions fill. Their bodies cross it before the node can refuse them, so a 503 does
-// not help, and only TCP can keep them from being sent. The evidence is packet loss on the refused connections themselves: an
+// throttle protects a link that failing submissions fill. Their bodies cross it before the node can refuse them, so a 503 does
+// not help, and only TCP can keep them from being sent. The evidence is packet loss on the failing connections themselves: an
 // overload or an outage alone has none, and no client can forge another's. See journal/connections.md.
 type throttle struct {
-	// setPassShares replaces the share of each listed peer's connection attempts that the kernel accepts.
-	setPassShares func(map[admission.Client]float64) error
+	setPassShares func(dropCause, passShares)
 
 	mutex sync.Mutex
 	// peers is nil unless adjustShares is running.
-	peers      map[admission.Client]*refusedPeer
-	passShares map[admission.Client]float64
+	peers map[admission.Client]*lossyPeer
 }
 
-type refusedPeer struct {
-	// Below 1, allowance is the share of the peer's connections that pass.
-	allowance float64
+type lossyPeer struct {
+	lossyIntervalCount int
+	// passShare is below 1 only before endTime.
+	passShare float64
+	endTime   time.Time
 	// These count the current interval.
-	refusalCount, lossCount int
+	connectionCount, failureCount, lossCount int
 }
 
-// recordRefusal reports whether the caller must close the connection after the response, or delay an HTTP/2 response.
-func (t *throttle) recordRefusal(client admission.Client, hasLostPackets bool) bool {
+// recordFailure reports whether the caller must close the connection after its response, or delay an HTTP/2 response.
+func (t *throttle) recordFailure(client admission.Client, hasLostPackets bool) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.peers[client]
@@ -53,18 +52,25 @@ func (t *throttle) recordRefusal(client admission.Client, hasLostPackets bool) b
 			return false
 		}
 		if t.peers == nil {
-			t.peers = map[admission.Client]*refusedPeer{}
+			t.peers = map[admission.Client]*lossyPeer{}
 			go t.adjustShares()
 		}
-		peer = &refusedPeer{allowance: maxAllowance}
+		peer = &lossyPeer{passShare: 1}
 		t.peers[client] = peer
 	}
-	peer.refusalCount++
+	peer.failureCount++
 	if hasLostPackets {
 		peer.lossCount++
 	}
-	share, isThrottled := t.passShares[client]
-	return isThrottled && rand.Float64() >= share
+	return peer.passShare < 1
+}
+
+func (t *throttle) recordConnection(client admission.Client) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.peers[client]; peer != nil {
+		peer.connectionCount++
+	}
 }
 
 func (t *throttle) adjustShares() {
@@ -76,34 +82,35 @@ func (t *throttle) adjustShares() {
 func (t *throttle) finishInterval() (isActive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	shares := map[admission.Client]float64{}
+	shares, now := passShares{}, time.Now()
 	for client, peer := range t.peers {
-		factor := allowanceGrowth
-		if peer.refusalCount >= minLinkRefusals && 100*peer.lossCount >= minLossPercent*peer.refusalCount {
-			factor = 0.5
-		}
-		*peer = refusedPeer{allowance: max(minAllowance, factor*peer.allowance)}
-		if peer.allowance >= maxAllowance {
+		if peer.finishInterval(now); peer.passShare < 1 {
+			shares[client] = peer.passShare
+		} else if peer.lossyIntervalCount == 0 && now.After(peer.endTime) {
 			delete(t.peers, client)
-		} else if peer.allowance < 1 && len(shares) < maxThrottledPeers {
-			shares[client] = peer.allowance
 		}
 	}
-	if !maps.Equal(shares, t.passShares) {
-		t.passShares = shares
-		if err := t.setPassShares(shares); err != nil {
-			slog.Debug("throttling connection attempts failed", "error", err)
-			t.passShares = nil
-		}
-	}
+	t.setPassShares(fullLink, shares)
 	if len(t.peers) == 0 {
 		t.peers = nil
 	}
 	return t.peers != nil
 }
 
-func (t *throttle) countThrottledPeers() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.passShares)
+func (p *lossyPeer) finishInterval(now time.Time) {
+	if p.failureCount >= minFailureCount && 100*p.lossCount >= minLossPercent*p.failureCount {
+		p.lossyIntervalCount = min(p.lossyIntervalCount+1, triggerIntervalCount)
+	} else {
+		p.lossyIntervalCount = max(p.lossyIntervalCount-1, 0)
+	}
+	if p.lossyIntervalCount == triggerIntervalCount {
+		p.endTime = now.Add(throttleDuration)
+	}
+	if now.Before(p.endTime) {
+		factor := min(maxShareGrowth, maxAttemptCount/float64(p.connectionCount+p.failureCount))
+		p.passShare = min(max(p.passShare*factor, minPassShare), 1)
+	} else {
+		p.passShare = 1
+	}
+	p.connectionCount, p.failureCount, p.lossCount = 0, 0, 0
 }

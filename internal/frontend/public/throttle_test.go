@@ -17,17 +17,29 @@ import (
 
 func runThrottleTest(t *testing.T, check func(*testing.T, *throttle)) {
 	synctest.Test(t, func(t *testing.T) {
-		tested := &throttle{setPassShares: func(map[admission.Client]float64) error { return nil }}
+		tested := &throttle{setPassShares: func(dropCause, passShares) {}}
 		check(t, tested)
 		time.Sleep(20 * time.Second)
-		require.Zero(t, tested.countThrottledPeers(), "the throttle outlasts its cause")
+		require.Empty(t, getPassShares(tested), "the throttle outlasts its cause")
 	})
+}
+
+func getPassShares(tested *throttle) passShares {
+	tested.mutex.Lock()
+	defer tested.mutex.Unlock()
+	shares := passShares{}
+	for client, peer := range tested.peers {
+		if peer.passShare < 1 {
+			shares[client] = peer.passShare
+		}
+	}
+	return shares
 }
 
 // refuseRequests takes one throttleInterval, and returns how many of the connections are closed.
 func refuseRequests(tested *throttle, peer admission.Client, count, lossCount int) (closedCount int) {
 	for index := range count {
-		if tested.recordRefusal(peer, index < lossCount) {
+		if tested.recordFailure(peer, index < lossCount) {
 			closedCount++
 		}
 	}
@@ -43,7 +55,7 @@ func TestRefusalsWithoutLastingLossAreNotThrottled(t *testing.T) {
 		} {
 			for range phase.intervalCount {
 				require.Zero(t, refuseRequests(tested, newPeer(1), phase.refusalCount, phase.lossCount), name)
-				require.Zero(t, tested.countThrottledPeers(), name)
+				require.Empty(t, getPassShares(tested), name)
 			}
 			time.Sleep(time.Minute)
 		}
@@ -57,9 +69,9 @@ func TestRetriesThatFillALinkWithoutLateRequestsAreThrottled(t *testing.T) {
 	runThrottleTest(t, func(t *testing.T, tested *throttle) {
 		freeCount := 0
 		for range intervalCount {
-			share, isThrottled := tested.passShares[newPeer(1)]
-			require.NotContains(t, tested.passShares, newPeer(2))
-			tested.recordRefusal(newPeer(2), true)
+			share, isThrottled := getPassShares(tested)[newPeer(1)]
+			require.NotContains(t, getPassShares(tested), newPeer(2))
+			tested.recordFailure(newPeer(2), true)
 			if sentCount := int(share * offeredCount); isThrottled && sentCount < linkCount {
 				freeCount++
 				refuseRequests(tested, newPeer(1), sentCount, 0)
@@ -95,15 +107,14 @@ func TestAddressThatFillsALinkLosesItsRefusedConnections(t *testing.T) {
 			t.Parallel()
 			f, body := newProtocolFixture(t, protocol, nil), newPrecertificateBody()
 			f.expectSuccess(http.MethodPost, addPreChainPath, body) // The requests below reuse its connection.
-			require.Positive(t, f.submitCalls.Load())               // This load orders the reports after Serve's setup of the throttle.
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			go func() {
 				for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-					f.server.throttle.recordRefusal(admission.Client(netip.MustParseAddr("127.0.0.1")), true)
+					f.server.throttle.recordFailure(admission.Client(netip.MustParseAddr("127.0.0.1")), true)
 				}
 			}()
-			f.waitUntil("the address is throttled", func() bool { return f.sumMetric("tilelog_http_throttled_addresses") == 1 })
+			f.waitUntil("the address is throttled", func() bool { return f.sumMetric("tilelog_http_address_throttlings_total") > 0 })
 			require.False(t, f.expectSuccess(http.MethodPost, addPreChainPath, body).Close, "a served connection stays open")
 
 			f.server.RefuseSubmissions(refusal.QueueDelay.Errorf("overloaded"))
