@@ -49,6 +49,10 @@ const (
 	reportPeriodCount = 3
 	// comparedPeerCount of the called nodes are asked for their reports.
 	comparedPeerCount = 4
+	// sharedDelayFactor covers a heartbeat, and the poll that reports it.
+	sharedDelayFactor = 2
+	// longPollDelay is below TCP's least retransmission timeout of 200 ms.
+	longPollDelay = 150 * time.Millisecond
 )
 
 // Report is what a node tells others about itself.
@@ -144,12 +148,35 @@ func (m *Monitor) GetDistance(name topology.NodeName) time.Duration {
 	return 0
 }
 
-// GetStallDuration returns the length of this node's recurring stalls in one kind of its own operations.
-// A node that stalls must expect the same of the others, and lengthens its timeouts by it.
-func (m *Monitor) GetStallDuration(kind Kind) time.Duration {
+// GetAllowance returns what this node adds to the timeouts after which another counts as failed. It covers the node's own
+// recurring stalls, and the delay that it has toward every peer: replacing a node removes neither. No other single node can raise it.
+func (m *Monitor) GetAllowance() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.getSeries(kind, m.self).compute(recurring, period.getLongest)
+	var delays []time.Duration
+	for name, s := range m.series[Poll] {
+		if name != m.self && s.idlePeriodCount < current.periodCount {
+			delays = append(delays, s.compute(current, period.getLongest))
+		}
+	}
+	allowance := m.getSeries(Timer, m.self).compute(recurring, period.getLongest)
+	if len(delays) > 0 {
+		allowance = max(allowance, sharedDelayFactor*slices.Min(delays))
+	}
+	return allowance
+}
+
+// HasLongPoll reports whether a recent poll took as long as a retransmission. A lossy link delays few polls, so
+// only frequent ones to all peers tell soon whose link it is.
+func (m *Monitor) HasLongPoll() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, s := range m.series[Poll] {
+		if s.compute(peak, period.getLongest) >= longPollDelay {
+			return true
+		}
+	}
+	return false
 }
 
 // IsLate reports whether the named node, which may be this one, should lose the work that others can do.
@@ -255,7 +282,7 @@ func (m *Monitor) judgeSelf(kind Kind) *Finding {
 	var references []time.Duration
 	for _, report := range m.reports {
 		if delay, isKnown := report.Delays[kind]; isKnown {
-			references = append(references, delay)
+			references = append(references, max(delay, report.Delays[Timer])) // A shortage of CPU time delays every kind.
 		}
 	}
 	if delay, _ := m.computeOwnDelay(kind, sustained); exceedsReference(delay, references) {
@@ -268,11 +295,11 @@ func (m *Monitor) judgeSelf(kind Kind) *Finding {
 // judgeCalledNodes compares the targets of one kind of call. Only late polls concern a node's other work.
 func (m *Monitor) judgeCalledNodes(kind Kind) {
 	names := m.listCalledNodes(kind)
-	references := m.listDelays(kind, names, peak)
+	references, timerDelay := m.listDelays(kind, names, peak), m.getSeries(Timer, m.self).computeDelay(peak)
 	for i, name := range names {
 		s := m.series[kind][name]
 		delay := s.computeDelay(sustained)
-		if delay <= toleratedDelay || !exceedsReference(delay, slices.Concat(references[:i], references[i+1:])) {
+		if !exceedsReference(delay, []time.Duration{timerDelay}) || !exceedsReference(delay, slices.Concat(references[:i], references[i+1:])) {
 			continue
 		}
 		if kind == Poll {

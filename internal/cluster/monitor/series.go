@@ -22,8 +22,9 @@ var (
 	// therefore shows in the reference earlier, and for longer, than in any node's own value.
 	sustained = statistic{rank: 4, periodCount: 16}
 	peak      = statistic{rank: 1, periodCount: maxPeriodCount}
-	// recurring excludes a single stall.
+	// These exclude a single stall.
 	recurring = statistic{rank: 2, periodCount: maxPeriodCount}
+	current   = statistic{rank: 2, periodCount: 6}
 )
 
 const maxPeriodCount = 20
@@ -59,10 +60,10 @@ type series struct {
 
 func (s *series) addDelay(delay time.Duration) {
 	delay = min(delay, maxDelay)
-	current := &s.periods[0]
-	current.sampleCount++
-	current.sumOfSquares += float64(delay) * float64(delay)
-	current.longest = max(current.longest, delay)
+	newest := &s.periods[0]
+	newest.sampleCount++
+	newest.sumOfSquares += float64(delay) * float64(delay)
+	newest.longest = max(newest.longest, delay)
 	s.idlePeriodCount = 0
 }
 
@@ -75,8 +76,8 @@ func (s *series) addLatency(latency time.Duration) {
 
 // getLeastLatency returns 0 if it is unknown.
 func (s *series) getLeastLatency() time.Duration {
-	current, previous := s.leastLatencies[0], s.leastLatencies[1]
-	return min(cmp.Or(current, previous), cmp.Or(previous, current))
+	newer, older := s.leastLatencies[0], s.leastLatencies[1]
+	return min(cmp.Or(newer, older), cmp.Or(older, newer))
 }
 
 func (s *series) hasSamples() bool { return s.idlePeriodCount < maxPeriodCount }

@@ -3,9 +3,9 @@ package monitor
 import "time"
 
 const (
-	// A delay is late if it exceeds toleratedDelay plus lateRatio times that of the other nodes.
-	toleratedDelay = 15 * time.Millisecond
-	lateRatio      = 3
+	// A delay is late if it exceeds both toleratedDelay and lateRatio times that of the other nodes.
+	toleratedDelay = 10 * time.Millisecond
+	lateRatio      = 4
 	// A verdict outlasts its evidence by minVerdictDuration, because a node that has lost its work shows no delay.
 	// That doubles, up to maxVerdictDuration, each time that the node is late again within twice the duration.
 	minVerdictDuration, maxVerdictDuration = 15 * time.Second, 4 * time.Minute
@@ -13,7 +13,7 @@ const (
 
 // exceedsReference compares a sustained delay with the other nodes' peaks, which it sorts.
 func exceedsReference(delay time.Duration, references []time.Duration) bool {
-	return len(references) > 0 && delay > toleratedDelay+lateRatio*selectLowerMedian(references)
+	return len(references) > 0 && delay > max(toleratedDelay, lateRatio*selectLowerMedian(references))
 }
 
 // verdict says until when a node counts as late.

@@ -176,18 +176,37 @@ func (c *Client) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
 
 func (c *Client) runTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	if c.local == nil || !c.local.IsServing() {
-		if c.isHedged {
-			return c.router.hedgeTransaction(ctx, request)
-		}
-		return c.kv.Txn(ctx, request)
+		return c.runRemoteTransaction(ctx, request)
 	}
 	// The local member answers only after its own fsync, and only while it reaches the leader.
-	return hedge.Read(ctx, []bool{true, false}, hedgeDelay, func(ctx context.Context, isLocal bool) (*etcdserverpb.TxnResponse, error) {
+	type answer struct {
+		response *etcdserverpb.TxnResponse
+		isLocal  bool
+	}
+	delay := c.router.getHedgeDelay()
+	if c.isHedged && c.router.hasOvertakenLocal.Load() {
+		delay = 0
+	}
+	first, err := hedge.Read(ctx, []bool{true, false}, delay, func(ctx context.Context, isLocal bool) (_ answer, err error) {
+		result := answer{isLocal: isLocal}
 		if isLocal {
-			return c.local.RunTransaction(ctx, request)
+			result.response, err = c.router.measureAttempt(func() (*etcdserverpb.TxnResponse, error) { return c.local.RunTransaction(ctx, request) })
+		} else {
+			result.response, err = c.runRemoteTransaction(ctx, request)
 		}
-		return c.kv.Txn(ctx, request)
+		return result, err
 	})
+	if err == nil {
+		c.router.hasOvertakenLocal.Store(!first.isLocal)
+	}
+	return first.response, err
+}
+
+func (c *Client) runRemoteTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	if c.isHedged {
+		return c.router.hedgeTransaction(ctx, request)
+	}
+	return c.kv.Txn(ctx, request)
 }
 
 // GetReadValue returns the value that a transaction read, or nil.

@@ -28,16 +28,33 @@ var (
 	SlowRetries = RetryPolicy{firstTimeout: 800 * time.Millisecond, firstDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second}
 )
 
-// hedgeDelay is the wait for one member before another gets the same transaction.
-const hedgeDelay = 100 * time.Millisecond
+// minHedgeDelay is the least wait for one member before another gets the same transaction.
+const minHedgeDelay = 100 * time.Millisecond
 
 // router sends calls to one member until it fails, and then to the next.
 type router struct {
 	getConnection func(index int) grpc.ClientConnInterface
 	policy        RetryPolicy
 	index         atomic.Int64
+	latencies     hedge.DelayEstimator
+	// hasOvertakenLocal means that the last transaction got its answer from this router's member, and not from the local one.
+	hasOvertakenLocal atomic.Bool
 	// start, unless nil, is closed once calls may be sent.
 	start <-chan struct{}
+}
+
+// getHedgeDelay keeps a lock whose members are all slow from getting each transaction several times.
+func (r *router) getHedgeDelay() time.Duration { return max(minHedgeDelay, r.latencies.GetDelay()/2) }
+
+// measureAttempt times one member's answer. The whole transaction's latency would include the hedge delay, and so raise it.
+func (r *router) measureAttempt(run func() (*etcdserverpb.TxnResponse, error)) (*etcdserverpb.TxnResponse, error) {
+	startTime := time.Now()
+	response, err := run()
+	if err == nil {
+		// An election must not delay the hedges after it.
+		r.latencies.RecordLatency(min(time.Since(startTime), r.getHedgeDelay()))
+	}
+	return response, err
 }
 
 // Invoke retries until ctx ends.
@@ -68,10 +85,10 @@ func (r *router) Invoke(ctx context.Context, method string, request, response an
 // that answers gets the later calls.
 func (r *router) hedgeTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	first := r.index.Load()
-	return hedge.Read(ctx, []int64{first, first + 1, first + 2}, hedgeDelay, func(ctx context.Context, index int64) (*etcdserverpb.TxnResponse, error) {
+	return hedge.Read(ctx, []int64{first, first + 1, first + 2}, r.getHedgeDelay(), func(ctx context.Context, index int64) (*etcdserverpb.TxnResponse, error) {
 		attempt := &router{getConnection: r.getConnection, policy: r.policy}
 		attempt.index.Store(index)
-		response, err := etcdserverpb.NewKVClient(attempt).Txn(ctx, request)
+		response, err := r.measureAttempt(func() (*etcdserverpb.TxnResponse, error) { return etcdserverpb.NewKVClient(attempt).Txn(ctx, request) })
 		if err == nil {
 			r.index.CompareAndSwap(first, attempt.index.Load())
 		}

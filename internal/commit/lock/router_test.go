@@ -59,7 +59,7 @@ func TestHedgedTransactionSkipsTwoSilentMembers(t *testing.T) {
 		members := []fakeMember{{latency: time.Hour}, {latency: time.Hour}, {}}
 		r := &router{policy: FastRetries, getConnection: func(index int) grpc.ClientConnInterface { return &members[index] }}
 		client := (&Client{router: r}).WithHedging()
-		for _, expectedDuration := range []time.Duration{2 * hedgeDelay, 0} {
+		for _, expectedDuration := range []time.Duration{2 * minHedgeDelay, 0} {
 			startTime := time.Now()
 			_, err := client.Get(t.Context(), ct.LogID{})
 			require.NoError(t, err)

@@ -47,6 +47,9 @@ type host struct {
 	clockOffset time.Duration
 	// responseDelay precedes the handling of each response, as on a host that is short of CPU time.
 	responseDelay time.Duration
+	// site and lossRate determine drawPathDelay.
+	site     int
+	lossRate float64
 	// statusDelay precedes the host's answers to QueryNodeStatus.
 	statusDelay time.Duration
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.

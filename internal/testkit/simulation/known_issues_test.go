@@ -62,9 +62,7 @@ func TestWritesResumeInTimeAfterOnlyTheSequencerLosesTheLock(t *testing.T) {
 		w.findSequencer().isLockBlocked = true
 		longestGap = max(longestGap, w.measureLongestWriteGap(3*time.Second))
 	}
-	require.Less(t, longestGap, 2*time.Second)
-	// The limit includes the resolution of the measurement.
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, longestGap, 1520*time.Millisecond) })
+	require.Less(t, longestGap, time.Second)
 }
 
 // Every host pauses equally often, so no successor is better. See journal/bug-starved-sequencer-replaced.md.

@@ -29,6 +29,10 @@ func (p *process) callLock(id ct.LogID, timeout time.Duration, callback func([]b
 		register := cmp.Or(w.otherLocks[id], p.staleLock, &w.lock)
 		apply(register)
 		value := register.value
+		if w.network.siteRoundTrip > 0 { // The lock's leader is on the caller's host, and needs another site.
+			w.schedule(w.network.siteRoundTrip, func() { finish(value, nil) })
+			return
+		}
 		w.transmit(func() { finish(value, nil) })
 	}
 	w.transmit(func() {

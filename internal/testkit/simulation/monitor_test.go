@@ -26,12 +26,12 @@ func (p *process) endMonitorPeriod() {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		to := p.resolveName(name)
-		p.After(time.Millisecond+p.responseDelay, func() {
-			if name != p.name && to.isRunning() && !to.refusesConnections && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
-				p.monitor.AddReport(name, to.process.monitor.GetReport())
-			}
-		})
+		if name != p.name {
+			p.callNode(p.resolveName(name), time.Millisecond, func(receiver *process) {
+				report := receiver.monitor.GetReport()
+				p.After(p.responseDelay, func() { p.monitor.AddReport(name, report) })
+			})
+		}
 	}
 }
 

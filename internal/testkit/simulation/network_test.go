@@ -18,15 +18,28 @@ var (
 	errRefused = errors.New("connection refused")
 )
 
+const minLatency = 50 * time.Microsecond
+
 type network struct {
 	// isBlocked is indexed by sender and receiver.
 	isBlocked map[[2]*host]bool
 	// faultRate is the probability of each of loss, a long delay, duplication and corruption.
 	faultRate float64
+	// modelsTCP replaces faultRate by drawPathDelay, and keeps the order on each named link.
+	modelsTCP bool
+	// siteRoundTrip is that between two hosts in different sites.
+	siteRoundTrip time.Duration
+	// arrivalTimes has that of each link's last message.
+	arrivalTimes map[link]time.Duration
 	// intercept, if it returns true, takes over the delivery of a request.
 	intercept func(message) bool
 	// onResponse may inspect or change a response that is about to be sent.
 	onResponse func(message, *protocolpb.Response)
+}
+
+type link struct {
+	from, to *host
+	name     string
 }
 
 type message struct {
@@ -66,14 +79,54 @@ func (w *world) transmit(deliver func()) {
 		w.schedule(w.drawDuration(4*time.Second), deliver)
 		fallthrough
 	default:
-		w.schedule(50*time.Microsecond+w.drawDuration(4*time.Millisecond), deliver)
+		w.schedule(minLatency+w.drawDuration(4*time.Millisecond), deliver)
 	}
 }
 
-func (w *world) transmitBetween(from, to *host, deliver func()) {
-	if !w.network.isBlocked[[2]*host{from, to}] {
-		w.transmit(deliver)
+// drawPathDelay returns the distance, plus TCP's timeouts for the packets that from loses. It draws no number without losses.
+func (w *world) drawPathDelay(from, to *host) (delay time.Duration) {
+	if from.site != to.site {
+		delay = w.network.siteRoundTrip / 2
 	}
+	for timeout := 200*time.Millisecond + 2*delay; from != to && from.lossRate > 0 && w.drawChance(from.lossRate); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}
+
+func (w *world) transmitBetween(from, to *host, deliver func()) {
+	w.transmitOnLink(link{from: from, to: to}, deliver)
+}
+
+func (w *world) transmitOnLink(l link, deliver func()) {
+	if w.network.isBlocked[[2]*host{l.from, l.to}] {
+		return
+	}
+	if !w.network.modelsTCP {
+		w.transmit(deliver)
+		return
+	}
+	delay := minLatency + w.drawDuration(time.Millisecond) + w.drawPathDelay(l.from, l.to)
+	if l.name != "" {
+		delay = max(delay, w.network.arrivalTimes[l]-w.elapsed)
+		w.network.arrivalTimes[l] = w.elapsed + delay
+	}
+	w.schedule(delay, deliver)
+}
+
+// callNode runs handle on to after delay and after any pause, unless the call cannot arrive or return.
+func (p *process) callNode(to *host, delay time.Duration, handle func(*process)) {
+	w := p.world
+	w.schedule(delay+w.drawPathDelay(p.host, to)+w.drawPathDelay(to, p.host), func() {
+		receiver := to.process
+		switch {
+		case receiver == nil || to.refusesConnections || w.network.isBlocked[[2]*host{p.host, to}] || w.network.isBlocked[[2]*host{to, p.host}]:
+		case to.isRunning():
+			handle(receiver)
+		default:
+			receiver.After(0, func() { handle(receiver) })
+		}
+	})
 }
 
 // setPartition blocks or unblocks the traffic between h and others, both ways.
@@ -135,22 +188,25 @@ func (p *process) CallMember(member topology.NodeName, request *protocolpb.Reque
 
 // QueryNodeStatus draws no random number, so that it does not change the schedule of a seed.
 func (p *process) QueryNodeStatus(node topology.NodeName, timeout time.Duration, callback func(machine.NodeStatus, error)) {
-	w, to, finish := p.world, p.resolveName(node), withTimeout(p, timeout, callback)
-	w.schedule(time.Millisecond+to.statusDelay, func() {
-		if to.isRunning() && !to.refusesConnections && !w.network.isBlocked[[2]*host{p.host, to}] && !w.network.isBlocked[[2]*host{to, p.host}] {
-			finish(to.process.machine.ReportNodeStatus(), nil)
-		}
-	})
+	to, finish := p.resolveName(node), withTimeout(p, timeout, callback)
+	p.callNode(to, time.Millisecond+to.statusDelay, func(receiver *process) { finish(receiver.machine.ReportNodeStatus(), nil) })
 }
 
 func (p *process) RequestTakeover(successor topology.NodeName, shard ct.ShardName, from protocol.Epoch, isPinned bool, timeout time.Duration, callback func(error)) {
 	w, to := p.world, p.resolveName(successor)
 	finish := withTimeout(p, timeout, func(_ struct{}, err error) { callback(err) })
+	takeOver := func() {
+		to.process.machine.TakeOver(shard, from, isPinned, func(err error) {
+			w.transmitBetween(to, p.host, func() { finish(struct{}{}, err) })
+		})
+	}
 	w.transmitBetween(p.host, to, func() {
-		if to.isRunning() && !to.refusesConnections {
-			to.process.machine.TakeOver(shard, from, isPinned, func(err error) {
-				w.transmitBetween(to, p.host, func() { finish(struct{}{}, err) })
-			})
+		switch {
+		case to.process == nil || to.refusesConnections:
+		case to.isRunning():
+			takeOver()
+		default:
+			to.process.After(0, takeOver)
 		}
 	})
 }

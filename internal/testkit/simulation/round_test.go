@@ -15,20 +15,20 @@ type round struct {
 
 // sendMessage adds m to a round of the current event, unless production sends it by itself.
 func (w *world) sendMessage(m message) {
-	link, isInRound := writeset.SelectRoundLink(m.request)
+	service, isInRound := writeset.SelectRoundLink(m.request)
 	if !isInRound {
 		w.transmitBetween(m.from, m.to, m.deliver)
 		return
 	}
 	for _, r := range w.openRounds {
-		if r.linkName == link.Name && r.messages[0].from == m.from && r.messages[0].to == m.to {
+		if r.linkName == service.Name && r.messages[0].from == m.from && r.messages[0].to == m.to {
 			r.messages = append(r.messages, m)
 			return
 		}
 	}
-	r := &round{link.Name, []message{m}}
+	r := &round{service.Name, []message{m}}
 	w.openRounds = append(w.openRounds, r)
-	w.transmitBetween(m.from, m.to, func() { m.to.receiveRound(r.messages) })
+	w.transmitOnLink(link{m.from, m.to, service.Name}, func() { m.to.receiveRound(r.messages) })
 }
 
 func (m message) deliver() { m.to.receiveRound([]message{m}) }

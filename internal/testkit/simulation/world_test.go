@@ -76,6 +76,7 @@ type world struct {
 func newWorld(seed uint64, nodeCount, writeSetSize int, otherSigners ...*ct.Signer) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), writeSetSize: writeSetSize}
 	w.network.isBlocked = map[[2]*host]bool{}
+	w.network.arrivalTimes = map[link]time.Duration{}
 	w.signers, w.otherLocks = append([]*ct.Signer{getSigner()}, otherSigners...), map[ct.LogID]*lock{}
 	for _, signer := range otherSigners {
 		w.otherLocks[signer.ID] = &lock{}

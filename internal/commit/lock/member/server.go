@@ -80,7 +80,7 @@ func (s *memberServer) Probe(ctx context.Context, request *lockpb.ProbeRequest) 
 	if !current.hasLeader() {
 		return &lockpb.ProbeResponse{HasFailed: true}, nil // Raft's own election has begun, and may end in a split vote.
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout-current.raftNode.getLeaderSilence()))
+	ctx, cancel := context.WithTimeout(ctx, min(probeTimeout, silenceTimeout-current.raftNode.getLeaderSilence())+s.member.options.Monitor.GetAllowance())
 	defer cancel()
 	// A node that has restarted or resigned answers, but is no longer the leader.
 	leader, _ := s.member.peers.newClient(topology.NodeName(request.Node)).GetStatus(ctx, &lockpb.StatusRequest{}) // It is nil after an error.

@@ -132,16 +132,10 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 			c.checkpoint, c.err = c.record.Head.SignCheckpoint(c.signer)
 			c.recordCommitTimes()
 			c.machine.swapDuration = c.env.Now().Sub(swap.startTime)
+			c.swapTime = c.env.Now()
 		}
 		c.shard.advance()
 	})
-}
-
-func (c *committer) isLockStalled() bool {
-	if len(c.swaps) == 0 {
-		return c.predecessor != nil && c.predecessor.committer.isLockStalled()
-	}
-	return c.env.Now().Sub(c.swaps[0].startTime) > c.machine.extendTimeout(lockStallTimeout)
 }
 
 // recordCommitTimes marks the batches that c.record covers. One may have become durable only with a later one's write set.

@@ -15,7 +15,6 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -89,7 +88,7 @@ type Machine struct {
 	Options
 	statusExchange
 	roundTimer
-	allowance policy.Allowance
+	allowance time.Duration
 	shards    []*shard
 	peers     map[topology.NodeName]*peer
 	// isResigning is set at shutdown, and prevents further takeovers.
@@ -153,7 +152,7 @@ func (m *Machine) tick() {
 		s.replicateRestriction()
 		s.refreshClock(s.latestHead.Membership.Current)
 	}
-	m.refreshAllowance()
+	m.allowance = m.Monitor.GetAllowance()
 	m.refreshDistance()
 	m.pollPeers()
 	m.exchangeStatus()

@@ -84,7 +84,7 @@ func (m *Machine) ReportNodeStatus() NodeStatus {
 }
 
 // exchangeStatus refreshes this node's status, and queries each other standby once per statusInterval.
-// A sequencer that no poll reaches, or whose heartbeats are missing, is queried at every tick.
+// A sequencer that no poll reaches, or whose heartbeats are missing, is queried at every tick, and so are all after a long poll.
 func (m *Machine) exchangeStatus() {
 	now := m.Environment.Now()
 	var standbys, members, owners protocol.WriteSet
@@ -110,7 +110,7 @@ func (m *Machine) exchangeStatus() {
 			m.statuses[name] = status
 		}
 	}
-	if now.Before(m.nextQueryTime) {
+	if now.Before(m.nextQueryTime) && !m.Monitor.HasLongPoll() {
 		standbys = nil
 	} else {
 		m.nextQueryTime = now.Add(statusInterval)

@@ -53,21 +53,9 @@ func (m *Machine) recordRoundTrip(name topology.NodeName, roundTrip time.Duratio
 	}
 }
 
-// refreshAllowance samples the least queueing delay toward any other node that answers.
-func (m *Machine) refreshAllowance() {
-	var least time.Duration
-	hasSample := false
-	for name, p := range m.peers {
-		if delay := p.roundTrip - p.minRoundTrip; name != m.Name && m.isReachable(name) && (!hasSample || delay < least) {
-			least, hasSample = delay, true
-		}
-	}
-	m.allowance = m.allowance.Update(least)
-}
-
 // extendTimeout adapts a timeout after which another node counts as failed. The unit is a whole tick.
 func (m *Machine) extendTimeout(timeout time.Duration) time.Duration {
-	return timeout + time.Duration(m.allowance).Truncate(pollInterval)
+	return timeout + m.allowance.Truncate(pollInterval)
 }
 
 func (m *Machine) isReachable(name topology.NodeName) bool {
@@ -120,7 +108,7 @@ func (m *Machine) isSequencer(name topology.NodeName) bool {
 // isSteady reports whether this node only stands by, and every polled member, including each sequencer's, has answered its
 // last poll and follows the latest epoch. A sequencer's failure ends that state before any timeout, so it is detected no later.
 func (m *Machine) isSteady() bool {
-	return !slices.ContainsFunc(m.shards, func(s *shard) bool {
+	return !m.Monitor.HasLongPoll() && !slices.ContainsFunc(m.shards, func(s *shard) bool {
 		members := s.listPolledMembers()
 		return s.term != nil || !slices.Contains(members, s.latestEpoch.Owner) || slices.ContainsFunc(members, func(member topology.NodeName) bool {
 			report, _ := s.getReport(member)

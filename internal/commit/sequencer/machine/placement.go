@@ -23,7 +23,8 @@ type plan struct {
 	// writeSet is the one that the sequencer moves to, but only from origin: a plan
 	// made before the members were known ignores them.
 	origin, writeSet protocol.WriteSet
-	// originTime is when origin last changed.
+	// newMembers joined origin at its last change, at originTime.
+	newMembers protocol.WriteSet
 	originTime time.Time
 	// suspects are up according to the table, but fail polls. They are polled to
 	// notice their return.
@@ -36,14 +37,15 @@ func (s *shard) refreshPlan() {
 		return
 	}
 	previous := s.plan
-	s.plan = plan{expiryTime: now.Add(time.Duration(len(nodes)) * planIntervalPerNode), originTime: previous.originTime}
+	s.plan = plan{expiryTime: now.Add(time.Duration(len(nodes)) * planIntervalPerNode), newMembers: previous.newMembers, originTime: previous.originTime}
 	s.plan.standbys, s.plan.healthyStandbyCount = policy.ListStandbys(nodes)
 	if s.term == nil && !s.isStandby() {
 		return
 	}
 	s.machine.forwardInterval = policy.ComputeForwardInterval(len(topology.SelectByRole(nodes, topology.RoleSubmit)))
 	s.plan.origin = s.latestHead.Membership.Current
-	if !slices.Equal(s.plan.origin, previous.origin) {
+	if previous.origin != nil && !slices.Equal(s.plan.origin, previous.origin) {
+		s.plan.newMembers = slices.DeleteFunc(slices.Clone(s.plan.origin), func(name topology.NodeName) bool { return slices.Contains(previous.origin, name) })
 		s.plan.originTime = now
 	}
 	s.plan.writeSet = s.selectWriteSet(s.plan.origin)
@@ -59,23 +61,26 @@ func (s *shard) refreshPlan() {
 
 func (s *shard) selectWriteSet(current protocol.WriteSet) protocol.WriteSet {
 	contacts := map[topology.NodeName]policy.Contact{}
-	avoidsLateNodes := s.mayReplaceLateMembers(current)
 	for name := range s.machine.peers {
 		contact := policy.Contact{IsReachable: s.machine.isReachable(name), IsStalled: s.isStalled(name), IsFailureConfirmed: s.machine.isFailureConfirmed(name)}
 		contact.FailureDuration, contact.IsFailing = s.machine.getFailureDuration(name)
-		contact.IsLate = avoidsLateNodes && s.machine.Monitor.IsLate(name)
+		contact.IsLate = s.isAvoided(name)
 		contacts[name] = contact
 	}
 	return policy.SelectWriteSet(s.env.Nodes(), contacts, current, s.getSettings().WriteSetSize)
 }
 
-// mayReplaceLateMembers is false on a late node, to which all members may seem late, and soon after a replacement.
-func (s *shard) mayReplaceLateMembers(current protocol.WriteSet) bool {
+// isAvoided reports whether the write set should do without a node because it is late. All members
+// may seem late to a sequencer that is late itself, and a new member has a trial first.
+func (s *shard) isAvoided(name topology.NodeName) bool {
 	m, formerCount := s.machine, 0
-	for name := range m.peers {
-		if !slices.Contains(current, name) && m.Monitor.IsLate(name) {
+	if s.term == nil || !m.Monitor.IsLate(name) || m.Monitor.IsLate(m.Name) {
+		return false
+	}
+	for other := range m.peers {
+		if !slices.Contains(s.plan.origin, other) && m.Monitor.IsLate(other) {
 			formerCount++
 		}
 	}
-	return s.term != nil && !m.Monitor.IsLate(m.Name) && s.env.Now().Sub(s.plan.originTime) >= policy.ComputeMoveDelay(formerCount)
+	return !slices.Contains(s.plan.newMembers, name) || s.env.Now().Sub(s.plan.originTime) >= policy.ComputeMoveDelay(formerCount)
 }

@@ -60,6 +60,8 @@ type shard struct {
 	// readStartTime is that of the first read of the lock since the last successful one, or
 	// zero. slowReadTime is when a read last ended more than pollInterval after that.
 	readStartTime, slowReadTime time.Time
+	// swapTime is when a swap of this node last committed a batch.
+	swapTime time.Time
 	// nextAttemptTime delays the next automatic takeover.
 	nextAttemptTime time.Time
 	// epochTime is when latestEpoch changed, and presenceTime when its owner last did not count as missing.

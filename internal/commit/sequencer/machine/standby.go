@@ -13,27 +13,37 @@ import (
 )
 
 const (
-	// heartbeatTimeout is the heartbeat age at which a member reports the
-	// sequencer missing. It is one poll less than silenceTimeout if the sequencer's node has not
-	// answered the standby's own poll for silenceTimeout, and crashTimeout once those polls
+	// A member counts the sequencer as missing at a heartbeat age of one poll more than silenceTimeout. That is one poll less if the
+	// sequencer's node has not answered the standby's own poll for silenceTimeout, and crashTimeout once those polls
 	// fail, as they do at once after a crash. Stronger evidence of a failure permits a shorter
 	// timeout; lower values would replace working sequencers on busy nodes.
 	// See journal/failure-detection.md.
+	silenceTimeout = 400 * time.Millisecond
+	crashTimeout   = 250 * time.Millisecond
+	// heartbeatTimeout is the time by which every standby has noticed a silence, or the end of one.
 	heartbeatTimeout = 700 * time.Millisecond
-	silenceTimeout   = 400 * time.Millisecond
-	crashTimeout     = 250 * time.Millisecond
 	// standbyStagger separates the attempts of consecutive standbys.
 	standbyStagger = 150 * time.Millisecond
-	// lockStallTimeout is how long a sequencer sends heartbeats while the lock
-	// does not answer. lockRecoveryTimeout is how long it has to resume them after a
-	// stall that the standby has seen too.
-	lockStallTimeout    = 800 * time.Millisecond
+	// While the lock does not answer, a sequencer sends heartbeats for lockStallFactor times the latency of its last swap, within these bounds.
+	minLockStallTimeout, maxLockStallTimeout = 150 * time.Millisecond, 800 * time.Millisecond
+	lockStallFactor                          = 3
+	// lockRecoveryTimeout is how long it has to resume them after a stall that the standby has seen too.
 	lockRecoveryTimeout = 400 * time.Millisecond
 )
 
 // isLeading reports whether this node has fenced a quorum and can reach the lock.
 func (s *shard) isLeading() bool {
 	return s.term != nil && s.term.replicator.bindings != nil && !s.term.committer.isLockStalled()
+}
+
+// isLockStalled is false for a slow lock that keeps answering.
+func (c *committer) isLockStalled() bool {
+	if len(c.swaps) == 0 {
+		return c.predecessor != nil && c.predecessor.committer.isLockStalled()
+	}
+	now := c.env.Now()
+	timeout := min(max(minLockStallTimeout, lockStallFactor*c.machine.swapDuration), maxLockStallTimeout)
+	return min(now.Sub(c.swaps[0].startTime), now.Sub(c.swapTime)) > c.machine.extendTimeout(timeout)
 }
 
 // isIsolated reports whether this node has a term that no majority of the members answers.
@@ -144,7 +154,7 @@ func (s *shard) isSequencerMissing() bool {
 	}) {
 		return false
 	}
-	timeout := heartbeatTimeout
+	timeout := silenceTimeout + pollInterval
 	if _, isFailing := s.machine.getFailureDuration(s.latestEpoch.Owner); isFailing || s.latestEpoch.Owner == s.machine.Name {
 		timeout = crashTimeout
 	} else if isOwnerSilent {
@@ -245,11 +255,11 @@ func (s *shard) recordFailure(t *term) {
 }
 
 // refreshHint reads the lock while no majority of the last known write set has a
-// sequencer, because the write set may have moved, and one poll before the sequencer's node
-// counts as silent. After a fork, it keeps the reason in the lock.
+// sequencer, because the write set may have moved, one poll before the sequencer's node counts
+// as silent, and after a missed heartbeat, to learn whether the lock is the cause. After a fork, it keeps the reason in the lock.
 func (s *shard) refreshHint() {
 	const hintInterval = 500 * time.Millisecond
-	isOwnerSuspected := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout-pollInterval)
+	isOwnerSuspected := s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout-pollInterval) || s.hasMissedHeartbeat()
 	isNeeded := s.restriction.ForkReason != "" || s.term == nil && s.isStandby() && (isOwnerSuspected || s.hasFailedClaim || !s.hasWorkingSequencer())
 	if !isNeeded && s.term == nil {
 		s.readStartTime = time.Time{} // A read that has failed is not repeated.
@@ -261,11 +271,18 @@ func (s *shard) refreshHint() {
 	s.readLock(s.handleHint)
 }
 
-// isHintCurrent reports whether a takeover from a silent node can skip its read of the lock.
+func (s *shard) hasMissedHeartbeat() bool {
+	return slices.ContainsFunc(s.latestHead.Membership.Current, func(member topology.NodeName) bool {
+		report, _ := s.getReport(member)
+		return report.Recovered && report.HeartbeatAge > pollInterval*3/2
+	})
+}
+
+// isHintCurrent reports whether a takeover can skip its read of the lock.
 // Its claim finds any later change.
 func (s *shard) isHintCurrent() bool {
 	return s.hint.Exists() && s.env.Now().Sub(s.hintTime) < silenceTimeout && s.hint.Epoch == s.latestEpoch &&
-		s.hint.Head.Size >= s.latestHead.CommittedSize && s.machine.isSilent(s.latestEpoch.Owner, silenceTimeout)
+		s.hint.Head.Size >= s.latestHead.CommittedSize && s.latestEpoch.Owner != s.machine.Name && !s.canSequencerResume()
 }
 
 func (s *shard) handleHint(encoded []byte, _ error) {

@@ -5,10 +5,6 @@ import (
 )
 
 const (
-	// delayWindow is the number of ticks whose delays add up to the allowance.
-	delayWindow = 8
-	// maxDelaySample keeps one stall from slowing the detection of the next failure much.
-	maxDelaySample = 250 * time.Millisecond
 	// pipelinedRoundCount rounds are in flight at a commit's slowest step. It is half of the pipeline's depth, since the step's duration varies.
 	pipelinedRoundCount = 4
 	maxRoundInterval    = 100 * time.Millisecond
@@ -17,15 +13,6 @@ const (
 	// Up to 125 submit nodes together send the sequencer at most 1,250 messages a second.
 	minForwardInterval, forwardIntervalPerNode, maxForwardInterval = 4 * time.Millisecond, 800 * time.Microsecond, 100 * time.Millisecond
 )
-
-// Allowance is what a node adds to its timeouts. A delay that it sees toward every peer comes from
-// its own processor or link, or from a shortage that all share, and a takeover removes neither.
-type Allowance time.Duration
-
-// Update returns the allowance after a tick at which the least queueing delay toward any peer was delay.
-func (a Allowance) Update(delay time.Duration) Allowance {
-	return a - a/delayWindow + Allowance(min(delay, maxDelaySample))
-}
 
 // ComputeNextRoundTime returns the earliest time of the round after one that was permitted from permitTime and starts at now.
 // Unused time carries over, so that a submission rarely waits while the load is low. stepDuration is that of a commit's
