@@ -30,3 +30,5 @@ where it would save about 3% of a core at 46 entries/s and CPU is idle anyway. I
 
 At most a quarter of the processors compress at a time, so a client that asks for every width cannot take the node's
 CPU. Full unsealed tiles use the function that sealing uses, so their gzip bytes are the same before and after sealing.
+
+A partial tile that is sealed is [cut from the stored one](sealed-tile-reads.md#old-partial-data-tiles) instead.

@@ -96,3 +96,7 @@ a round trip between sites to a monitor's read, and traffic to the links that co
 `stress mixed`, with three nodes and the client on 8 cores that other programs also used. The precertificate p99 was 1,813 and 975 ms on 7b3c1ef,
 and 1,777 and 1,056 ms with [paged reads](read-memory.md), in alternating runs. The client's own send lag was 170 to 1,000 ms. Producing read responses
 took about 3% of the sequencer's CPU, and the submission handler 45%, so slowing monitors further cannot reach the goal of 250 ms.
+
+## Later
+
+One write of the header and the tile [replaced `sendfile`](sealed-tile-reads.md).

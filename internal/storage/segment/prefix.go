@@ -30,7 +30,7 @@ func getStatedLength(compressed []byte) uint32 {
 
 // TruncateCompressed returns a gzip encoding of the first width entries of a data tile that satisfies
 // CanTruncate. It copies the DEFLATE blocks that end within them, and compresses only the rest.
-// See journal/partial-tiles.md.
+// See journal/sealed-tile-reads.md.
 func TruncateCompressed(compressed []byte, width int) ([]byte, error) {
 	var blockEnds []flate.InflateCheckpoint
 	decompressor := flate.NewReaderOpts(bytes.NewReader(compressed[gzipHeaderBytes:]), flate.WithEobCallback(func(end flate.InflateCheckpoint) {
