@@ -79,10 +79,19 @@ func serveSyncs(listener int, apply func() unix.Errno) {
 		switch {
 		case errno == 0:
 			go func() { answerSync(listener, call.id, apply()) }()
+		case errors.Is(errno, unix.ENOENT) && hasHungUp(listener):
+			return
 		case !errors.Is(errno, unix.EINTR) && !errors.Is(errno, unix.ENOENT):
 			log.Fatalf("receive a seccomp notification: %v", errno)
 		}
 	}
+}
+
+// hasHungUp reports that all threads with the listener's filter have exited. Each receive then fails at once.
+func hasHungUp(listener int) bool {
+	descriptors := []unix.PollFd{{Fd: int32(listener)}}
+	_, _ = unix.Poll(descriptors, 0) // After a failure, the caller asks again.
+	return descriptors[0].Revents&unix.POLLHUP != 0
 }
 
 func (injector *Injector) applyToSync() unix.Errno {
