@@ -376,6 +376,7 @@ func TestLargeRunIsReadFromItsFile(t *testing.T) {
 	partition, directory := PartitionOf(keys[0]), t.TempDir()
 	store := openStore(t, vfs.Default, directory)
 	require.NoError(t, store.Ingest(t.Context(), partition, 0, size, listKeys(log, partition, 0, 1000), nil))
+	waitUntilMerged(store) // The writer of the filter table would detect the truncation below.
 	expected, _, err := store.Lookup(AllPartitions, keys)
 	require.NoError(t, errors.Join(err, checkInvariant(t, store, log)))
 	if actual, _, err := store.LookupCached(AllPartitions, keys); errors.Is(err, ErrNotCached) {
