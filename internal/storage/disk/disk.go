@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -92,8 +93,8 @@ func Open(options Options) (*Disk, error) {
 	}
 	if options.IsReadOnly {
 		for _, logID := range options.LogIDs {
-			entries, _ := os.ReadDir(d.getLogPath(logID)) // A segment that is not listed is read from other nodes.
-			d.inventories[logID] = catalog.Inventory{Held: parseSegmentNames(entries), Lost: roaring.New()}
+			held, _ := readSegmentNames(d.getLogPath(logID)) // A segment that is not listed is read from other nodes.
+			d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
 		}
 		return d, nil
 	}
@@ -116,23 +117,37 @@ func listSegments(path string) (*roaring.Bitmap, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(path)
-	if err != nil || len(entries) == 0 {
-		return roaring.New(), err
+	held, err := readSegmentNames(path)
+	if err != nil || held.IsEmpty() {
+		return held, err
 	}
 	// The previous process may have stopped between a rename and its fsync.
-	return parseSegmentNames(entries), durable.SyncDirectory(vfs.Default, path)
+	return held, durable.SyncDirectory(vfs.Default, path)
 }
 
-func parseSegmentNames(entries []os.DirEntry) *roaring.Bitmap {
+// readSegmentNames neither sorts nor retains the names, of which a large shard has a million. The result is never nil.
+func readSegmentNames(path string) (*roaring.Bitmap, error) {
+	const batchSize = 4096
 	held := roaring.New()
-	for _, entry := range entries {
-		digits, isSegment := strings.CutSuffix(entry.Name(), intactSuffix)
-		if index, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && len(digits) == 8 && index < segment.MaxCount {
-			held.Add(uint32(index))
+	directory, err := os.Open(path)
+	if err != nil {
+		return held, err
+	}
+	defer directory.Close()
+	for {
+		names, err := directory.Readdirnames(batchSize)
+		for _, name := range names {
+			digits, isSegment := strings.CutSuffix(name, intactSuffix)
+			if index, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && len(digits) == 8 && index < segment.MaxCount {
+				held.Add(uint32(index))
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return held, nil
+		} else if err != nil {
+			return held, err
 		}
 	}
-	return held
 }
 
 // Changed receives a value after an inventory changes. It is for one receiver.
