@@ -73,7 +73,8 @@ machine, whose host withheld a median of 0.1 of its 32 cores, and up to 6.9. Cel
 
 The local and cached rows suggest a regression, so both versions also ran at once on the same cores, once, for 12 s: a local data tile took 96 and 81 µs, and a remote one 894 and 337 µs.
 
-Downloads with TLS reached 5.9 to 6.6 Gbit/s on the two cores, against 3.0 to 3.6.
+Downloads with TLS reached 5.9 to 6.6 Gbit/s on the two cores, against 3.0 to 3.6. On six cores, with the clients on four others, two runs of 5 s reached
+24.9 and 23.3 Gbit/s, and f6fdc95 11.8 between them. The goal was 15. Separate machines were not measured.
 
 ## What stands in the way
 
