@@ -19,13 +19,13 @@ func (n *node) openScheduler(c *components) error {
 		GetRoundTrip:          c.pool.GetDistance,
 		CountNewEntries: func() (entryCount uint64) {
 			for _, log := range n.keys.Logs {
-				checkpoint := c.writeSets.LatestCheckpoint(log.Name)
-				if checkpoint.Timestamp == 0 {
+				size, isKnown := c.writeSets.EstimateSize(log.Name)
+				if !isKnown {
 					continue
 				}
-				previousSize, isKnown := treeSizes[log.Name]
-				treeSizes[log.Name] = max(previousSize, checkpoint.Size)
-				if isKnown {
+				previousSize, wasKnown := treeSizes[log.Name]
+				treeSizes[log.Name] = max(previousSize, size)
+				if wasKnown {
 					entryCount += uint64(treeSizes[log.Name] - previousSize)
 				}
 			}

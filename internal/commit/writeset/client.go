@@ -73,6 +73,8 @@ type shard struct {
 	wasProvenAbsent atomic.Bool
 	// hasForked is set once the lock's record has a ForkReason.
 	hasForked atomic.Bool
+	// keyEnd is the index after the last key that was read.
+	keyEnd atomic.Uint64
 	// issuerVerification limits the scans that requests for issuers can cause.
 	issuerVerification rate.Sometimes
 

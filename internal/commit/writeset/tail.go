@@ -184,7 +184,21 @@ func (c *Client) ReadFilteredKeys(ctx context.Context, name ct.ShardName, start 
 	case !response.IsFollowing && len(response.Content) == 0 || !isKnownToExist && time.Since(startedAt) > delay:
 		s.awaitQuery(ctx) // The first member may have left the write set, or be silent.
 	}
-	return protocol.ParseKeyRecords(response.Content, filter)
+	records, err := protocol.ParseKeyRecords(response.Content, filter)
+	if len(records) > 0 {
+		s.keyEnd.Store(uint64(start) + uint64(len(records)))
+	}
+	return records, err
+}
+
+// EstimateSize returns a recent lower bound of a shard's size, without I/O. A node that follows
+// the shard's keys has a current one, although it may never read a checkpoint.
+func (c *Client) EstimateSize(name ct.ShardName) (size ct.TreeSize, isKnown bool) {
+	checkpoint := c.LatestCheckpoint(name)
+	if checkpoint.Timestamp == 0 {
+		return 0, false
+	}
+	return max(checkpoint.Size, ct.TreeSize(c.shards[name].keyEnd.Load())), true
 }
 
 // ReadBounds returns the size below which a member has trimmed its entries, which

@@ -52,6 +52,20 @@ func TestCheckpointReadNeedsMajority(t *testing.T) {
 	require.NotErrorIs(t, err, writeset.ErrNotFound, "a minority cannot prove that an issuer is absent")
 }
 
+func TestSizeEstimateFollowsTheKeysThatAreRead(t *testing.T) {
+	t.Parallel()
+	cluster := sequencertest.Start(t)
+	creator := cluster.CreateShard()
+	client := cluster.AddClient("reader", topology.RoleRead).WriteSets
+	_, isKnown := client.EstimateSize(shard)
+	require.False(t, isKnown)
+	testutil.Must(client.ReadCheckpoint(t.Context(), shard))
+	creator.SubmitEntry("first")
+	testutil.WaitUntil(t, time.Minute, "the key is readable", func() bool { return len(testutil.Must(client.ReadKeys(t.Context(), shard, 0, 10))) == 1 })
+	size, _ := client.EstimateSize(shard)
+	require.EqualValues(t, 1, size)
+}
+
 func TestTailReadsReturnOnlyPublishedEntries(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t)

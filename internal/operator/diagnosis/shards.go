@@ -187,7 +187,7 @@ func (c Cluster) DiagnoseRedundancy() []Finding {
 	return reportIf(len(names) > 0, Finding{
 		Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,
 		Effect:   "The log keeps serving, but tolerates fewer failures.",
-		NextStep: fmt.Sprintf("Stop no node until the repair ends. It is automatic, and needs %d storage hosts that are not draining.", c.WriteSetSize),
+		NextStep: fmt.Sprintf("Stop no node until the repair ends. It begins within 10 minutes, and needs %d storage hosts that are not draining.", c.WriteSetSize),
 	})
 }
 
