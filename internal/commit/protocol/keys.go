@@ -48,7 +48,7 @@ func (f KeyFilter) AppendRecord(encoded []byte, record *ct.KeyRecord) []byte {
 // ParseKeyRecords is the inverse of EncodeKeyRecords.
 func ParseKeyRecords(encoded []byte, filter KeyFilter) ([]ct.KeyRecord, error) {
 	recordCount, length := 0, 0
-	for ; length < len(encoded) && recordCount < ct.SegmentSize; recordCount++ {
+	for ; length < len(encoded) && recordCount < MaxReadKeyCount; recordCount++ {
 		if length++; !filter.omits(encoded[length-1]) {
 			length += keyRecordLength - 1
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -32,4 +34,13 @@ func FuzzParseKeyRecords(f *testing.F) {
 			t.Fatalf("round trip of %x gave %x", encoded, actual)
 		}
 	})
+}
+
+func TestParseKeyRecordsAcceptsTheLargestRead(t *testing.T) {
+	records := make([]ct.KeyRecord, MaxReadKeyCount+1)
+	parsed, err := ParseKeyRecords(EncodeKeyRecords(records[1:], AllKeys), AllKeys)
+	require.NoError(t, err)
+	require.Len(t, parsed, MaxReadKeyCount)
+	_, err = ParseKeyRecords(EncodeKeyRecords(records, AllKeys), AllKeys)
+	require.Error(t, err)
 }
