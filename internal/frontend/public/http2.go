@@ -32,6 +32,8 @@ const (
 	throttlingStreamCount = maxStreams / 4
 	framePause            = 50 * time.Millisecond
 	maxFramePause         = time.Second
+	// smallWriteBytes exceeds the frames of one receipt.
+	smallWriteBytes = 1 << 10
 )
 
 // http2Connection delays frames. net/http starts a goroutine for each new stream before the
@@ -61,6 +63,15 @@ func (c *http2Connection) Read(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Read(buffer)
+}
+
+// Write yields first. net/http flushes whenever it has no further frame, and the other
+// receipts of a batch then queue theirs for one write.
+func (c *http2Connection) Write(buffer []byte) (int, error) {
+	if len(buffer) < smallWriteBytes {
+		runtime.Gosched()
+	}
+	return c.Conn.Write(buffer)
 }
 
 func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
