@@ -15,3 +15,5 @@ The tester's script then had no error in 18 restarts and 6,084 requests.
 `TestHAProxyAnswersLargeSubmissionToAStoppingNode` is an expected failure. Its backend only imitates a stopping node, so a fix in the node needs another test.
 
 **Test.** `TestGetRootsWaitsForTheFirstReadOfTheLock` got the refusal after 0 s of virtual time without the wait.
+
+**Later.** With `trusted_proxies`, a stopping node serves for 600 ms after its health check fails. The test now stops a real node, and passes.

@@ -9,3 +9,5 @@
 **Cost.** Such a handshake waits twice.
 
 **Test.** `TestHandshakeSignsInASlotAfterAHelloRetryRequest` found no slot before. `TestKeyExchangeRunsInASlotAfterAHelloRetryRequest` is the expected failure for the key exchange.
+
+**Later.** [Each read of a handshake waits for a turn](connections.md), which covers the key exchange. `TestKeyExchangeWaitsForATurnAfterAHelloRetryRequest` replaces both tests.

@@ -35,3 +35,5 @@ Behind the shipped HAProxy, the throttle did not help: near saturation, two runs
 **Tests.** `TestSaturatedNodeAcceptsEveryConnection` was an expected failure. `TestOnlyALastingStormIsThrottled` is new.
 
 **Open.** In a storm, attempts still time out, since answering them all takes the whole processor. `TestNodeAcceptsEveryConnectionInARetryStorm` is an expected failure.
+
+**Later.** [The detector is gone](connections.md), and `TestNodeAcceptsEveryConnectionInARetryStorm` passes, with real requests. Without TLS, only packet loss makes a node drop connections.

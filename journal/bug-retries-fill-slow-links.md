@@ -20,3 +20,5 @@ lengthened recovery from 18, 14 and 14 s to 20, 23 and 26 s. These runs predate 
 **A fix needs** a direct measure of the link, such as the loss between the nodes. HAProxy on the clients' side avoids the problem: 300/s were normal after 13 to 17 s in four runs.
 
 **Tests.** `TestRetriesThatFillALinkAreThrottledWithoutACommit` passes. `TestRetriesThatFillALinkWithoutLateRequestsAreThrottled` is an expected failure, on a model of the link.
+
+**Later.** [Packet loss is now the trigger](connections.md#a-full-link), and the second test passes on a model with loss. On a real link, service is still not normal within 32 s.

@@ -1,4 +1,4 @@
-# A flood of TLS connections delayed a CA (fixed, except in its first seconds)
+# A flood of TLS connections delayed a CA (fixed)
 
 **Found by** `stress combined`, which [lost 0.02 to 0.07 s of issuance](handshake-admission.md).
 
@@ -23,3 +23,5 @@ The likely cause is that scenario's cap of 1 GiB, at which [nodes have exited be
 `TestOnlyTheAddressThatKeepsTheAcceptQueueLongIsThrottled` are new, as is `TestClientsOfOneTCPProxyGetHandshakesInTurn`.
 
 **Open.** For the first 3 to 4 s, a flood looks like a CA's burst after a failover, and fills the queue. `TestConnectionFloodLeavesAcceptQueueToOtherAddresses` is an expected failure.
+
+**Later.** The node accepts at once, and [queues handshakes by address](connections.md). `TestConnectionFloodDelaysNoOtherAddress` replaces the expected failure.

@@ -1,5 +1,7 @@
 # Limits on connections, streams and descriptors
 
+[A later design](connections.md) changes part of this.
+
 **Problem.** Nothing limited a node's HTTP/2 streams. The limit of 16,384 connections ignored their memory and the descriptor limit, and a
 connection that was blocked in a write could not be evicted. When pollers had taken all descriptors, the next file creation failed, and
 that counted as a disk fault.

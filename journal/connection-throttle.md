@@ -1,5 +1,7 @@
 # Throttling the connections of retrying clients
 
+[A later design](connections.md) replaces this one.
+
 **Problem.** With [the admission window](flow-control.md), a node did no work for requests that it could not finish, yet retries still stopped it.
 A refusal costs about a tenth of a receipt's CPU time, and all of its inbound bytes. Clients that retry for a minute multiply their attempts without limit,
 so five nodes on links of 50 Mbit/s fell from a capacity of 970 receipts/s to 101. I had concluded that no rule in the node could prevent that, because

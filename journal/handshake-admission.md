@@ -1,5 +1,7 @@
 # Admission of TLS handshakes
 
+[A later design](connections.md) replaces this one.
+
 **Problem.** During a stall, each attempt times out and closes its connection. Afterwards all retries need a handshake at once. The handshakes
 shared the processors with commits and with each other, so most finished after their client had given up, and the outage outlasted its cause.
 

@@ -1,5 +1,7 @@
 # The HTTP server
 
+[A later design](connections.md) changes part of this.
+
 **Problem.** At 4,000 connections, `net/http` outside the handler took 19% of all CPU, and system calls were only 8 points of
 that. For each request it also starts a goroutine that watches for a disconnect, and it writes a hash tile in two parts.
 

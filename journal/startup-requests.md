@@ -1,5 +1,7 @@
 # Request deadlines, and requests to a starting node
 
+[A later design](connections.md) replaces this one.
+
 A node promises an answer within 2 s. Two soaks broke that promise after a power cut of all nodes, for different reasons, and one also broke it for reads.
 
 ## The accept queue

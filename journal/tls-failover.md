@@ -1,5 +1,7 @@
 # Failover behind HAProxy with TLS
 
+[A later design](connections.md) changes part of this.
+
 **Problem.** At `55ec18f` and 3,000/s, `failover --tls --partition` stopped all writes, and without `--partition` one freeze lost 1.48 issuance
 seconds. There were three causes: the harness's proxies, the length of a takeover, and HAProxy's retries.
 
