@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -129,4 +130,23 @@ func TestSlowMemberDelaysNoCommitAndCatchesUp(t *testing.T) {
 		size := a.getReplica().Head().Size
 		w.expect(w.runUntil(time.Minute, func() bool { return c.getReplica().Head().Size == size }), "all entries on the slow member")
 	}
+}
+
+func TestPullAcknowledgesOnlyADurableHead(t *testing.T) {
+	t.Parallel()
+	w, _, _, c := startSchedule(t, 3)
+	w.runFor(100 * time.Millisecond)
+	c.crash()
+	w.expectReceipts(1)
+	c.syncDelay = 20 * time.Millisecond
+	acceptedCount := 0
+	w.network.onResponse = func(m message, response *protocolpb.Response) {
+		if response.GetCopyProgress().GetHasAcceptedHead() {
+			acceptedCount++
+			w.expect(bytes.Equal(c.getReplica().Head().Encoded, m.getAppend().Head), "the head to be durable")
+		}
+	}
+	c.start()
+	w.runFor(time.Second)
+	require.Equal(t, 1, acceptedCount)
 }
