@@ -21,7 +21,8 @@ func (n *node) openMonitorExchange(c *components) error {
 	warnings := rate.Sometimes{Interval: time.Minute}
 	c.tasks["peer monitor"] = exchange.New(exchange.Options{
 		Name: n.config.Name, Monitor: c.monitor, Pool: c.pool, Server: c.peerServer,
-		ListColleagues: func() []topology.NodeName { return n.listColleagues(c) }, ListDependencies: c.listCommitDependencies,
+		ListColleagues:   func() []topology.NodeName { return n.listColleagues(c) },
+		ListDependencies: func() []topology.NodeName { return n.reviewCommitDependencies(c) },
 		HandleFinding: func(ctx context.Context, finding monitor.Finding) {
 			warnings.Do(func() {
 				slog.Warn("this node is much slower than its peers, and gives up the work that they can do",
@@ -67,19 +68,31 @@ func (n *node) listColleagues(c *components) (names []topology.NodeName) {
 	return names
 }
 
-// listCommitDependencies returns the members that a sequencer could replace, and the lock node that it could avoid.
-func (c *components) listCommitDependencies() (names []topology.NodeName) {
+// reviewCommitDependencies returns the members that a sequencer could replace. One without the
+// lock role also chooses among the lock nodes, and the lock's leadership follows its swaps there.
+func (n *node) reviewCommitDependencies(c *components) (names []topology.NodeName) {
+	isServing := false
 	for _, status := range c.listShardStatuses() {
+		isServing = isServing || status.IsServing
 		if status.IsServing && len(c.registry.Nodes()) > len(status.Head.Membership.Current) {
 			names = append(names, status.Head.Membership.Current...)
 		}
 	}
-	if names != nil && c.lockMember == nil {
-		if member := c.lock.AvoidLateMember(c.monitor.IsLate); member != "" {
-			names = append(names, member)
-		}
+	if !isServing || c.lockMember != nil {
+		return names
 	}
-	return names
+	lockNodes := topology.SelectByRole(c.registry.Nodes(), topology.RoleLock)
+	c.lock.PreferMember(len(lockNodes), func(name topology.NodeName) int {
+		switch {
+		case !c.monitor.HasReport(name) || c.monitor.IsLate(name):
+			return 2
+		case slices.ContainsFunc(lockNodes, func(node topology.Node) bool { return node.Name == name && node.Zone == n.config.Zone }):
+			return 0
+		default:
+			return 1
+		}
+	})
+	return append(names, topology.ListNames(lockNodes)...)
 }
 
 func (c *components) listShardStatuses() []machine.ShardStatus {

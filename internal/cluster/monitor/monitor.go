@@ -220,6 +220,14 @@ func (m *Monitor) AddReport(name topology.NodeName, report Report) {
 	}
 }
 
+// HasReport reports whether the named node has answered in the last periods.
+func (m *Monitor) HasReport(name topology.NodeName) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_, hasReport := m.reports[name]
+	return hasReport
+}
+
 // listCalledNodes returns the other nodes that have recently answered calls of kind.
 func (m *Monitor) listCalledNodes(kind Kind) (names []topology.NodeName) {
 	for name, s := range m.series[kind] {

@@ -126,13 +126,16 @@ func (c *Client) SelectMember(failed topology.NodeName) topology.NodeName {
 	return c.getMember(int(c.router.index.Load()))
 }
 
-// AvoidLateMember is SelectMember for a member that still answers. If all are late, the calls keep moving.
-func (c *Client) AvoidLateMember(isLate func(topology.NodeName) bool) topology.NodeName {
-	member := c.SelectMember("")
-	if isLate(member) {
-		return c.SelectMember(member)
+// PreferMember moves the calls of an embedded client to the one of memberCount members that has the least cost.
+func (c *Client) PreferMember(memberCount int, getCost func(topology.NodeName) int) {
+	first := c.router.index.Load()
+	best := first
+	for index := first + 1; c.getMember != nil && index < first+int64(memberCount); index++ {
+		if getCost(c.getMember(int(index))) < getCost(c.getMember(int(best))) {
+			best = index
+		}
 	}
-	return member
+	c.router.index.CompareAndSwap(first, best)
 }
 
 // ListNodes returns the names of the nodes with the lock role.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -80,4 +81,16 @@ func TestHeldCallsReachNoMemberBeforeTheStart(t *testing.T) {
 		time.AfterFunc(time.Second, func() { close(start) })
 		require.NoError(t, r.Invoke(t.Context(), "", nil, nil))
 	})
+}
+
+func TestCallsMoveOnlyToACheaperMember(t *testing.T) {
+	names := []topology.NodeName{"a", "b", "c"}
+	client := &Client{router: &router{}, getMember: func(index int) topology.NodeName { return names[index%len(names)] }}
+	for _, step := range []struct {
+		costs    map[topology.NodeName]int
+		expected topology.NodeName
+	}{{nil, "a"}, {map[topology.NodeName]int{"a": 2, "b": 1}, "c"}, {nil, "c"}, {map[topology.NodeName]int{"c": 1}, "a"}} {
+		client.PreferMember(len(names), func(name topology.NodeName) int { return step.costs[name] })
+		require.Equal(t, step.expected, client.SelectMember(""))
+	}
 }

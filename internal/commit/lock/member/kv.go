@@ -22,13 +22,6 @@ var errNotServing = status.Error(codes.Unavailable, "the lock member has no quor
 
 // RunTransaction executes request in this process, without authorization.
 func (m *Member) RunTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
-	if !m.IsLeader() && slices.ContainsFunc(listOperations(request), writesRecords) {
-		m.swapCount.Add(1)
-	}
-	return m.serveTransaction(ctx, request)
-}
-
-func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	current := m.getServingInstance()
 	if current == nil {
 		return nil, errNotServing
@@ -36,7 +29,12 @@ func (m *Member) serveTransaction(ctx context.Context, request *etcdserverpb.Txn
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(min(stallTimeout, probeTimeout-current.raftNode.getLeaderSilence()), func() { m.watchLeader(ctx, current) }).Stop()
-	return current.runTransaction(ctx, request)
+	wasLeader := current.isLeader()
+	response, err := current.runTransaction(ctx, request)
+	if err == nil && !wasLeader && slices.ContainsFunc(listOperations(request), writesRecords) {
+		m.swapCount.Add(1)
+	}
+	return response, err
 }
 
 // runTransaction repeats request whenever the leader changes, because Raft drops
@@ -119,7 +117,7 @@ func (s *kvServer) Txn(ctx context.Context, request *etcdserverpb.TxnRequest) (*
 	if err := s.authorizeWrites(ctx, request); err != nil {
 		return nil, err
 	}
-	return s.member.serveTransaction(ctx, request)
+	return s.member.RunTransaction(ctx, request)
 }
 
 func listOperations(request *etcdserverpb.TxnRequest) (operations []*etcdserverpb.RequestOp) {

@@ -13,7 +13,7 @@ const (
 	minShareDuration   = time.Second
 )
 
-// attractLeadership asks the leader for its role if over three quarters of the recent writes were this node's.
+// attractLeadership asks the leader for its role if over three quarters of the recent writes came through this member.
 // Each of those pays a round trip to the leader, and a commit notification. It needs lifecycleMutex.
 func (m *Member) attractLeadership(ctx context.Context, current *instance) {
 	writeCount := current.Server.KV().Rev() - current.shareStartRevision

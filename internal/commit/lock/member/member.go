@@ -91,7 +91,7 @@ type Member struct {
 	// current is nil unless the node is a voter.
 	current atomic.Pointer[instance]
 	problem atomic.Pointer[error]
-	// swapCount counts this node's own transactions that write lock records through another leader.
+	// swapCount counts the transactions that this member has answered, and that write lock records through another leader.
 	// Those of its own leadership would make it reclaim that role after a pause.
 	swapCount   atomic.Int64
 	hasResigned atomic.Bool
