@@ -52,3 +52,9 @@ and a balancer that is missing from `trusted_proxies` would otherwise be counted
 
 `leastconn` stays, because it also avoids a frozen node before its check fails. It divides requests in progress by the weights, so they matter little while there are fewer such requests than nodes.
 `balance random` would follow them at any load, but would keep sending to a frozen node. It was not measured.
+
+## A slow start
+
+On [the worst day](worst-day-on-machines.md), two nodes returned idle beside three survivors with weights near 16, and so got three quarters of 24,000/s at once.
+No client had a connection to them, so they refused 8,000 to 17,000 submissions a second while the survivors used about one core each. A weight now rises by at most 3 a second after
+a start and after lateness.

@@ -29,6 +29,9 @@ const (
 	timeConstant = 4 * time.Second
 	// commitPathExponent applies to the idle share. With 2, three busy members have weights of 1 to 3, which are too coarse.
 	commitPathExponent = 1.5
+	// A node that has started or was late is idle only because it has no traffic, and clients have no connections to it.
+	// Its weight is therefore at most initialLimit, plus limitIncrease for each second since.
+	initialLimit, limitIncrease = 10, 3
 )
 
 // Meter is safe for concurrent use. It takes samples only when it is called.
@@ -42,6 +45,8 @@ type Meter struct {
 	mutex      sync.Mutex
 	sampleTime time.Time
 	idleShare  float64
+	// limitTime is the start, or the last sample at which the node was late.
+	limitTime time.Time
 }
 
 // NewMeter returns a Meter for a process that may use processorCount processors at once.
@@ -52,8 +57,8 @@ func NewMeter(processorCount int, isOnCommitPath, isLate func() bool) *Meter {
 }
 
 func newMeter(measureIdleShare func() (float64, error), isOnCommitPath, isLate func() bool) *Meter {
-	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, isLate: isLate, sampleTime: time.Now(), idleShare: 1}
-	meter.weight.Store(Max)
+	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, isLate: isLate, sampleTime: time.Now(), idleShare: 1, limitTime: time.Now()}
+	meter.weight.Store(initialLimit)
 	return meter
 }
 
@@ -85,5 +90,9 @@ func (m *Meter) updateWeight() {
 	if m.isOnCommitPath() {
 		share = math.Pow(share, commitPathExponent)
 	}
-	m.weight.Store(int64(math.Round(share * Max)))
+	if m.isLate() {
+		m.limitTime = m.sampleTime
+	}
+	limit := initialLimit + limitIncrease*m.sampleTime.Sub(m.limitTime).Seconds()
+	m.weight.Store(int64(math.Round(min(share*Max, limit))))
 }

@@ -30,6 +30,7 @@ func runBalancer(t *testing.T, nodes []modelNode, publicLoad float64, seconds in
 		for i := range nodes {
 			meters = append(meters, newMeter(func() (float64, error) { return nodes[i].getIdleShare(), nil }, func() bool { return nodes[i].isOnCommitPath }, returnFalse))
 		}
+		time.Sleep(time.Minute) // The nodes have started long before the load.
 		for range seconds {
 			weights, weightSum := make([]int, len(nodes)), 0
 			for i, meter := range meters {
@@ -112,10 +113,18 @@ func TestUsageCoversThisProcess(t *testing.T) {
 
 func returnFalse() bool { return false }
 
-func TestLateNodeHasTheLeastWeightAtOnce(t *testing.T) {
-	isLate := true
-	meter := newMeter(func() (float64, error) { return 1, nil }, returnFalse, func() bool { return isLate })
-	require.Equal(t, Min, meter.GetWeight())
-	isLate = false
-	require.Equal(t, Max, meter.GetWeight())
+func TestWeightRisesSlowlyAfterAStartAndAfterLateness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isLate := false
+		meter := newMeter(func() (float64, error) { return 1, nil }, returnFalse, func() bool { return isLate })
+		for range 2 {
+			for second := range 40 {
+				require.Equal(t, min(Max, 10+3*second), meter.GetWeight())
+				time.Sleep(time.Second)
+			}
+			isLate = true
+			require.Equal(t, Min, meter.GetWeight())
+			isLate = false
+		}
+	})
 }
