@@ -15,7 +15,7 @@ All figures are from virtual machines whose speed varied by up to two times, and
 | SYN filter | Kept, as the actuator of those two |
 | Eviction by count | A static bound in bytes, and eviction by address |
 | Startup hold | Deleted. A starting node answers 503 at once, and each deadline counts from the arrival in the kernel. |
-| HAProxy's backlog of 2,000 requests | One second of the flow's receipts |
+| HAProxy's backlog of 2,000 requests | 750 ms of the flow's receipts |
 
 [The admission rule](../internal/frontend/admission/connections.go) that refuses a client which lacks connections is new, and runs here.
 
@@ -65,10 +65,10 @@ The descriptor table is grown at the start. That was not measured by itself.
 |---|---|---|---|
 | Half of the CPU time, with the former admission and clients that wait for their own dial | 8.2, and not normal | | |
 | 5% and idle time, and the refusal of a client that lacks connections | 5.15 | 34% | 172,016; 23,012 |
-| **That, and no new connection beyond 1 s of waiting handshakes** | | **87%** | 12,198; 0 |
+| **That, and no new connection beyond 1 s of waiting handshakes** | 5.20 | **87%** | 12,198; 0 |
 | The same with 20% | | 35% | 39,831; 0 |
 
-With all three nodes on one core at 1,200/s, the half lost 10.6 s and had not recovered, and the second variant lost 6.5 s. At 800/s, the second and the third lost 5.07 and 5.13 s.
+After those two stalls, p99 was normal only after 7 and 6 s, against a goal of 5. With all three nodes on one core at 1,200/s, the half lost 10.6 s and had not recovered, and the second variant lost 6.5 s. At 800/s, the second and the third lost 5.07 and 5.13 s.
 
 **Wrong guesses.**
 
@@ -112,7 +112,14 @@ It does not cover a lost SYN, so with packet loss a refusal can again take 2.5 s
 Its limits were counts for 3,000/s. At 24,000/s and 150 ms, 3,600 submissions are pending in normal service, which is above both the former limit for retries and that for refusals.
 
 - **Two attempts of 900 ms** replace three of 600 ms. One outlasts a commit on slow disks, and both end within 2 s. A request that meets two failed nodes before the health checks do now gets a 503.
-- **`maxsslrate`** cannot follow the cores, since the configuration has no arithmetic. It now assumes eight. On two cores, the [former collapse](bug-haproxy-handshakes-prolong-outage.md) needs the former value.
+- **One long attempt for a flow whose pending requests exceed 750 ms of its receipts.** With fsyncs of 150 ms at 75/s, receipts take about 800 ms. That lost 1.48 s with two attempts, 0.46 s with this rule, and nothing without HAProxy.
+  Both of the last two runs also had a write gap of about 3 s after the fault.
+- **`maxsslrate` stays at 1,000. Wrong guess:** 4,000, for the worst day's failover. With HAProxy and the clients on 4 cores, the mere start of 8,000/s then collapsed, and a tenth was served. With 1,000 all of it was,
+  with a warmup of 6 s instead of 3. The configuration has no arithmetic, so the rate cannot follow the cores.
+- At 8,000/s and that rate, the sequencer's pause lost 0.3 s in its first 3 s, and a stall of 5 s lost 6.1 s. At 600/s the pause lost nothing. **Both goals are missed through HAProxy at the higher rate, and 24,000/s was not run.**
+  Six seconds into that pause, the nodes stopped committing for at least 11 s, with CPU time to spare. Publications took 10 s, while appends and swaps were normal; the logs were not kept.
+- An address beyond its limit now gets `silent-drop` instead of a reset, so that a CA's dial stays pending while its request takes another connection. An unprivileged HAProxy sends a reset with a TTL of 1 instead,
+  so this needs a router between the two, and was not tested with one. The runs above had none, and had 1,678 and 4,513 connection errors.
 - **A stopping node** serves a trusted proxy for 600 ms after its health check fails, which fixes [the large submission](bug-haproxy-restart-reads-fail.md).
 - **A flood from several addresses** has no fix in the configuration. A rule that runs before the handshake can only accept or reject, not queue by address, and rejecting
   [lost a CA's burst](bug-haproxy-connection-flood.md). TCP passthrough to `public_tls`, with the PROXY protocol, gets the node's queue.

@@ -37,7 +37,7 @@ func TestHAProxyLimitsTheRateOfHandshakes(t *testing.T) {
 	const handshakeRate = 5
 	certificateFile := filepath.Join(t.TempDir(), "loopback.pem")
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: harness.RecoveryTimeout}, Config: testutil.Must(harness.WriteLoopbackCertificate(certificateFile))}
-	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 4000", fmt.Sprint("nbthread 1\n    maxsslrate ", handshakeRate), "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
+	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 1000", fmt.Sprint("nbthread 1\n    maxsslrate ", handshakeRate), "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
 	startTime := time.Now()
 	for range 4 * handshakeRate {
 		connection, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://"))
@@ -49,7 +49,7 @@ func TestHAProxyLimitsTheRateOfHandshakes(t *testing.T) {
 
 func TestHAProxyLimitsTheConnectionsOfEachAddress(t *testing.T) {
 	t.Parallel()
-	url := startEditedHAProxy(t, strings.NewReplacer("sc1_gpc0_rate ge 16000", "sc1_gpc0_rate ge 3", "(6s)", "(1h)", "expire 10s", "expire 1h"), func(http.ResponseWriter, *http.Request) {})
+	url := startEditedHAProxy(t, strings.NewReplacer("sc1_gpc0_rate ge 4000", "sc1_gpc0_rate ge 3", "(6s)", "(1h)", "expire 10s", "expire 1h"), func(http.ResponseWriter, *http.Request) {})
 	client := http.Client{Timeout: harness.RecoveryTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 	for index := range 6 {
 		response, err := client.Do(testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/shard/tile/0/000", nil)))
@@ -80,7 +80,7 @@ func TestHAProxyServesAClientBesideAFloodFromSeveralAddresses(t *testing.T) {
 	t.Parallel()
 	certificateFile := filepath.Join(t.TempDir(), "loopback.pem")
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 3 * time.Second}, Config: testutil.Must(harness.WriteLoopbackCertificate(certificateFile))}
-	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 4000", "maxsslrate 1", "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
+	url := startEditedHAProxy(t, strings.NewReplacer("maxsslrate 1000", "maxsslrate 1", "fd@3", fmt.Sprintf("fd@3 ssl crt %q", certificateFile)))
 	address := strings.TrimPrefix(url, "http://")
 	for index := range 100 {
 		floodDialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IP{127, 0, 0, byte(2 + index)}}}
