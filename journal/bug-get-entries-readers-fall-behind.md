@@ -1,4 +1,4 @@
-# Readers of get-entries fall behind a saturated log (open)
+# Readers of get-entries fall behind a saturated log
 
 **Symptom.** Twelve clients call `get-entries` at different offsets while submissions saturate three nodes on three cores. Each should read 1.5 times as fast as the log grows.
 
@@ -18,4 +18,7 @@ Encoding was only a fifth of that time. The rest is reading the entries, which i
 **What helps a little.** A client that accepts gzip gets a quarter of the bytes, and such responses are cached, so readers that follow the log with equal ranges share one conversion: 0.2 ms for a hit.
 A miss costs the compression in addition, and Go's HTTP client asks for gzip by default. A fix needs a much cheaper conversion, such as stored responses.
 
-**Test.** `TestEntriesReadersKeepUpWhileReceiptsAreLate`, an expected failure.
+**Fix.** [The scheduler](scheduler.md) replaced the pause by a floor that follows the log's growth, and conversions may use every processor. The cost found above remains, by design:
+such readers lower a saturated log's rate until they keep up.
+
+**Test.** `TestEntriesReadersKeepUpWhileReceiptsAreLate`, now also with 40 readers and a conversion time of 2 ms.

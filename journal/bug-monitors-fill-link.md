@@ -1,5 +1,7 @@
 # Monitors could fill a gigabit link while receipts were late
 
+[The scheduler](scheduler.md) has since replaced this pacing.
+
 **Found by** a review of the limits on reads.
 
 **Cause.** While receipts were late, bulk reads were slowed to 1,333 tiles a second, whatever their size. At 200 KB each, that is 2.1 Gbit/s. The node does not know its link's speed.

@@ -1,5 +1,7 @@
 # A node without the `submit` role did not slow its repairs for commits
 
+[The scheduler](scheduler.md) has since replaced this pacing.
+
 - **Found by:** The developers, as a limit of [repair pacing](repair-pacing.md).
 - **Cause:** The pacers follow the latency of receipts, which such a node does not see.
 - **Fix:** It uses the latency of its WAL's fsyncs instead, with the same baseline and slowdown.

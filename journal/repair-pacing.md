@@ -1,5 +1,7 @@
 # Repair yields to receipts
 
+[The scheduler](scheduler.md) has since replaced this pacing.
+
 **Problem.** In [the soak of e5fcb4a](promise-check-e5fcb4a.md), one double fault lost 1.31 issuance seconds as the two nodes returned. The return was blamed first.
 But the median latency had already risen from 100 to 450 ms while they were down, and it did so in other outages of over 20 s too.
 
