@@ -39,7 +39,7 @@ One process on one core served a test CA's precertificates with a sequencer that
 | Plain, idle | 29.4 | 7.8 |
 
 With streamed bodies, fasthttp's server keeps a read buffer of the largest header, 16 KiB, for the life of a connection. The node now has its own loop around fasthttp's parser and
-encoder, with a buffer of 1 KiB that grows when a header needs it. That also removed five [workarounds](http-server.md#what-it-cost). The bound is 512 MiB, to which a connection's larger buffers count.
+encoder, with a buffer of 1 KiB that grows when a header needs it. That also removed five [workarounds](http-server.md#what-it-cost). The bound is 448 MiB, to which a connection's larger buffers count.
 
 | µs for each request, three alternating runs | f6fdc95 | Before this change | Now |
 |---|---|---|---|

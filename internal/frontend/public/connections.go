@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// MaxMemoryBytes bounds the estimated memory of all connections. With TLS it holds about 26,000 that carry submissions.
-	MaxMemoryBytes = 512 << 20
+	// MaxMemoryBytes bounds the estimated memory of all connections. With TLS it holds about 23,000 that carry submissions.
+	MaxMemoryBytes = 448 << 20
 	// connectionBytes covers a connection's stack and state. Its larger buffers count on top of that.
 	connectionBytes = 16 << 10
 	// maxConnections fill MaxMemoryBytes.
