@@ -79,28 +79,7 @@ func TestSlowStepsDelayNoBatch(t *testing.T) {
 	a.submitFor(2 * time.Second)
 	latencies, _ := a.measureCommits(200, 10*time.Millisecond)
 	require.Len(t, latencies, 200)
-	slices.Sort(latencies)
-	require.Less(t, latencies[len(latencies)*9/10], 4*syncDelay)
-	require.Less(t, slices.Max(latencies), 5*syncDelay, "a batch waits for at most one swap and one round")
-}
-
-func TestSwapsOverlapOnlyWhileTheyAreInTransit(t *testing.T) {
-	t.Parallel()
-	const delay = 100 * time.Millisecond
-	countSwaps := func(slowDown func(*world)) int {
-		w := newWorld(1, 3, 3)
-		t.Cleanup(w.close)
-		slowDown(w)
-		w.createShard()
-		sequencer := w.hosts[0]
-		sequencer.process.machine.Limits = machine.DefaultLimits
-		sequencer.submitFor(time.Second)
-		count := len(w.lock.history)
-		sequencer.submitFor(20 * delay)
-		return len(w.lock.history) - count
-	}
-	require.InDelta(t, 20, countSwaps(func(w *world) { w.lock.syncDelay = delay }), 3)
-	require.Greater(t, countSwaps(func(w *world) { w.hosts[0].responseDelay = delay }), 80)
+	require.Less(t, slices.Max(latencies), 4*syncDelay)
 }
 
 func TestCallerCompletesThePublicationOnlyIfThatMakesAMajority(t *testing.T) {

@@ -81,7 +81,7 @@ type pendingSwap struct {
 
 // commitDurableBatches starts a compare-and-swap to the newest durable head.
 func (c *committer) commitDurableBatches() {
-	if c.isCommitWithheld || !c.hasRoomForSwap() || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
+	if c.isCommitWithheld || len(c.swaps) >= c.machine.Limits.PipelineDepth || c.predecessor != nil && len(c.predecessor.committer.swaps) > 0 {
 		return
 	}
 	last := &c.record
@@ -99,13 +99,6 @@ func (c *committer) commitDurableBatches() {
 			return
 		}
 	}
-}
-
-// hasRoomForSwap overlaps only the time that swaps spend in transit. etcd runs one fsync at a time and meanwhile
-// neither sends nor applies anything, so a swap that finds it busy takes up to three fsyncs instead of one.
-func (c *committer) hasRoomForSwap() bool {
-	count := len(c.swaps)
-	return count == 0 || count < c.machine.Limits.PipelineDepth && c.env.Now().Sub(c.swaps[count-1].startTime) >= c.machine.swapDuration-c.machine.distance
 }
 
 // swapRecord is the commit point. It expects the last confirmed record or any that the term has
