@@ -22,7 +22,7 @@ for the local disk and for the number of nodes, and still closed when every comm
 | Window, with credits for distance, disks and cluster size | Rule 2 |
 | The window's queue, the pipeline's queue, their overload mode, and a timer for each | Rules 1, 3 and 4 |
 | Duplicate delay with its exemptions | A class of the [scheduler](scheduler.md) |
-| Processor queue, memory shares, reputation, client limits, outage refusal | Unchanged; the memory budget is 512 MiB |
+| Processor queue, memory shares, reputation, client limits, outage refusal | Unchanged; the memory budget holds 16,384 requests instead of 8,192 |
 
 ## Options for the signal
 
@@ -40,7 +40,7 @@ by a refusal. It has no disks or links of its own; the protocol's simulation has
 
 | Finding | Figure | Change |
 |---|---|---|
-| A failover of 0.9 s on four nodes exceeded the memory budget. | 887 refusals | 512 MiB |
+| A failover of 0.9 s on four nodes exceeded the memory budget. | 887 refusals | Twice as many requests |
 | With commits of 900 ms, jobs expired before their flow counted as overloaded, so all survivors were just too late. | 137 of 5,000/s | An expiry marks the flow; 4,800/s together with the next row |
 | The limit ended after 2 s without a report, although it was binding, and the flood returned. | 1,365 of 5,000/s | A full window renews the limit; 4,650/s |
 | With TLS, twice the capacity collapsed **and stayed collapsed** at half the capacity. | See below | Rule 5, and handshakes at the lowest priority |

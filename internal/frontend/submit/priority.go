@@ -22,7 +22,7 @@ const (
 	oldAge = 49 * time.Hour
 
 	maxSigningDelay = 400 * time.Millisecond
-	memoryBytes     = 512 << 20
+	memoryBytes     = 384 << 20
 )
 
 // MaxMemoryBytes is the budget of pending submissions.

@@ -19,9 +19,9 @@ const (
 	MaxBodyBytes = 512 << 10
 	// pooledBufferBytes holds a typical body of 3 to 8 KB.
 	pooledBufferBytes = 16 << 10
-	// requestBytes is what a typical request retains: the connection's buffers and
-	// goroutine stacks, the decoded chain and the entry.
-	requestBytes = 32 << 10
+	// requestBytes is what a typical request retains beyond its connection: the growth of
+	// its goroutine's stack, the decoded chain and the entry.
+	requestBytes = 24 << 10
 	// maxJSONContainers bounds the parser's recursion. A valid request needs two.
 	maxJSONContainers = 64
 )
