@@ -11,3 +11,5 @@ and has neither TCP's windows nor a lock leader on another node.
 **Fix.** None was attempted. The remaining round trips are those that earlier attempts could not remove safely.
 
 **Test.** `TestWritesResumeInTimeBetweenDistantSitesWithBusyLinks` is an expected failure. It takes the worst of five phases of the polls, with 30 and 40 ms of queueing.
+
+**Shortened** later. [The monitor's allowance](peer-monitor.md) is twice the shared delay instead of eight times, and the test's worst gap is 1.62 s. At its round trip of 110 ms, the assumed election ends after 0.84 s, and seven round trips follow.

@@ -17,3 +17,5 @@ The tester's case now takes 0.95 and 1.14 s outbound, and 0.51 and 0.88 s inboun
 The sequencer still answers polls, so once the lock answers again, the standby leaves it 400 ms to resume. In the simulation, the gap is thus the lock's outage plus 420 ms, and exceeds 1.5 s if the election ends after 1.1 s.
 That this wait caused the measured gaps is inferred from their length. Without it, each election of the lock could replace a working sequencer, so it was left.
 `TestWritesResumeInTimeAfterTheSequencersOutboundConnectionsAreBlocked` is the expected failure. It assumes an outage of 1.25 s, with which a sequencer that is cut off both ways is replaced in time.
+
+**Fixed** later. A sequencer that no majority of the members answers says so in its status, and the standby then does not wait for it. The test passes.

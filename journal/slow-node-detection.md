@@ -4,7 +4,7 @@
 The straggler detector compared round trips to the *nearest* peer, 70 ms against under 1 ms, and handed over. On links of 50 Mbit/s, the shards also moved although all nodes were equally limited.
 [The one-minute report of overload](flow-control.md) could only prevent a second handover, and had never been measured alone. It is removed.
 
-The subtraction of the mean excess and the backoff were later [undone](bug-late-sequencer-kept.md).
+The subtraction of the mean excess and the backoff were later [undone](bug-late-sequencer-kept.md), and [the peer monitor](peer-monitor.md) replaced the detector.
 
 **Method.** Five 4-core virtual machines, with 8 shards, 40 monitors, and 1,000 to 3,000 submissions/s for 18 to 22 s. Clients gave up after 3 s. The receipts were not verified.
 

@@ -33,11 +33,13 @@ const (
 	// JournalWrite and LockWrite are durable writes of a write set member and of a lock member.
 	JournalWrite
 	LockWrite
+	// ownLoad is Timer in the periods in which the process was busy. That delay would move along with the work.
+	ownLoad
 	kindCount
 )
 
 func (k Kind) String() string {
-	return [kindCount]string{"poll", "lookup", "read", "timer", "journal write", "lock write"}[k]
+	return [kindCount]string{"poll", "lookup", "read", "timer", "journal write", "lock write", "own load"}[k]
 }
 
 func (k Kind) isCall() bool { return k <= Read }
@@ -49,6 +51,8 @@ const (
 	reportPeriodCount = 3
 	// comparedPeerCount of the called nodes are asked for their reports.
 	comparedPeerCount = 4
+	// A process that gets busyShare of the machine is delayed by its own work, and not by a fault.
+	busyShare = 0.5
 	// sharedDelayFactor covers a heartbeat, and the poll that reports it.
 	sharedDelayFactor = 2
 	// longPollDelay is below TCP's least retransmission timeout of 200 ms.
@@ -258,11 +262,15 @@ func (m *Monitor) computeOwnDelay(kind Kind, selected statistic) (delay time.Dur
 	return 0, false
 }
 
-// EndPeriod judges all nodes. It returns the evidence if this node is late in this period, or nil.
-func (m *Monitor) EndPeriod() (finding *Finding) {
+// EndPeriod judges all nodes. processorShare is the part of the machine's CPU time that this process has
+// used in the period. It returns the evidence if this node is late in this period, or nil.
+func (m *Monitor) EndPeriod(processorShare float64) (finding *Finding) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := m.now()
+	if processorShare >= busyShare {
+		m.getSeries(ownLoad, m.self).addDelay(m.getSeries(Timer, m.self).periods[0].getRootMeanSquare())
+	}
 	for kind := range kindCount {
 		if kind.isCall() {
 			m.judgeCalledNodes(kind)
@@ -293,7 +301,7 @@ func (m *Monitor) judgeSelf(kind Kind) *Finding {
 			references = append(references, max(delay, report.Delays[Timer])) // A shortage of CPU time delays every kind.
 		}
 	}
-	if delay, _ := m.computeOwnDelay(kind, sustained); exceedsReference(delay, references) {
+	if delay, _ := m.computeOwnDelay(kind, sustained); exceedsReference(delay, references, m.getSeries(ownLoad, m.self).computeDelay(peak)) {
 		m.markLate(m.self)
 		return &Finding{Kind: kind, Delay: delay, Reference: selectLowerMedian(references)}
 	}
@@ -307,7 +315,8 @@ func (m *Monitor) judgeCalledNodes(kind Kind) {
 	for i, name := range names {
 		s := m.series[kind][name]
 		delay := s.computeDelay(sustained)
-		if !exceedsReference(delay, []time.Duration{timerDelay}) || !exceedsReference(delay, slices.Concat(references[:i], references[i+1:])) {
+		explanation := max(timerDelay, m.reports[name].Delays[ownLoad])
+		if delay <= toleratedDelay || !exceedsReference(delay, slices.Concat(references[:i], references[i+1:]), explanation) {
 			continue
 		}
 		if kind == Poll {

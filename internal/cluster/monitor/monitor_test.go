@@ -20,17 +20,18 @@ type cluster struct {
 	step     int
 	names    []topology.NodeName
 	monitors map[topology.NodeName]*Monitor
-	// The functions return the delay of a node's next packet and write.
-	getLinkDelay, getDiskDelay func(topology.NodeName) time.Duration
-	wasLate                    map[topology.NodeName]bool
-	reportCount                int
+	// The functions return the delay of a node's next packet, write and timer.
+	getLinkDelay, getDiskDelay, getTimerDelay func(topology.NodeName) time.Duration
+	wasLate                                   map[topology.NodeName]bool
+	processorShare                            float64
+	reportCount                               int
 }
 
 func newCluster(names ...topology.NodeName) *cluster {
 	getHealthyDelay := func(topology.NodeName) time.Duration { return healthy }
 	c := &cluster{
 		now: time.Unix(1, 0), names: names, monitors: map[topology.NodeName]*Monitor{}, wasLate: map[topology.NodeName]bool{},
-		getLinkDelay: getHealthyDelay, getDiskDelay: getHealthyDelay,
+		getLinkDelay: getHealthyDelay, getDiskDelay: getHealthyDelay, getTimerDelay: getHealthyDelay,
 	}
 	for _, name := range names {
 		c.monitors[name] = New(name, func() time.Time { return c.now })
@@ -47,6 +48,7 @@ func (c *cluster) runFor(duration time.Duration) {
 		for i, name := range c.names {
 			m := c.monitors[name]
 			m.RecordDelay(JournalWrite, c.getDiskDelay(name))
+			m.RecordDelay(Timer, c.getTimerDelay(name))
 			for _, other := range c.names {
 				if other != name {
 					m.RecordCall(Poll, other, c.getLinkDelay(name)+c.getLinkDelay(other))
@@ -55,7 +57,7 @@ func (c *cluster) runFor(duration time.Duration) {
 			if (c.step+i)%int(Period/stepDuration) != 0 {
 				continue
 			}
-			if m.EndPeriod() != nil {
+			if m.EndPeriod(c.processorShare) != nil {
 				c.wasLate[name] = true
 			}
 			for _, other := range m.SelectReferences(func() []topology.NodeName { return nil }) {
@@ -84,7 +86,7 @@ func TestNodeThatIsOftenMuchSlowerThanItsPeersIsSlow(t *testing.T) {
 		"lossy link":                  func(c *cluster, seed uint64) { c.getLinkDelay = delayRandomly(seed, 1.0/3, delayed, "a") },
 		"5% loss in both directions":  func(c *cluster, seed uint64) { c.getLinkDelay = delayRandomly(seed, 0.1, delayed, "a") },
 		"disk with a rare fast fsync": func(c *cluster, seed uint64) { c.getDiskDelay = delayRandomly(seed, 0.8, delayed, "a") },
-		"disk of 25 ms":               func(c *cluster, seed uint64) { c.getDiskDelay = delayRandomly(seed, 1, 25*time.Millisecond, "a") },
+		"disk of 30 ms":               func(c *cluster, seed uint64) { c.getDiskDelay = delayRandomly(seed, 1, 30*time.Millisecond, "a") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(20) {
@@ -118,6 +120,35 @@ func TestTwoOfThreeSlowDisksAreLate(t *testing.T) {
 	require.Equal(t, map[topology.NodeName]bool{"a": true, "b": true}, c.wasLate)
 }
 
+func TestDelayThatReceiptsTolerateMakesNoNodeLate(t *testing.T) {
+	c := newCluster("a", "b", "c")
+	c.getDiskDelay = delayRandomly(0, 1, 20*time.Millisecond, "a")
+	c.getTimerDelay = delayRandomly(0, 1, 20*time.Millisecond, "a")
+	c.getLinkDelay = c.getTimerDelay
+	c.runFor(30 * time.Second)
+	require.Empty(t, c.wasLate)
+}
+
+func TestOwnLoadExplainsDelaysButNotASlowDisk(t *testing.T) {
+	for _, processorShare := range []float64{0.25, 0.9} {
+		c := newCluster("a", "b", "c")
+		c.processorShare = processorShare
+		c.getTimerDelay = delayRandomly(0, 1, delayed, "a")
+		c.getDiskDelay = c.getTimerDelay
+		c.runFor(10 * time.Second)
+		c.processorShare = 0
+		c.getTimerDelay = delayRandomly(0, 0, 0)
+		c.getDiskDelay = c.getTimerDelay
+		c.runFor(15 * time.Second)
+		require.Equal(t, processorShare < busyShare, c.wasLate["a"], "share %v", processorShare)
+
+		c.processorShare = processorShare
+		c.getDiskDelay = delayRandomly(0, 1, 40*time.Millisecond, "b")
+		c.runFor(3 * time.Second)
+		require.True(t, c.wasLate["b"], "share %v", processorShare)
+	}
+}
+
 func TestHealthyClusterExchangesNoReports(t *testing.T) {
 	c := newCluster("a", "b", "c")
 	c.runFor(time.Minute)
@@ -142,12 +173,12 @@ func TestHungWriteIsLate(t *testing.T) {
 
 func TestLastingRoundTripBecomesDistance(t *testing.T) {
 	c := newCluster("a", "b", "c")
-	c.getLinkDelay = delayRandomly(0, 1, 50*time.Millisecond, "a")
+	c.getLinkDelay = delayRandomly(0, 1, 60*time.Millisecond, "a")
 	c.runFor(3 * time.Second)
 	require.True(t, c.monitors["a"].IsLate("a") && c.monitors["b"].IsLate("a"))
 	c.runFor(11 * time.Minute)
 	require.False(t, c.monitors["a"].IsLate("a") || c.monitors["b"].IsLate("a"))
-	require.Equal(t, 51*time.Millisecond, c.monitors["b"].GetDistance("a"))
+	require.Equal(t, 61*time.Millisecond, c.monitors["b"].GetDistance("a"))
 }
 
 func TestVerdictDoublesWhileLatenessReturns(t *testing.T) {
@@ -180,7 +211,7 @@ func TestHedgeAvoidsASourceThatKeepsLosing(t *testing.T) {
 			}
 			time.Sleep(100*time.Millisecond - time.Since(startTime))
 			if step%5 == 0 {
-				m.EndPeriod()
+				m.EndPeriod(0)
 			}
 		}
 		require.Equal(t, [2]int{4, 0}, lateCounts, "one attempt after each demotion, until the verdict")

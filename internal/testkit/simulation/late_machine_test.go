@@ -96,7 +96,7 @@ var slowdowns = []slowdown{
 	{"disk of 100 operations a second", func(h *host) { h.syncDelay = 30 * time.Millisecond }, 4 * time.Second},
 	{"5% loss", func(h *host) { h.lossRate = 0.05 }, 60 * time.Second},
 	{"15% loss", func(h *host) { h.lossRate = 0.15 }, 15 * time.Second},
-	{"a quarter of its CPU time", func(h *host) { h.throttle(func() bool { return true }) }, 4 * time.Second},
+	{"a quarter of its CPU time", func(h *host) { h.throttle(func() bool { return true }) }, 10 * time.Second},
 }
 
 func (w *world) getMembers() protocol.WriteSet { return w.getLockRecord().Head.Membership.Members() }

@@ -12,7 +12,7 @@ import (
 func (p *process) endMonitorPeriod() {
 	w := p.world
 	p.After(monitor.Period, p.endMonitorPeriod)
-	if finding := p.monitor.EndPeriod(); finding != nil {
+	if finding := p.monitor.EndPeriod(0); finding != nil {
 		w.tracef("%s is late: %+v", p.name, *finding)
 	}
 	if !w.exchangesReports {

@@ -3,9 +3,11 @@ package exchange
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/wait"
@@ -47,8 +49,10 @@ func New(options Options) *Exchange {
 
 // Run ends each period until ctx ends.
 func (e *Exchange) Run(ctx context.Context) error {
+	var meter processorMeter
+	meter.measureShare()
 	for wait.SleepPeriod(ctx, monitor.Period) {
-		if finding := e.options.Monitor.EndPeriod(); finding != nil {
+		if finding := e.options.Monitor.EndPeriod(meter.measureShare()); finding != nil {
 			e.options.HandleFinding(ctx, *finding)
 		}
 		names := append(e.options.Monitor.SelectReferences(e.options.ListColleagues), e.options.ListDependencies()...)
@@ -84,4 +88,18 @@ func (e *Exchange) GetReport(context.Context, *exchangepb.ReportRequest) (*excha
 		response.DelayNanoseconds[uint32(kind)] = int64(delay)
 	}
 	return response, nil
+}
+
+type processorMeter struct {
+	sampleTime  time.Time
+	processTime time.Duration
+}
+
+// measureShare returns the process's share of its processors' time since the previous call.
+func (m *processorMeter) measureShare() float64 {
+	var processTime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processTime) // It fails only for an unknown clock.
+	previous := *m
+	*m = processorMeter{sampleTime: time.Now(), processTime: time.Duration(processTime.Nano())}
+	return (m.processTime - previous.processTime).Seconds() / m.sampleTime.Sub(previous.sampleTime).Seconds() / float64(runtime.NumCPU())
 }
