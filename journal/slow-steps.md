@@ -13,6 +13,7 @@
 | One swap at a time | 865 | 1,370 | 3 | 538 |
 | That, and no hedged swaps | 694 | 1,122 | 0 | 357 |
 | That, and etcd's database committed every 100 s | 667 | 1,036 | 0 | 323 |
+| Depth 8, three nodes, 600/s | 975 | 1,290 | 0 | |
 | With the lock's adaptive hedge delay, for 20 s: **depth 8** | 752, 798 | 1,168, 1,191 | 0, 0 | 424, 477 |
 | The same with one swap at a time (1b7e1c9) | 815, 783 | 1,455, 1,426 | 32, 8 | 464, 453 |
 
@@ -21,6 +22,8 @@ one on the leader, one on the follower and one before it is applied. Sending one
 In the simulation, whose lock takes one fsync, every commit takes under 600 ms.
 
 Once, while other programs saturated the real disk, commits stopped for 17 s, with appends of 2.4 s. It did not recur with the data in memory.
+In the same minutes, another run of `pause` on three nodes stopped for 11 s, with publications of 10 s beside normal appends and swaps, and kept no logs. That fits a control link that was silent until its timeout.
+One repetition at 3,000/s did not show it, so its cause is unknown.
 
 ## Publication by site
 
