@@ -10,7 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/admission"
 )
 
-// The load model runs each node's real admission.Controller in simulated time, between modelled CAs,
+// The load model runs each node's real admission.Controller in simulated time, between modeled CAs,
 // processors and a commit path. Its costs are measured ones: see journal/admission.md.
 const (
 	modelTick = time.Millisecond
