@@ -61,4 +61,6 @@ The comparison with the log after a start looks up one old key per segment, 2.4 
 
 The cost: on a node with spare memory, records used to stay cached from their merge. Now an old duplicate or a false positive reads the disk once, as 10% of the batches of 48 new keys did at 34 million entries.
 
-A start read the whole index before `ready`: 940 GB. It now waits only for runs of up to 2^27 entries. The index is derived data, and a lookup verifies what it reads.
+A start read the whole index before `ready`: 940 GB. Waiting only for runs of up to 2^27 entries (under 13 GB) was built, and then removed.
+It could give no wrong miss, because a lookup verifies what it reads. But `ready` tells an operator that the next host may be restored, and then a partition's last intact
+replica could be lost while another was damaged unnoticed; new certificates are refused until a rebuild ends. The same start also reads about 14 TB of segments, so the saving was 6%.

@@ -9,7 +9,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/wait"
-	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
@@ -18,11 +17,9 @@ const (
 	scrubStepBytes = 1 << 20
 	// scrubInterval is the shortest time between the starts of two passes over a store.
 	scrubInterval = 6 * time.Hour
-	// A start waits for the runs of up to maxVerifiedRunEntries. They take under 13 GB at any tree size.
-	maxVerifiedRunEntries = 1 << 27
 )
 
-// Unverified lists the shards whose runs of up to maxVerifiedRunEntries this boot has yet to read. The
+// Unverified lists the shards whose runs this boot has yet to read. The
 // partitions of a damaged store are in Waiting before its shard leaves this list.
 func (x *Index) Unverified() (reasons []string) {
 	for _, log := range x.options.Logs {
@@ -33,28 +30,24 @@ func (x *Index) Unverified() (reasons []string) {
 	return reasons
 }
 
-// verifyStore verifies the store's smaller runs, then the others, and then all of them periodically
+// verifyStore verifies the store's runs at once, and then periodically
 // until ctx ends. Damage ends the store's health, and so starts a rebuild.
 func (r *replica) verifyStore(ctx context.Context, store *keystore.Store) {
 	x := r.index
-	if !x.scrubStore(ctx, store, x.verifySlot, maxVerifiedRunEntries) {
+	if !x.scrubStore(ctx, store, x.verifySlot) {
 		return
 	}
 	r.isVerified.Store(true)
-	nextPass := time.Now()
-	if watermarks := store.Watermarks(); watermarks.AtLeast(maxVerifiedRunEntries+1) == 0 {
-		nextPass = nextPass.Add(scrubInterval)
-	}
-	for wait.Sleep(ctx, time.Until(nextPass)) {
+	for nextPass := time.Now().Add(scrubInterval); wait.Sleep(ctx, time.Until(nextPass)); {
 		nextPass = time.Now().Add(scrubInterval)
-		if !x.scrubStore(ctx, store, x.scrubSlot, ct.MaxTreeSize) {
+		if !x.scrubStore(ctx, store, x.scrubSlot) {
 			return
 		}
 	}
 }
 
-// scrubStore holds slot, and verifies each run of up to maxEntries. It returns false if the store fails or ctx ends.
-func (x *Index) scrubStore(ctx context.Context, store *keystore.Store, slot *semaphore.Weighted, maxEntries ct.TreeSize) bool {
+// scrubStore holds slot, and verifies each run. It returns false if the store fails or ctx ends.
+func (x *Index) scrubStore(ctx context.Context, store *keystore.Store, slot *semaphore.Weighted) bool {
 	if slot.Acquire(ctx, 1) != nil {
 		return false
 	}
@@ -68,7 +61,7 @@ func (x *Index) scrubStore(ctx context.Context, store *keystore.Store, slot *sem
 		}
 	}
 	for partition := range keystore.AllPartitions.All() {
-		for store.Scrub(ctx, partition, maxEntries, limitRate) != nil {
+		for store.Scrub(ctx, partition, limitRate) != nil {
 			if store.Health().Err() != nil || !wait.Sleep(ctx, retryInterval) {
 				return false
 			}

@@ -42,10 +42,10 @@ func newThrottlingScheduler() *scheduler.Scheduler {
 	return scheduler.New(scheduler.Options{CountNewEntries: func() uint64 { return 1 }, MeasureProcessorDelay: func() time.Duration { return time.Second }})
 }
 
-func TestScrubIsPacedAndPeriodicAndAStartSkipsTheLargestRuns(t *testing.T) {
+func TestStartVerifiesRunsOfAnySizeAndScrubIsPacedAndPeriodic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		// A run without records has one byte of buckets per 8 entries.
-		const smallBytes, largeBytes = 4 * scrubStepBytes, maxVerifiedRunEntries/8 + scrubStepBytes
+		// A run without records has one byte of buckets per 8 entries, so the large one spans over 2^27.
+		const smallBytes, largeBytes = 4 * scrubStepBytes, 17 * scrubStepBytes
 		index, err := New(Options{GetRequiredCopies: getRequiredCopies, Scheduler: newThrottlingScheduler()})
 		require.NoError(t, err)
 		filesystem := vfs.NewMem()
@@ -63,12 +63,12 @@ func TestScrubIsPacedAndPeriodicAndAStartSkipsTheLargestRuns(t *testing.T) {
 			return int(prometheustest.ToFloat64(index.metrics.scrubbedBytes))
 		}
 		require.Less(t, countScrubbedBytes(0), smallBytes)
-		elapsed := time.Duration(0)
-		for ; !r.isVerified.Load(); elapsed += time.Millisecond {
-			require.Less(t, countScrubbedBytes(elapsed), largeBytes)
+		for elapsed := time.Duration(0); !r.isVerified.Load(); elapsed += time.Millisecond {
+			countScrubbedBytes(elapsed)
 		}
-		require.Equal(t, 2*smallBytes+largeBytes, countScrubbedBytes(scrubInterval-1))
-		require.Equal(t, 3*smallBytes+2*largeBytes, countScrubbedBytes(scrubInterval+time.Minute))
+		require.Equal(t, smallBytes+largeBytes, countScrubbedBytes(0), "bytes that were verified before the store counted as verified")
+		require.Equal(t, smallBytes+largeBytes, countScrubbedBytes(scrubInterval-1))
+		require.Equal(t, 2*(smallBytes+largeBytes), countScrubbedBytes(scrubInterval+time.Minute))
 		require.NoError(t, filesystem.RemoveAll("store"))
 		countScrubbedBytes(2*scrubInterval + time.Minute)
 		require.ErrorIs(t, context.Cause(store.Health()), keystore.ErrCorrupt)

@@ -110,7 +110,7 @@ func TestReadsSurviveAMergeAndDescriptorExhaustion(t *testing.T) {
 			return nil
 		},
 		"Scrub": func(t *testing.T, store *Store) error {
-			return store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(int) {})
+			return store.Scrub(t.Context(), 0, func(int) {})
 		},
 		"ComputeDigest": func(t *testing.T, store *Store) error {
 			actual, err := store.ComputeDigest(t.Context(), 0, digestSize)
@@ -151,10 +151,10 @@ func TestScrubFindsEveryDamagedByteAndAMissingFile(t *testing.T) {
 		filesystem, scrubbedBytes := vfs.NewMem(), 0
 		store := openStore(t, filesystem, "store")
 		require.NoError(t, store.Ingest(t.Context(), 0, 0, size, listKeys(log, 0, 0, ct.TreeSize(len(log))), nil))
-		require.NoError(t, store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(byteCount int) { scrubbedBytes += byteCount }))
+		require.NoError(t, store.Scrub(t.Context(), 0, func(byteCount int) { scrubbedBytes += byteCount }))
 		require.Equal(t, fileBytes, scrubbedBytes)
 		require.NoError(t, damageFile(filesystem))
-		require.ErrorIs(t, store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(int) {}), ErrCorrupt)
+		require.ErrorIs(t, store.Scrub(t.Context(), 0, func(int) {}), ErrCorrupt)
 		require.ErrorIs(t, store.Close(), ErrCorrupt)
 	}
 	checkDetection(func(filesystem vfs.FS) error { return filesystem.Remove(path) })

@@ -168,7 +168,7 @@ func TestBackgroundWorkLeavesOnlyTheFiltersInThePageCache(t *testing.T) {
 	runPath := filepath.Join(directory, table.columns[0].String())
 	runBytes := testutil.Must(os.Stat(runPath)).Size()
 	require.Less(t, testutil.CountCachedBytes(t, runPath), runBytes/2)
-	require.NoError(t, store.Scrub(t.Context(), 0, ct.MaxTreeSize, func(int) {}))
+	require.NoError(t, store.Scrub(t.Context(), 0, func(int) {}))
 	keys := make([]ct.DedupKey, len(samples))
 	for i := range keys {
 		keys[i] = samples[i].Key

@@ -58,14 +58,11 @@ func (s *Store) ComputeDigest(ctx context.Context, partition Partition, size ct.
 	return digest, s.reportFault(err)
 }
 
-// Scrub verifies every checksum in the runs below the partition's current watermark that span at most maxEntries.
+// Scrub verifies every checksum in the runs below the partition's current watermark.
 // After each bucket it calls reportProgress, which may block to limit the rate. The filter table
 // is a cache, which lookups verify.
-func (s *Store) Scrub(ctx context.Context, partition Partition, maxEntries ct.TreeSize, reportProgress func(byteCount int)) error {
+func (s *Store) Scrub(ctx context.Context, partition Partition, reportProgress func(byteCount int)) error {
 	_, err := s.visitRuns(partition, s.Watermarks()[partition], func(r *run, _ ct.TreeSize) error {
-		if r.countEntries() > maxEntries {
-			return nil
-		}
 		return scanRun(r, func(records []byte) error {
 			reportProgress(bucketLength + len(records))
 			return ctx.Err()
