@@ -8,7 +8,7 @@ for the local disk and for the number of nodes, and still closed when every comm
 
 ## The rules
 
-1. **One queue.** A submission waits once, for a processor and a credit together (`admission.Controller`), by priority and then by client.
+1. **One queue**, [for each shard](bug-shard-blocks-admission.md). A submission waits once, for a processor and a credit together (`admission.Controller`), by priority and then by client.
 2. **The window is infinite until the commit path reports a backlog.** The sequencer's client returns the time that a batch waited for other
    work. Above 250 ms, the size follows Little's law. The limit ends 2 s after it last mattered. A failover therefore uses no queue at all:
    entries are verified, and wait for the successor.

@@ -64,11 +64,22 @@ type Batch[T any] struct {
 
 // TakeBatch starts at most maxLength values.
 func (c *Controller[T]) TakeBatch(maxLength int) (batch Batch[T]) {
-	now := time.Now()
-	length := min(c.CountStartable(), maxLength)
+	for priority := range c.queue.levels {
+		c.ExtendBatch(&batch, Priority(priority), maxLength)
+	}
+	return batch
+}
+
+// ExtendBatch starts values of priority until batch has maxLength. It must have been called for every higher priority.
+func (c *Controller[T]) ExtendBatch(batch *Batch[T], priority Priority, maxLength int) {
+	flows := &c.queue.levels[priority].rotation
+	if flows.Len() == 0 {
+		return
+	}
+	now, previousLength := time.Now(), len(batch.Started)
+	length := min(previousLength+c.CountStartable(), maxLength)
 	expectedEndTime := now.Add(c.window.expectedLatency + minExpiryDelay)
-	batch.Started = make([]T, 0, length)
-	for len(batch.Started) < length && c.queue.Len() > 0 {
+	for len(batch.Started) < length && flows.Len() > 0 {
 		next := c.queue.popWaiter()
 		delay := now.Sub(next.enqueuedAt)
 		if deadline := c.getDeadline(next.value); delay > minExpiryDelay && !deadline.IsZero() && expectedEndTime.After(deadline) {
@@ -78,8 +89,7 @@ func (c *Controller[T]) TakeBatch(maxLength int) (batch Batch[T]) {
 		}
 		batch.Started = append(batch.Started, next.value)
 	}
-	c.window.acquireCredits(now, len(batch.Started))
-	return batch
+	c.window.acquireCredits(now, len(batch.Started)-previousLength)
 }
 
 // ReleaseCredits ends count started values that were not forwarded.

@@ -27,9 +27,9 @@ func (p *pipeline) runBatch() {
 	jobs := batch.Started
 	isUrgent := len(jobs) > 0 && jobs[0].priority <= priorityPrecertificate
 	endPhaseOfJobs(jobs, phaseBatchWait)
-	unverified, unsigned := splitJobs(jobs)
+	unverified, unsigned := splitJobs(slices.Clone(jobs))
 	verified := p.verifyJobs(unverified)
-	p.releaseCredits(len(jobs) - len(verified))
+	p.releaseCredits(jobs, verified)
 	for i, duplicate := range unsigned {
 		duplicate.signer.signReceipts(unsigned[i : i+1])
 	}
@@ -123,7 +123,7 @@ func (p *pipeline) forwardJobs(group forwardGroup) {
 		commit.IsRefused = slices.ContainsFunc(results, func(result sequencer.Result) bool { return result.Outcome == sequencer.Overloaded })
 		p.reportQueueDelay(group.jobs, commit.QueueDelay)
 	}
-	p.finishCommit(commit)
+	p.finishCommit(group.jobs[0].queue, commit)
 	endPhaseOfJobs(group.jobs, phaseCommit)
 	committed := group.jobs[:0]
 	for i, current := range group.jobs {

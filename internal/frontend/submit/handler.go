@@ -234,7 +234,7 @@ func (h *Handler) admitRequest(pending *submission, headerTime time.Time) error 
 	}
 	// The request cannot have a higher priority than this once it is parsed.
 	pending.priority = selectPriority(pending.isPrecertificate, 0, false)
-	return h.pipeline.checkBacklog(pending.priority, pending.client)
+	return h.pipeline.checkBacklog(pending.shard.Signer.Name, pending.priority, pending.client)
 }
 
 // parseChain selects the first step and the priority of pending, and sheds it by that priority.

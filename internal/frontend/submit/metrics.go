@@ -21,7 +21,7 @@ func newMetrics(registerer prometheus.Registerer, memory *admission.Memory, jobs
 		Name: "tilelog_submit_queue_length", Help: "Submissions waiting for their batch, a processor or a credit.",
 	}, func() float64 { return float64(jobs.countWaitingJobs()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tilelog_submit_in_flight_limit", Help: "Limit on forwarded entries; infinite unless the commit path has a backlog.",
+		Name: "tilelog_submit_in_flight_limit", Help: "Lowest limit on a shard's forwarded entries; infinite unless the commit path has a backlog.",
 	}, jobs.getInFlightLimit)
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tilelog_receipt_duration_seconds",

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,6 +46,8 @@ type job struct {
 	// commitDeadline is the request's deadline for jobLog, and otherwise zero.
 	commitDeadline time.Time
 
+	// queue is set once, and has a credit for the job from its batch's start until its commit ends.
+	queue *jobQueue
 	done  chan struct{}
 	clock phaseClock
 	// result is that of jobLog, if err is nil.
@@ -70,8 +73,8 @@ type pipeline struct {
 	// getNodeCount returns the number of submit nodes.
 	getNodeCount func() int
 
-	mutex sync.Mutex
-	queue *admission.Controller[*job]
+	mutex  sync.Mutex
+	queues jobQueues
 	// timer starts the next batch. isBatchDue holds from its reset until that batch has left the
 	// queue, and so whenever a job can start.
 	timer         *time.Timer
@@ -82,7 +85,7 @@ type pipeline struct {
 func newPipeline(validator *chain.Validator, sequencer Sequencer, reputation *admission.Reputation, getNodeCount func() int) *pipeline {
 	p := &pipeline{
 		validator: validator, sequencer: sequencer, reputation: reputation, getNodeCount: getNodeCount,
-		processors: newProcessorQueue(), queue: admission.NewController(func(j *job) time.Time { return j.commitDeadline }, maxQueueDelays[:]...),
+		processors: newProcessorQueue(),
 	}
 	p.timer = time.AfterFunc(time.Hour, p.runBatch)
 	p.timer.Stop()
@@ -90,22 +93,22 @@ func newPipeline(validator *chain.Validator, sequencer Sequencer, reputation *ad
 }
 
 // checkBacklog returns the refusal that runJob would return without waiting.
-func (p *pipeline) checkBacklog(priority admission.Priority, client admission.Client) error {
+func (p *pipeline) checkBacklog(shard ct.ShardName, priority admission.Priority, client admission.Client) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.CheckBacklog(priority, client)
+	return p.queues.selectQueue(shard, priority != priorityDuplicate).CheckBacklog(priority, client)
 }
 
 func (p *pipeline) countWaitingJobs() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.CountWaiters()
+	return p.queues.sumCounts((*jobQueue).CountWaiters)
 }
 
 func (p *pipeline) getInFlightLimit() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.GetLimit()
+	return p.queues.getLowestLimit()
 }
 
 // runJob returns the error of the job. If ctx ends first, the pipeline may still own the job: isAbandoned is then true.
@@ -119,7 +122,7 @@ func (p *pipeline) runJob(ctx context.Context, pending *job) (isAbandoned bool, 
 	case <-pending.done:
 		return false, pending.err
 	case <-ctx.Done():
-		if p.removeJob(waiter) {
+		if p.removeJob(pending.queue, waiter) {
 			return false, admission.ErrQueueDelay
 		}
 		return true, refusal.SequencerUnavailable.Wrap(ctx.Err())
@@ -129,7 +132,8 @@ func (p *pipeline) runJob(ctx context.Context, pending *job) (isAbandoned bool, 
 func (p *pipeline) enqueueJob(pending *job) (*admission.Waiter[*job], error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	waiter, err := p.queue.Push(pending, pending.priority, pending.client)
+	pending.queue = p.queues.selectQueue(pending.signer.shard, pending.kind != jobSign)
+	waiter, err := pending.queue.Push(pending, pending.priority, pending.client)
 	if err != nil {
 		return nil, err
 	}
@@ -138,15 +142,15 @@ func (p *pipeline) enqueueJob(pending *job) (*admission.Waiter[*job], error) {
 }
 
 // removeJob reports false if a batch has taken the job.
-func (p *pipeline) removeJob(waiter *admission.Waiter[*job]) bool {
+func (p *pipeline) removeJob(queue *jobQueue, waiter *admission.Waiter[*job]) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.Remove(waiter)
+	return queue.Remove(waiter)
 }
 
 // scheduleBatch requires the mutex, and follows every change that can let a job start.
 func (p *pipeline) scheduleBatch() {
-	startableCount := p.queue.CountStartable()
+	startableCount := p.queues.sumCounts((*jobQueue).CountStartable)
 	isFull := startableCount >= maxBatchLength
 	// A timer that has already fired needs no reset.
 	if startableCount == 0 || p.isBatchDue && (!isFull || !p.timer.Stop()) {
@@ -165,27 +169,31 @@ func (p *pipeline) scheduleBatch() {
 func (p *pipeline) takeBatch() admission.Batch[*job] {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	batch := p.queue.TakeBatch(maxBatchLength)
+	batch := p.queues.takeBatch()
 	p.lastBatchTime = time.Now()
 	p.isBatchDue = false
 	p.scheduleBatch()
 	return batch
 }
 
-// releaseCredits ends count jobs that are not forwarded.
-func (p *pipeline) releaseCredits(count int) {
-	if count == 0 {
+// releaseCredits ends the started jobs that are not forwarded.
+func (p *pipeline) releaseCredits(started, forwarded []*job) {
+	if len(started) == len(forwarded) {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queue.ReleaseCredits(count)
+	for _, current := range started {
+		if !slices.Contains(forwarded, current) {
+			current.queue.ReleaseCredits(1)
+		}
+	}
 	p.scheduleBatch()
 }
 
-func (p *pipeline) finishCommit(commit admission.Commit) {
+func (p *pipeline) finishCommit(queue *jobQueue, commit admission.Commit) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queue.FinishCommit(commit)
+	queue.FinishCommit(commit)
 	p.scheduleBatch()
 }

@@ -194,7 +194,7 @@ func TestWaitingJobIsRefusedAtItsDeadline(t *testing.T) {
 		p := newTestPipeline(scriptedSequencer{submit: failSubmissions})
 		p.processors.slots = admission.NewQueue(0, time.Hour, time.Hour)
 		defer p.processors.slots.Release()
-		startTime, pending := time.Now(), newLogJob(t, nil, parsed)
+		startTime, pending := time.Now(), newLogJob(t, newTestSigner(t), parsed)
 		pending.priority = priorityOld
 		ctx, cancel := context.WithTimeout(t.Context(), admission.HoldTimeout)
 		defer cancel()

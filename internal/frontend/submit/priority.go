@@ -62,5 +62,5 @@ func (s *submission) checkAdmission() error {
 	if err := s.reservation.Grow(0, memoryLimitPercents[s.priority]); err != nil {
 		return err
 	}
-	return s.pipeline.checkBacklog(s.priority, s.client)
+	return s.pipeline.checkBacklog(s.shard.Signer.Name, s.priority, s.client)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/frontend/tiles/tilestest"
 )
 
 func TestSheddingOrderAsMemoryFills(t *testing.T) {
@@ -15,12 +16,12 @@ func TestSheddingOrderAsMemoryFills(t *testing.T) {
 		"certificate":    selectPriority(false, time.Hour, false),
 		"precertificate": selectPriority(true, 48*time.Hour, false),
 	}
-	shared := &services{pipeline: newTestPipeline(nil)}
+	shared, shard := &services{pipeline: newTestPipeline(nil)}, &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}}
 	reservation := admission.NewMemory(memoryBytes).NewReservation(admission.Client{})
 	var shed []string
 	for reservation.Grow(requestBytes, 100) == nil {
 		for name, priority := range classes {
-			if (&submission{services: shared, reservation: reservation, priority: priority}).checkAdmission() != nil && !slices.Contains(shed, name) {
+			if (&submission{shard: shard, services: shared, reservation: reservation, priority: priority}).checkAdmission() != nil && !slices.Contains(shed, name) {
 				shed = append(shed, name)
 			}
 		}

@@ -40,9 +40,10 @@ func TestExpiredRequestKeepsItsCreditUntilItsBatchReturns(t *testing.T) {
 		}}
 		p, signer := newTestPipeline(target), newTestSigner(t)
 		// A commit that reports a backlog limits the entries in flight.
-		testutil.Must(p.queue.Push(new(job), 0, admission.Client{}))
-		p.queue.TakeBatch(1)
-		p.finishCommit(admission.Commit{EntryCount: 1, Latency: time.Second, QueueDelay: time.Second})
+		queue := p.queues.selectQueue(signer.shard, true)
+		testutil.Must(queue.Push(new(job), 0, admission.Client{}))
+		queue.TakeBatch(1)
+		p.finishCommit(queue, admission.Commit{EntryCount: 1, Latency: time.Second, QueueDelay: time.Second})
 		limit := int64(p.getInFlightLimit())
 		for _, parsed := range chains {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
