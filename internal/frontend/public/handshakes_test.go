@@ -30,6 +30,11 @@ type handshakeFixture struct {
 
 // newHandshakeFixture has busy processors, and a budget that grows only by grantSteps.
 func newHandshakeFixture(t *testing.T, curves ...tls.CurveID) *handshakeFixture {
+	return newHandshakeFixtureWithHook(t, func(*tls.ClientHelloInfo) {}, curves...)
+}
+
+// newHandshakeFixtureWithHook calls beforeCertificate in each handshake.
+func newHandshakeFixtureWithHook(t *testing.T, beforeCertificate func(*tls.ClientHelloInfo), curves ...tls.CurveID) *handshakeFixture {
 	certificate := httptest.NewTLSServer(nil)
 	certificate.Close()
 	f := &handshakeFixture{fixture: &fixture{test: t, server: NewServer(refusal.NewWriter(nil)), metrics: prometheus.NewRegistry()}}
@@ -39,7 +44,8 @@ func newHandshakeFixture(t *testing.T, curves ...tls.CurveID) *handshakeFixture 
 	f.grantSteps(0)
 	f.server.SetHandlers(Handlers{})
 	f.server.RegisterMetrics(f.metrics)
-	f.server.TLSConfig = &tls.Config{CurvePreferences: curves, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.server.TLSConfig = &tls.Config{CurvePreferences: curves, GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		beforeCertificate(hello)
 		f.exchangeCount.Add(1)
 		return &certificate.TLS.Certificates[0], nil
 	}}
