@@ -76,6 +76,22 @@ groups:
           summary: "Shard {{ $labels.shard }} has {{ $value }} live copies of its {{ $labels.data }}."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloglastcopy
 
+      - alert: TilelogBucketDamaged
+        expr: max by (shard) (tilelog_archive_damaged_tiles) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Old data tiles of shard {{ $labels.shard }} are missing or damaged in the bucket."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogbucketdamaged
+
+      - alert: TilelogBucketUnreadable
+        expr: rate(tilelog_archive_failed_reads_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read old data tiles from the bucket."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogbucketunreadable
+
       - alert: TilelogDiskAlmostFull
         expr: tilelog_disk_free_bytes < 10e9
         for: 5m

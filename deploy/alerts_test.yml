@@ -286,6 +286,24 @@ tests:
       - {expr: *firing, eval_time: 65m, exp_samples: []}
       - {expr: *firing, eval_time: 75m, exp_samples: [{labels: '{alertname="TilelogDataDamaged"}', value: 1}]}
 
+  - name: the bucket loses a tile that has no local copy
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_archive_damaged_tiles{instance="n1",shard="a"}', values: '0x5 1x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogBucketDamaged"}', value: 1}]}
+
+  - name: the bucket fails once, and later for good
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_archive_failed_reads_total{instance="n1"}', values: '0 1x10 2+60x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="TilelogBucketUnreadable"}', value: 1}]}
+
   - name: a fork in the mirror
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@ into a cache that a download never hits. Five goroutines passed it on.
 - Each attempt takes its own pooled buffer, and only the winner's is returned to the pool. Lending one buffer is unsafe, because a hedged read can outlive its caller.
 - An old tile is cached from its second request within about one cache size. The first only records the key.
 - A response's header and all its TLS records leave in one write. Blocked writes retain at most 32 MiB; beyond that, responses go in chunks of 16 KiB.
-- `remote.pageSources` lists the sources of a page. A bucket would be a third entry, which must verify against the tree, since it has no segment's checksum.
+- `remote.pageSources` lists the sources of a page. [The bucket](old-tiles-in-the-bucket.md) is one of them.
 - The `ETag` is the length and CRC-32C of the bytes as sent, which a segment already stores. A tag derived from the path would make 304 free, but two releases may
   compress one tile differently, and `If-Range` would then join two encodings. `http.ServeContent` decides, and the download sends, so a range stays within the memory budget.
 

@@ -133,7 +133,7 @@ func TestNewerFormatIsRefusedAndUntouched(t *testing.T) {
 		})},
 		{name: "segment", pathPattern: "data/segments/*/*.seg*", expectedMessage: "unsupported segment format version", keepsRunning: true,
 			edit: editContent(func(content []byte) []byte {
-				content[11] = 2
+				content[11] = 3
 				binary.BigEndian.PutUint32(content[12:], crc32.Checksum(content[:12], castagnoli))
 				return content
 			})},

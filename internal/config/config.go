@@ -54,6 +54,7 @@ type Shared struct {
 	ClientLimits    ClientLimits    `json:"client_limits,omitzero"`
 	PublicTLS       PublicTLS       `json:"public_tls,omitzero"`
 	OutsideEvidence OutsideEvidence `json:"outside_evidence,omitzero"`
+	OldDataTiles    OldDataTiles    `json:"old_data_tiles,omitzero"`
 	Metadata        Metadata        `json:"metadata,omitzero"`
 }
 

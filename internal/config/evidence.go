@@ -39,7 +39,7 @@ type Mirror struct {
 	Bucket   string `json:"bucket"`
 	// Prefix precedes the shard name in object keys.
 	Prefix string `json:"prefix,omitempty"`
-	// CredentialsFile is an AWS shared credentials file. Only sequencer nodes read it.
+	// CredentialsFile is an AWS shared credentials file. Sequencer nodes read it, and with OldDataTiles storage nodes too.
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	// UsesDefaultCredentials replaces CredentialsFile by the sources that AWS tools search.
 	UsesDefaultCredentials bool `json:"default_credentials,omitempty"`

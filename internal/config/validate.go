@@ -109,6 +109,7 @@ func (n *Node) Validate() Problems {
 		p.RequireSuccess("age_recipient", err)
 	}
 	n.OutsideEvidence.validate(&p)
+	n.validateOldDataTiles(&p)
 	n.Metadata.validate(&p)
 	return p
 }

@@ -251,6 +251,9 @@ func (n *node) openSegments(c *components) (err error) {
 	if n.config.HasRole(topology.RoleStorage) || n.hasReadOnlySegments {
 		options.Directory, options.IsReadOnly = n.joinDataPath(segmentDirectory), n.hasReadOnlySegments
 	}
+	if options.Archive, err = n.buildArchiveSettings(c); err != nil {
+		return err
+	}
 	if c.segments, err = storage.Open(options); err != nil {
 		return fmt.Errorf("open segments: %w", err)
 	}

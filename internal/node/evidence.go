@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"path"
 	"strings"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -52,8 +51,8 @@ func (n *node) openEvidence(c *components) (err error) {
 // listEvidenceSources identifies the mirror by its location, and each witness by its key.
 func (n *node) listEvidenceSources() machine.EvidenceSources {
 	configured, sources := n.config.OutsideEvidence, machine.EvidenceSources{Revision: protocol.Revision(n.config.Revision)}
-	if mirror := configured.Mirror; configured.HasMirror() {
-		sources.Names = append(sources.Names, "mirror "+strings.ToLower(strings.TrimSuffix(mirror.Endpoint, "/"))+path.Join("/", mirror.Bucket, mirror.Prefix))
+	if configured.HasMirror() {
+		sources.Names = append(sources.Names, "mirror "+configured.GetLocation())
 	}
 	for _, witness := range configured.Witnesses {
 		// An ML-DSA-44 key has 1,312 bytes, so its name and ID stand for it.

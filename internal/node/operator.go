@@ -36,6 +36,8 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	description := operatorpb.NodeDescription{WriteSetSize: n.config.WriteSetSize, CertificateExpiry: n.credentials.Certificate().NotAfter}
 	description.Unverified = c.listUnverified()
 	_, description.Waiting = c.refreshState()
+	archived := c.segments.GetArchiveStatus() // Its count is complete if the earlier Unverified is empty.
+	description.ArchivedSegmentCount, description.ArchiveDamage, description.ArchiveProblems = archived.SegmentCount, archived.Damage, archived.Problems
 	for _, log := range n.keys.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])
 	}

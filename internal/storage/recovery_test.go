@@ -16,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -293,7 +294,7 @@ func TestSegmentIsSalvagedFromThreeDamagedCopies(t *testing.T) {
 func TestFileOfNewerVersionIsLeftUntouched(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3)
-	newer := appendChecksum([]byte("TLOGSEG\n\x00\x00\x00\x02"))
+	newer := appendChecksum(append([]byte("TLOGSEG\n\x00\x00\x00"), segment.Version+1))
 	node := cluster.nodes[0]
 	node.writeFile(getID(0), newer)
 	writeCopies(0, cluster.nodes[1])
@@ -302,7 +303,7 @@ func TestFileOfNewerVersionIsLeftUntouched(t *testing.T) {
 	node.waitUntilTrimmed(ct.SegmentSize)
 	checkTile(t, node.store, getID(0).GetDataTile(0))
 	if actual, err := os.ReadFile(node.getPath(getID(0))); !bytes.Equal(actual, newer) {
-		t.Fatalf("file of version 2 now has %d bytes (error %v)", len(actual), err)
+		t.Fatalf("file of a newer version now has %d bytes (error %v)", len(actual), err)
 	}
 }
 

@@ -9,6 +9,7 @@
 //	remote     finds, reads and replicates the copies of all nodes
 //	recovery   restores what this node lost, and scrubs
 //	repair     replaces the copies of other nodes, and rebalances
+//	archive    keeps old data tiles only in the bucket
 package storage
 
 import (
@@ -31,6 +32,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/archive"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/holder"
@@ -103,6 +105,7 @@ type Options struct {
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 
+	Archive   archive.Settings
 	Scheduler *scheduler.Scheduler
 	// RepairDelay is repair.Options.Delay; default 10 s.
 	RepairDelay time.Duration
@@ -124,6 +127,7 @@ type Store struct {
 	sealer   *sealing.Sealer
 	recovery *recovery.Recovery
 	repair   *repair.Service
+	archive  *archive.Archive
 
 	importRoots importRoots
 	builders    importBuilders
@@ -154,6 +158,13 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open segment directory: %w", err)
 	}
 	clientOptions.Name, clientOptions.Disk = options.Name, s.disk
+	if !options.IsReadOnly {
+		s.archive = archive.New(archive.Options{
+			Settings: options.Archive, Logs: options.Logs, Disk: s.disk, GetClient: func() *remote.Client { return s.client },
+			ReadRoot: s.readRoot, ReadBounds: options.WriteSet.ReadBounds, Scheduler: options.Scheduler, Registerer: options.Registerer, Logger: logger,
+		})
+		clientOptions.ReadArchivedTile = s.archive.ReadTile
+	}
 	if s.client = remote.NewClient(clientOptions); options.IsReadOnly {
 		return s, nil
 	}
@@ -165,8 +176,8 @@ func Open(options Options) (*Store, error) {
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
-		ReadIssuer: s.readIssuer,
-		Scheduler:  options.Scheduler,
+		ReadIssuer: s.readIssuer, ReadArchivedTile: s.archive.ReadTile,
+		Scheduler: options.Scheduler,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
@@ -194,6 +205,7 @@ func (s *Store) Run(ctx context.Context) error {
 		group.Go(func() { s.sealer.Run(ctx) })
 		group.Go(func() { s.recovery.Run(ctx) })
 		group.Go(func() { s.repair.Run(ctx) })
+		group.Go(func() { s.archive.Run(ctx) })
 	}
 	<-ctx.Done()
 	group.Wait()

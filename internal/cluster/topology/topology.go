@@ -60,6 +60,8 @@ type Node struct {
 	Fault string `json:"fault,omitempty"`
 	// LogIDPrefixes are the first 4 bytes of the log IDs in a storage node's file. They are unknown if empty.
 	LogIDPrefixes []uint32 `json:"log_id_prefixes,omitempty"`
+	// ArchiveDigest identifies the settings with which the node has started, if they keep old data tiles only in the bucket.
+	ArchiveDigest string `json:"archive_digest,omitempty"`
 }
 
 // RebootAllowance is how long a node may be down before all of its copies are replaced.

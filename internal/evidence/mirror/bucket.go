@@ -111,9 +111,13 @@ func (b *Bucket) wrapError(method, key string, err error) error {
 
 // readObject returns zero values for an absent object.
 func (b *Bucket) readObject(ctx context.Context, key string, maxBytes int64) ([]byte, entityTag, error) {
+	return b.getObject(ctx, key, maxBytes, minio.GetObjectOptions{})
+}
+
+func (b *Bucket) getObject(ctx context.Context, key string, maxBytes int64, options minio.GetObjectOptions) ([]byte, entityTag, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, key, options)
 	if response, _ := errors.AsType[minio.ErrorResponse](err); response.Code == minio.NoSuchKey {
 		if response.XMLName.Local != "" {
 			return nil, "", nil

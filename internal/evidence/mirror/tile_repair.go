@@ -1,14 +1,18 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"path"
 	"slices"
 
 	"github.com/minio/minio-go/v7"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/remote"
 )
 
 // directoryTileCount consecutive full tiles of one kind and level share a directory.
@@ -57,7 +61,13 @@ func (s *Shard) RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, first
 	if err != nil {
 		return len(missing), err
 	}
-	return len(missing), s.uploadTiles(ctx, hashes, missing)
+	if err := s.uploadTiles(ctx, hashes, missing); !errors.Is(err, remote.ErrBucketDamaged) {
+		return len(missing), err
+	}
+	// A tile that only the bucket had must not prevent the repair of the others.
+	return len(missing), cmp.Or(parallel.Map(workerCount, missing, func(_ int, tile ct.Tile) error {
+		return s.uploadTiles(ctx, hashes, []ct.Tile{tile})
+	})...)
 }
 
 // TakeRegression reports whether Upload has found the bucket restored or emptied since the last call.

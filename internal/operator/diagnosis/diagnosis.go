@@ -130,7 +130,7 @@ func (c Cluster) BuildReport() Report {
 			findings = append(findings, c.DiagnoseRedundancy()...)
 		}
 	}
-	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(),
+	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(), c.diagnoseArchive(),
 		c.diagnoseWrongClocks(), c.diagnoseLockAlarms(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory(), c.diagnoseZones())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {

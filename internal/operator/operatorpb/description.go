@@ -23,6 +23,10 @@ type NodeDescription struct {
 	EvidenceSourceCount *int `json:"evidence_source_count,omitempty"`
 	// LaggingEvidence describes the witnesses and mirrors that the node fails to keep current.
 	LaggingEvidence []string `json:"lagging_evidence,omitempty"`
+	// ArchivedSegmentCount, ArchiveDamage and ArchiveProblems are the node's archive.Status.
+	ArchivedSegmentCount uint64   `json:"archived_segment_count,omitempty"`
+	ArchiveDamage        []string `json:"archive_damage,omitempty"`
+	ArchiveProblems      []string `json:"archive_problems,omitempty"`
 	// RestartDigest is that of the configuration that the node started with.
 	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
 	// ShardDigests identifies what the node advertises about each shard.

@@ -111,7 +111,7 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		}
 	}
 	replaced, err := r.checkRevisions()
-	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), ctx.Err()); err != nil {
+	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), r.checkMirrorChange(), ctx.Err()); err != nil {
 		return false, err
 	}
 	if len(replaced) == 0 {

@@ -81,6 +81,8 @@ type Disk struct {
 	// inventories has one entry per configured log, replaced at each change.
 	inventories map[ct.LogID]catalog.Inventory
 	damageCount uint64
+	// archived has one entry per configured log. It may include segments that are no longer held.
+	archived map[ct.LogID]*roaring.Bitmap
 	// openCopies has a nil value while the file is being opened.
 	openCopies map[copyKey]*segment.Reader
 }
@@ -90,6 +92,10 @@ func Open(options Options) (*Disk, error) {
 	d := &Disk{
 		options: options, changed: make(chan struct{}, 1), lossFound: make(map[ct.LogID]chan struct{}),
 		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*segment.Reader),
+		archived: make(map[ct.LogID]*roaring.Bitmap),
+	}
+	for _, logID := range options.LogIDs {
+		d.archived[logID] = roaring.New()
 	}
 	if options.IsReadOnly {
 		for _, logID := range options.LogIDs {

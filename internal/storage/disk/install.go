@@ -80,6 +80,7 @@ func (d *Disk) installCopy(id segment.ID, policy ReservePolicy, write func(io.Wr
 	if err := os.Rename(file.Name(), d.getPath(id, intactSuffix)); err != nil {
 		return d.checkFault(err)
 	}
+	d.recordForm(id, reader)
 	if err := durable.SyncDirectory(vfs.Default, d.getLogPath(id.Log)); err != nil {
 		return d.checkFault(err)
 	}

@@ -39,6 +39,7 @@ func (d *Disk) inspectFile(id segment.ID, use func(*os.File, *segment.Reader, ve
 	var record verificationRecord
 	reader, err := openComplete(file, info, id)
 	if err == nil {
+		d.recordOpenedForm(id, info, reader)
 		record, err = computeVerificationRecord(file, reader)
 	}
 	if err == nil {
@@ -72,15 +73,18 @@ func (d *Disk) Read(ctx context.Context, id segment.ID, use func(*segment.Reader
 		return inspectErr
 	}
 	defer file.Close()
+	var record verificationRecord
 	reader, err := segment.NewReader(file, id)
-	if err != nil {
-		return err
+	if err == nil {
+		record, err = computeVerificationRecord(file, reader)
 	}
-	record, err := computeVerificationRecord(file, reader)
-	if err != nil {
-		return err
+	if err == nil {
+		err = useVerified(file, reader, record)
 	}
-	return useVerified(file, reader, record)
+	if err != nil && errors.Is(inspectErr, segment.ErrArchived) {
+		return inspectErr
+	}
+	return err
 }
 
 // ReadKeys returns the keys within keyRange from reader, which Read has supplied. Unlike tiles, keys are

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,7 +20,7 @@ import (
 //
 // The node stops confirming its copy before it asks the retained holders to verify
 // theirs. Among concurrent removals, the one that started last therefore counts
-// only copies that none of the others deletes.
+// only copies that none of the others deletes. An archived copy does not replace a complete one.
 func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (*storagepb.Empty, error) {
 	id, err := authorizeMaintenance(ctx, request.GetSegment())
 	if err != nil {
@@ -31,8 +32,9 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 	defer s.removing.Delete(id)
 
 	var root ct.Hash
+	var isArchived bool
 	err = s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
-		root = reader.Root()
+		root, isArchived = reader.Root(), reader.IsArchived()
 		return nil
 	})
 	if err != nil {
@@ -40,6 +42,7 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 	}
 	client := s.options.Client
 	copies := client.VerifyCopies(ctx, id, client.GetTable().Select(storagepb.ParseNames(request.GetRetainedHolders())).Names(), 0)
+	copies = slices.DeleteFunc(copies, func(reply remote.Copy) bool { return reply.Value.GetIsArchived() && !isArchived })
 	if hostCount := client.CountDurableHosts(copies, root); hostCount < placement.CopyCount {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is verified on %d other hosts, removal needs %d (errors: %v)",
 			id, hostCount, placement.CopyCount, remote.JoinErrors(copies))

@@ -42,7 +42,9 @@ type Options struct {
 	ReadWALRoot func(segment.ID) []byte
 	// ReadIssuer returns an issuer of a created shard.
 	ReadIssuer func(context.Context, ct.LogID, ct.Fingerprint) ([]byte, error)
-	Scheduler  *scheduler.Scheduler
+	// ReadArchivedTile is that of remote.Options.
+	ReadArchivedTile func(context.Context, segment.ID, ct.Tile) ([]byte, error)
+	Scheduler        *scheduler.Scheduler
 }
 
 // Server implements the Segments service.

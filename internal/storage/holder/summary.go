@@ -36,8 +36,11 @@ func (s *issuerSet) appendNew(fingerprints []byte, leaf ct.Leaf) []byte {
 }
 
 // summarizeEntries is like verifyEntries, and also returns what fsck needs from the entries. The summary
-// is nil if a precertificate is not known to match or the issuers are too many; fsck then reads the entries itself.
+// is nil if the copy is archived, a precertificate is not known to match or the issuers are too many; fsck then reads the entries itself.
 func (s *Server) summarizeEntries(ctx context.Context, id segment.ID, reader *segment.Reader, challenge uint64) (*storagepb.EntrySummary, error) {
+	if reader.IsArchived() {
+		return nil, reader.VerifyEntries(nil)
+	}
 	summary, contentHash, issuers := &storagepb.EntrySummary{}, xxhash.NewWithSeed(challenge), issuerSet{}
 	precertificates := staticlog.NewPrecertificateChecker(func(ctx context.Context, path string) ([]byte, error) {
 		fingerprint, err := ct.ParseIssuerPath(path)

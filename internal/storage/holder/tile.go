@@ -2,13 +2,17 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/cluster/pagelink"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/remote"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -27,7 +31,23 @@ func (s *Server) ReadTilePage(ctx context.Context, request *storagepb.ReadTileRe
 		page, err = s.pages.ReadPage(reader, parseTile(request), int(request.GetPageIndex()))
 		return err
 	})
+	if errors.Is(err, segment.ErrArchived) && request.GetAcceptsArchived() {
+		return &storagepb.TilePage{IsArchived: true}, nil
+	}
 	return encodePage(page), convertError(err)
+}
+
+// ReadArchivedTile implements the Segments service.
+func (s *Server) ReadArchivedTile(ctx context.Context, request *storagepb.ReadTileRequest) (*storagepb.Chunk, error) {
+	id, err := request.GetSegment().Parse()
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.options.ReadArchivedTile(ctx, id, parseTile(request))
+	if errors.Is(err, remote.ErrBucketDamaged) {
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return &storagepb.Chunk{Content: content}, err
 }
 
 // HandleTileLink serves remote.TileLink. It answers from the page cache on the link's own goroutine.

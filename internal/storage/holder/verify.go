@@ -93,7 +93,7 @@ func (s *Server) confirmCopy(id segment.ID, check func(*segment.Reader) error) (
 	err := s.options.Disk.Inspect(id, func(reader *segment.Reader) error {
 		root := reader.Root()
 		report.Root, report.Size = root[:], reader.Size()
-		report.HeaderHash = reader.HashHeader()
+		report.HeaderHash, report.IsArchived = reader.HashHeader(), reader.IsArchived()
 		return check(reader)
 	})
 	if err != nil {

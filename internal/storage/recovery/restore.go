@@ -101,14 +101,5 @@ func (r *Recovery) rebuildSegment(ctx context.Context, id segment.ID) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", remote.ErrUnavailable, err)
 	}
-	var decoder *segment.EntryDecoder
-	isTileComplete := true
-	readEntries := func(tile ct.Tile) (entries []byte, err error) {
-		if isTileComplete {
-			decoder = segment.NewEntryDecoder(r.options.Client.OpenTile(id.Log, tile))
-		}
-		entries, isTileComplete, err = decoder.ReadEntries(ctx, 0, tile.Width)
-		return entries, err
-	}
-	return r.options.Disk.Build(id, disk.UseReserve, disk.Source{Root: root, ReadEntries: readEntries})
+	return r.options.Client.RebuildCopy(ctx, id, root, disk.UseReserve, func() error { return nil })
 }

@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -49,6 +50,8 @@ type Options struct {
 	// Name and Disk are set on storage nodes, which read their own copies first.
 	Name topology.NodeName
 	Disk *disk.Disk
+	// ReadArchivedTile, unless nil, reads a data tile from the bucket, and verifies it against the copy in Disk.
+	ReadArchivedTile func(context.Context, segment.ID, ct.Tile) ([]byte, error)
 }
 
 // Client calls storage nodes. It never uses the lock, and is safe for

@@ -25,14 +25,18 @@ type pageRequest struct {
 	id        segment.ID
 	tile      ct.Tile
 	pageIndex int
+	// archivedHolder is set once a node has answered that it has only the digest of the tile.
+	archivedHolder topology.NodeName
 }
 
 // pageSource returns a verified page, whose content belongs to the caller. It
 // returns errNoPage to leave the request to the next source without a reason.
-type pageSource func(*Client, context.Context, pageRequest) (segment.Page, error)
+type pageSource func(*Client, context.Context, *pageRequest) (segment.Page, error)
 
 // pageSources are tried in order, the cheapest first.
-var pageSources = []pageSource{(*Client).readCachedPage, (*Client).readPageFromCopies}
+var pageSources = []pageSource{
+	(*Client).readCachedPage, (*Client).readPageFromCopies, (*Client).readPageFromBucket, (*Client).readPageFromCompleteCopies,
+}
 
 var errNoPage = errors.New("the source does not have the page")
 
@@ -67,7 +71,7 @@ func (c *Client) readPage(ctx context.Context, request pageRequest) (segment.Pag
 	}
 	var errs []error
 	for _, read := range pageSources {
-		page, err := read(c, ctx, request)
+		page, err := read(c, ctx, &request)
 		if err == nil {
 			return page, nil
 		}
@@ -79,7 +83,7 @@ func (c *Client) readPage(ctx context.Context, request pageRequest) (segment.Pag
 }
 
 // readCachedPage never blocks, so it needs no hedge.
-func (c *Client) readCachedPage(_ context.Context, request pageRequest) (segment.Page, error) {
+func (c *Client) readCachedPage(_ context.Context, request *pageRequest) (segment.Page, error) {
 	if c.options.Disk != nil && request.pageIndex == 0 {
 		if extent := c.options.Disk.ReadCachedTile(request.id, request.tile); extent.Content != nil {
 			return extent.ToPage(), nil
@@ -89,20 +93,34 @@ func (c *Client) readCachedPage(_ context.Context, request pageRequest) (segment
 }
 
 // readPageFromCopies gives each attempt its own buffer, because one that loses may outlast the call.
-func (c *Client) readPageFromCopies(ctx context.Context, request pageRequest) (segment.Page, error) {
-	readLocal := func(_ context.Context, reader *segment.Reader) (segment.Page, error) {
-		return c.pages.ReadPage(reader, request.tile, request.pageIndex)
+func (c *Client) readPageFromCopies(ctx context.Context, request *pageRequest) (segment.Page, error) {
+	type answer struct {
+		page           segment.Page
+		archivedHolder topology.NodeName
 	}
-	return readHedged(ctx, c, request.id, readLocal, func(ctx context.Context, name topology.NodeName) (segment.Page, error) {
-		page, err := c.readRemotePage(ctx, name, &storagepb.ReadTileRequest{
-			Segment: storagepb.EncodeID(request.id), IsData: request.tile.Kind == ct.DataTile,
-			Level: uint32(request.tile.Level), Index: request.tile.Index, PageIndex: uint32(request.pageIndex),
-		})
+	fixed := *request
+	readLocal := func(_ context.Context, reader *segment.Reader) (answer, error) {
+		page, err := c.pages.ReadPage(reader, fixed.tile, fixed.pageIndex)
+		if errors.Is(err, segment.ErrArchived) && fixed.acceptsArchived() {
+			return answer{archivedHolder: c.options.Name}, nil
+		}
+		return answer{page: page}, err
+	}
+	result, err := readHedged(ctx, c, fixed.id, readLocal, func(ctx context.Context, name topology.NodeName) (answer, error) {
+		page, err := c.readRemotePage(ctx, name, fixed.encode())
 		if err == nil && len(page.GetError()) > 0 {
 			err = errors.New(string(page.GetError()))
 		}
-		return segment.Page{Content: page.GetContent(), IsLast: page.GetIsLast(), TileChecksum: page.GetTileChecksum()}, err
+		if page.GetIsArchived() {
+			return answer{archivedHolder: name}, err
+		}
+		return answer{page: segment.Page{Content: page.GetContent(), IsLast: page.GetIsLast(), TileChecksum: page.GetTileChecksum()}}, err
 	})
+	if err == nil && result.archivedHolder != "" {
+		request.archivedHolder = result.archivedHolder
+		return segment.Page{}, errNoPage
+	}
+	return result.page, err
 }
 
 // readRemotePage uses gRPC for what the link does not carry.

@@ -15,7 +15,7 @@ import (
 // for each tile in order until that tile is full, and does not retain the result. Memory use is
 // one result plus 8 MB. Entries that are malformed or carry other indexes give ErrCorrupt.
 func Build(output io.WriterAt, id ID, readEntries func(ct.Tile) ([]byte, error)) (ct.Hash, error) {
-	result, end := header{id: id}, int64(headerSize)
+	result, end := header{version: completeVersion, id: id}, int64(headerSize)
 	result.offsets[0] = end
 	extendBlock := func(block int, content []byte) error {
 		start := end

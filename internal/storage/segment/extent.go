@@ -34,7 +34,7 @@ func (e Extent) Release() {
 
 // ReadExtent is like ReadTile for a tile of one page, which it reads into a buffer from TakeBuffer.
 func (r *Reader) ReadExtent(tile ct.Tile) (Extent, error) {
-	block, err := r.id.findBlock(tile)
+	block, err := r.findTileBlock(tile)
 	if err != nil {
 		return Extent{}, err
 	}

@@ -13,6 +13,8 @@
 //	256 blocks level 0 tiles
 //	  1 block  level 1 tile
 //	256 blocks key records, one block per first key byte; see keys.go
+//
+// An archived file has version 2, and a TileDigest instead of each data tile; see archive.go.
 package segment
 
 import (
@@ -24,8 +26,11 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// Version is the format version that this package reads and writes.
-const Version = 1
+// A complete file keeps the version that every release reads.
+const completeVersion, archivedVersion = 1, 2
+
+// Version is the highest format version that this package reads and writes.
+const Version = archivedVersion
 
 const (
 	// MaxTileBytes bounds a data tile, compressed or not.
@@ -105,6 +110,7 @@ func (id ID) newCorruptionError(format string, arguments ...any) error {
 }
 
 type header struct {
+	version    uint32
 	id         ID
 	root       ct.Hash
 	timestamps timestampEncoding
@@ -115,7 +121,7 @@ type header struct {
 
 func (h *header) encode() []byte {
 	encoded := append(make([]byte, 0, headerSize), magic...)
-	encoded = appendChecksum(binary.BigEndian.AppendUint32(encoded, Version))
+	encoded = appendChecksum(binary.BigEndian.AppendUint32(encoded, h.version))
 	encoded = append(encoded, h.id.Log[:]...)
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(h.id.Index))
 	encoded = append(encoded, h.root[:]...)
@@ -133,8 +139,8 @@ func (h *header) parse(encoded []byte, id ID) error {
 	if len(encoded) < preambleSize || string(encoded[:len(magic)]) != magic || !hasChecksum(encoded[:preambleSize]) {
 		return id.newCorruptionError("invalid preamble")
 	}
-	if version := binary.BigEndian.Uint32(encoded[len(magic):]); version != Version {
-		return fmt.Errorf("%w: %s has version %d, this program reads version %d", ErrVersion, id, version, Version)
+	if h.version = binary.BigEndian.Uint32(encoded[len(magic):]); h.version < completeVersion || h.version > Version {
+		return fmt.Errorf("%w: %s has version %d, this program reads up to version %d", ErrVersion, id, h.version, Version)
 	}
 	if len(encoded) != headerSize || !hasChecksum(encoded) {
 		return id.newCorruptionError("header checksum mismatch")

@@ -46,7 +46,7 @@ func NewPageReader() PageReader {
 
 // ReadPage returns page pageIndex of what source.ReadTile returns, in a buffer from TakeBuffer.
 func (p PageReader) ReadPage(source *Reader, tile ct.Tile, pageIndex int) (page Page, err error) {
-	block, err := source.id.findBlock(tile)
+	block, err := source.findTileBlock(tile)
 	if err != nil {
 		return Page{}, err
 	}

@@ -54,7 +54,7 @@ func (r *Reader) Size() int64 { return r.offsets[blockCount] }
 // ReadTile returns the full tile of which tile is a prefix: the gzip bytes of a
 // data tile, or the hashes of a level 0 or level 1 tile.
 func (r *Reader) ReadTile(tile ct.Tile) ([]byte, error) {
-	block, err := r.id.findBlock(tile)
+	block, err := r.findTileBlock(tile)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +83,11 @@ func (r *Reader) WriteTo(output io.Writer) (int64, error) {
 
 // VerifyEntries decompresses and parses every entry, and verifies that the hash
 // tiles, the keys and Root are those of the entries. If visitPage is not nil, it
-// receives each data tile as from ScanTile.
+// receives each data tile as from ScanTile. An archived file has no entries, so its keys are only checksummed.
 func (r *Reader) VerifyEntries(visitPage func([]byte) error) error {
+	if r.IsArchived() {
+		return r.verifyArchived()
+	}
 	entries := newSummary(r.id)
 	for position := range tileCount {
 		var pageErr error

@@ -250,14 +250,16 @@ func (x *Chunk) GetContent() []byte {
 }
 
 type ReadTileRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	IsData        bool                   `protobuf:"varint,2,opt,name=is_data,json=isData,proto3" json:"is_data,omitempty"`
-	Level         uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	PageIndex     uint32                 `protobuf:"varint,5,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Segment   *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	IsData    bool                   `protobuf:"varint,2,opt,name=is_data,json=isData,proto3" json:"is_data,omitempty"`
+	Level     uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
+	Index     uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	PageIndex uint32                 `protobuf:"varint,5,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	// The caller knows TilePage.is_archived. Otherwise a data tile of an archived copy is an error.
+	AcceptsArchived bool `protobuf:"varint,30,opt,name=accepts_archived,json=acceptsArchived,proto3" json:"accepts_archived,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadTileRequest) Reset() {
@@ -325,6 +327,13 @@ func (x *ReadTileRequest) GetPageIndex() uint32 {
 	return 0
 }
 
+func (x *ReadTileRequest) GetAcceptsArchived() bool {
+	if x != nil {
+		return x.AcceptsArchived
+	}
+	return false
+}
+
 // TilePage is a segment.Page.
 type TilePage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +341,9 @@ type TilePage struct {
 	IsLast       bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	TileChecksum uint32                 `protobuf:"fixed32,3,opt,name=tile_checksum,json=tileChecksum,proto3" json:"tile_checksum,omitempty"`
 	// On a link, the read failed. gRPC has its own errors.
-	Error         []byte `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error []byte `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The node has only the tile's digest, and all other fields are empty.
+	IsArchived    bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,13 @@ func (x *TilePage) GetError() []byte {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *TilePage) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
 }
 
 type ReadKeysRequest struct {
@@ -791,7 +809,9 @@ type CopyStatus struct {
 	// The same hash, of any copy.
 	HeaderHash []byte `protobuf:"bytes,7,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	// From Verify with verify_entries, if every precertificate matches its logged TBSCertificate.
-	Summary       *EntrySummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary *EntrySummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The copy has no data tiles.
+	IsArchived    bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +900,13 @@ func (x *CopyStatus) GetSummary() *EntrySummary {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *CopyStatus) GetIsArchived() bool {
+	if x != nil {
+		return x.IsArchived
+	}
+	return false
 }
 
 // EntrySummary is a function of a segment's entries and a challenge.
@@ -1225,19 +1252,22 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"LogRequest\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\"!\n" +
 	"\x05Chunk\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xae\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xd9\x01\n" +
 	"\x0fReadTileRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x17\n" +
 	"\ais_data\x18\x02 \x01(\bR\x06isData\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"page_index\x18\x05 \x01(\rR\tpageIndex\"x\n" +
+	"page_index\x18\x05 \x01(\rR\tpageIndex\x12)\n" +
+	"\x10accepts_archived\x18\x1e \x01(\bR\x0facceptsArchived\"\x99\x01\n" +
 	"\bTilePage\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12#\n" +
 	"\rtile_checksum\x18\x03 \x01(\aR\ftileChecksum\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\fR\x05error\"\x8e\x01\n" +
+	"\x05error\x18\x04 \x01(\fR\x05error\x12\x1f\n" +
+	"\vis_archived\x18\x1e \x01(\bR\n" +
+	"isArchived\"\x8e\x01\n" +
 	"\x0fReadKeysRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +
@@ -1264,7 +1294,7 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\ffingerprints\x18\x02 \x01(\fR\ffingerprints\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xa0\x02\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xc1\x02\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
@@ -1276,7 +1306,9 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x14verified_header_hash\x18\x06 \x01(\fR\x12verifiedHeaderHash\x12\x1f\n" +
 	"\vheader_hash\x18\a \x01(\fR\n" +
 	"headerHash\x12:\n" +
-	"\asummary\x18\x14 \x01(\v2 .tilelog.storage.v1.EntrySummaryR\asummary\"\xb6\x01\n" +
+	"\asummary\x18\x14 \x01(\v2 .tilelog.storage.v1.EntrySummaryR\asummary\x12\x1f\n" +
+	"\vis_archived\x18\x1e \x01(\bR\n" +
+	"isArchived\"\xb6\x01\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\x06R\vcontentHash\x12\x1f\n" +
 	"\ventry_bytes\x18\x02 \x01(\x03R\n" +
@@ -1305,9 +1337,10 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\bPriority\x12\x17\n" +
 	"\x13PRIORITY_BACKGROUND\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x14\n" +
-	"\x10PRIORITY_SEALING\x10\x022\x8e\x06\n" +
+	"\x10PRIORITY_SEALING\x10\x022\xe2\x06\n" +
 	"\bSegments\x12Q\n" +
-	"\fReadTilePage\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x1c.tilelog.storage.v1.TilePage\x12J\n" +
+	"\fReadTilePage\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x1c.tilelog.storage.v1.TilePage\x12R\n" +
+	"\x10ReadArchivedTile\x12#.tilelog.storage.v1.ReadTileRequest\x1a\x19.tilelog.storage.v1.Chunk\x12J\n" +
 	"\bReadKeys\x12#.tilelog.storage.v1.ReadKeysRequest\x1a\x19.tilelog.storage.v1.Chunk\x12L\n" +
 	"\bReadFile\x12#.tilelog.storage.v1.TransferRequest\x1a\x19.tilelog.storage.v1.Chunk0\x01\x12E\n" +
 	"\x04Stat\x12\x1d.tilelog.storage.v1.SegmentID\x1a\x1e.tilelog.storage.v1.CopyStatus\x12K\n" +
@@ -1373,33 +1406,35 @@ var file_internal_storage_storagepb_storage_proto_depIdxs = []int32{
 	16, // 10: tilelog.storage.v1.SurveyResult.deficient:type_name -> tilelog.storage.v1.Inventory
 	16, // 11: tilelog.storage.v1.Locations.InventoriesEntry.value:type_name -> tilelog.storage.v1.Inventory
 	5,  // 12: tilelog.storage.v1.Segments.ReadTilePage:input_type -> tilelog.storage.v1.ReadTileRequest
-	7,  // 13: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
-	8,  // 14: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
-	2,  // 15: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
-	9,  // 16: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
-	8,  // 17: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
-	10, // 18: tilelog.storage.v1.Segments.Import:input_type -> tilelog.storage.v1.ImportRequest
-	12, // 19: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
-	3,  // 20: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
-	3,  // 21: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
-	2,  // 22: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
-	3,  // 23: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
-	3,  // 24: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
-	6,  // 25: tilelog.storage.v1.Segments.ReadTilePage:output_type -> tilelog.storage.v1.TilePage
-	4,  // 26: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
-	4,  // 27: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
-	13, // 28: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
-	13, // 29: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
-	13, // 30: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
-	11, // 31: tilelog.storage.v1.Segments.Import:output_type -> tilelog.storage.v1.ImportResponse
-	1,  // 32: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
-	16, // 33: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
-	1,  // 34: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
-	17, // 35: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
-	18, // 36: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
-	19, // 37: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
-	25, // [25:38] is the sub-list for method output_type
-	12, // [12:25] is the sub-list for method input_type
+	5,  // 13: tilelog.storage.v1.Segments.ReadArchivedTile:input_type -> tilelog.storage.v1.ReadTileRequest
+	7,  // 14: tilelog.storage.v1.Segments.ReadKeys:input_type -> tilelog.storage.v1.ReadKeysRequest
+	8,  // 15: tilelog.storage.v1.Segments.ReadFile:input_type -> tilelog.storage.v1.TransferRequest
+	2,  // 16: tilelog.storage.v1.Segments.Stat:input_type -> tilelog.storage.v1.SegmentID
+	9,  // 17: tilelog.storage.v1.Segments.Verify:input_type -> tilelog.storage.v1.VerifyRequest
+	8,  // 18: tilelog.storage.v1.Segments.Fetch:input_type -> tilelog.storage.v1.TransferRequest
+	10, // 19: tilelog.storage.v1.Segments.Import:input_type -> tilelog.storage.v1.ImportRequest
+	12, // 20: tilelog.storage.v1.Segments.Remove:input_type -> tilelog.storage.v1.RemoveRequest
+	3,  // 21: tilelog.storage.v1.Segments.ReadInventory:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 22: tilelog.storage.v1.Segments.DeleteLog:input_type -> tilelog.storage.v1.LogRequest
+	2,  // 23: tilelog.storage.v1.Coordinator.Locate:input_type -> tilelog.storage.v1.SegmentID
+	3,  // 24: tilelog.storage.v1.Coordinator.ReadRedundancy:input_type -> tilelog.storage.v1.LogRequest
+	3,  // 25: tilelog.storage.v1.Coordinator.Survey:input_type -> tilelog.storage.v1.LogRequest
+	6,  // 26: tilelog.storage.v1.Segments.ReadTilePage:output_type -> tilelog.storage.v1.TilePage
+	4,  // 27: tilelog.storage.v1.Segments.ReadArchivedTile:output_type -> tilelog.storage.v1.Chunk
+	4,  // 28: tilelog.storage.v1.Segments.ReadKeys:output_type -> tilelog.storage.v1.Chunk
+	4,  // 29: tilelog.storage.v1.Segments.ReadFile:output_type -> tilelog.storage.v1.Chunk
+	13, // 30: tilelog.storage.v1.Segments.Stat:output_type -> tilelog.storage.v1.CopyStatus
+	13, // 31: tilelog.storage.v1.Segments.Verify:output_type -> tilelog.storage.v1.CopyStatus
+	13, // 32: tilelog.storage.v1.Segments.Fetch:output_type -> tilelog.storage.v1.CopyStatus
+	11, // 33: tilelog.storage.v1.Segments.Import:output_type -> tilelog.storage.v1.ImportResponse
+	1,  // 34: tilelog.storage.v1.Segments.Remove:output_type -> tilelog.storage.v1.Empty
+	16, // 35: tilelog.storage.v1.Segments.ReadInventory:output_type -> tilelog.storage.v1.Inventory
+	1,  // 36: tilelog.storage.v1.Segments.DeleteLog:output_type -> tilelog.storage.v1.Empty
+	17, // 37: tilelog.storage.v1.Coordinator.Locate:output_type -> tilelog.storage.v1.Locations
+	18, // 38: tilelog.storage.v1.Coordinator.ReadRedundancy:output_type -> tilelog.storage.v1.Redundancy
+	19, // 39: tilelog.storage.v1.Coordinator.Survey:output_type -> tilelog.storage.v1.SurveyResult
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name

@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Segments_ReadTilePage_FullMethodName  = "/tilelog.storage.v1.Segments/ReadTilePage"
-	Segments_ReadKeys_FullMethodName      = "/tilelog.storage.v1.Segments/ReadKeys"
-	Segments_ReadFile_FullMethodName      = "/tilelog.storage.v1.Segments/ReadFile"
-	Segments_Stat_FullMethodName          = "/tilelog.storage.v1.Segments/Stat"
-	Segments_Verify_FullMethodName        = "/tilelog.storage.v1.Segments/Verify"
-	Segments_Fetch_FullMethodName         = "/tilelog.storage.v1.Segments/Fetch"
-	Segments_Import_FullMethodName        = "/tilelog.storage.v1.Segments/Import"
-	Segments_Remove_FullMethodName        = "/tilelog.storage.v1.Segments/Remove"
-	Segments_ReadInventory_FullMethodName = "/tilelog.storage.v1.Segments/ReadInventory"
-	Segments_DeleteLog_FullMethodName     = "/tilelog.storage.v1.Segments/DeleteLog"
+	Segments_ReadTilePage_FullMethodName     = "/tilelog.storage.v1.Segments/ReadTilePage"
+	Segments_ReadArchivedTile_FullMethodName = "/tilelog.storage.v1.Segments/ReadArchivedTile"
+	Segments_ReadKeys_FullMethodName         = "/tilelog.storage.v1.Segments/ReadKeys"
+	Segments_ReadFile_FullMethodName         = "/tilelog.storage.v1.Segments/ReadFile"
+	Segments_Stat_FullMethodName             = "/tilelog.storage.v1.Segments/Stat"
+	Segments_Verify_FullMethodName           = "/tilelog.storage.v1.Segments/Verify"
+	Segments_Fetch_FullMethodName            = "/tilelog.storage.v1.Segments/Fetch"
+	Segments_Import_FullMethodName           = "/tilelog.storage.v1.Segments/Import"
+	Segments_Remove_FullMethodName           = "/tilelog.storage.v1.Segments/Remove"
+	Segments_ReadInventory_FullMethodName    = "/tilelog.storage.v1.Segments/ReadInventory"
+	Segments_DeleteLog_FullMethodName        = "/tilelog.storage.v1.Segments/DeleteLog"
 )
 
 // SegmentsClient is the client API for Segments service.
@@ -39,6 +40,9 @@ const (
 // NOT_FOUND, a damaged one DATA_LOSS, and a nearly full disk RESOURCE_EXHAUSTED.
 type SegmentsClient interface {
 	ReadTilePage(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (*TilePage, error)
+	// ReadArchivedTile reads a data tile from the bucket, and verifies it against the node's archived copy.
+	// A tile that is missing or wrong there is DATA_LOSS.
+	ReadArchivedTile(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (*Chunk, error)
 	// ReadKeys returns records of key (32 bytes), index (8) and timestamp (8).
 	ReadKeys(ctx context.Context, in *ReadKeysRequest, opts ...grpc.CallOption) (*Chunk, error)
 	ReadFile(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
@@ -70,6 +74,16 @@ func (c *segmentsClient) ReadTilePage(ctx context.Context, in *ReadTileRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TilePage)
 	err := c.cc.Invoke(ctx, Segments_ReadTilePage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *segmentsClient) ReadArchivedTile(ctx context.Context, in *ReadTileRequest, opts ...grpc.CallOption) (*Chunk, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Chunk)
+	err := c.cc.Invoke(ctx, Segments_ReadArchivedTile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -186,6 +200,9 @@ func (c *segmentsClient) DeleteLog(ctx context.Context, in *LogRequest, opts ...
 // NOT_FOUND, a damaged one DATA_LOSS, and a nearly full disk RESOURCE_EXHAUSTED.
 type SegmentsServer interface {
 	ReadTilePage(context.Context, *ReadTileRequest) (*TilePage, error)
+	// ReadArchivedTile reads a data tile from the bucket, and verifies it against the node's archived copy.
+	// A tile that is missing or wrong there is DATA_LOSS.
+	ReadArchivedTile(context.Context, *ReadTileRequest) (*Chunk, error)
 	// ReadKeys returns records of key (32 bytes), index (8) and timestamp (8).
 	ReadKeys(context.Context, *ReadKeysRequest) (*Chunk, error)
 	ReadFile(*TransferRequest, grpc.ServerStreamingServer[Chunk]) error
@@ -215,6 +232,9 @@ type UnimplementedSegmentsServer struct{}
 
 func (UnimplementedSegmentsServer) ReadTilePage(context.Context, *ReadTileRequest) (*TilePage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadTilePage not implemented")
+}
+func (UnimplementedSegmentsServer) ReadArchivedTile(context.Context, *ReadTileRequest) (*Chunk, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadArchivedTile not implemented")
 }
 func (UnimplementedSegmentsServer) ReadKeys(context.Context, *ReadKeysRequest) (*Chunk, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadKeys not implemented")
@@ -278,6 +298,24 @@ func _Segments_ReadTilePage_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SegmentsServer).ReadTilePage(ctx, req.(*ReadTileRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Segments_ReadArchivedTile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadTileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SegmentsServer).ReadArchivedTile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Segments_ReadArchivedTile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SegmentsServer).ReadArchivedTile(ctx, req.(*ReadTileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -436,6 +474,10 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadTilePage",
 			Handler:    _Segments_ReadTilePage_Handler,
+		},
+		{
+			MethodName: "ReadArchivedTile",
+			Handler:    _Segments_ReadArchivedTile_Handler,
 		},
 		{
 			MethodName: "ReadKeys",

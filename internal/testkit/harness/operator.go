@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -24,9 +25,11 @@ func (cluster *Cluster) runAsOperator(ctx context.Context, arguments ...string) 
 	return cluster.RunCommand(ctx, append(arguments, "--operator", cluster.GetBundles().OperatorDirectory())...)
 }
 
+// certificateInterval is the distance between the real certificates of a synthetic log.
+const certificateInterval = 512
+
 // ImportSyntheticLogs creates each shard of a cluster with Options.SkipCreation by importing segmentCount sealed segments.
 func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount int) error {
-	const certificateInterval = 512
 	node, err := config.Load(cluster.Nodes[0].GetConfigFile())
 	if err != nil {
 		return err
@@ -55,6 +58,23 @@ func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount in
 		}
 	}
 	return WaitUntilReady(ctx, cluster.Nodes...)
+}
+
+// ResubmitImportedEntry submits a certificate of ImportSyntheticLogs to node, and verifies that the receipt is the original one.
+func (cluster *Cluster) ResubmitImportedEntry(ctx context.Context, node *Node, index ct.LeafIndex) error {
+	configuration, err := config.Load(node.GetConfigFile())
+	if err != nil {
+		return err
+	}
+	keys, err := configuration.LoadKeys()
+	if err != nil {
+		return err
+	}
+	options := synthetic.Options{
+		Signer: keys.Signers[0], CertificateInterval: certificateInterval, CA: cluster.authority, NotAfter: cluster.Target.Logs[0].NotAfterLimit.Add(-time.Hour),
+	}
+	_, err = options.Resubmit(ctx, http.DefaultClient, node.GetShardURL(""), index)
+	return err
 }
 
 func writeTesseraCTDirectory(ctx context.Context, source *synthetic.Log, directory string) error {

@@ -5,6 +5,7 @@ package clustersource
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator"
+	"navarretrust.example/tilelog/internal/storage/remote"
 )
 
 // retryTimeout outlasts a takeover.
@@ -35,6 +37,8 @@ func Open(connection *operator.Connection, shard ct.ShardName) staticlog.Source 
 			switch {
 			case errors.Is(err, writeset.ErrNotFound):
 				err = backoff.Permanent(staticlog.ErrNotFound)
+			case errors.Is(err, remote.ErrBucketDamaged):
+				err = backoff.Permanent(fmt.Errorf("%w: %w", staticlog.ErrNotFound, err))
 			case errors.Is(err, writeset.ErrNotCreated):
 				err = backoff.Permanent(err)
 			}

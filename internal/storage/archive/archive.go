@@ -1,0 +1,199 @@
+// Package archive keeps old data tiles only in the mirror's bucket.
+//
+// An archived copy of a segment has the hashes and the keys, and a digest instead of each data tile. It is
+// placed, cataloged and repaired like a complete one. Each holder converts its own copy, in either direction, by
+// one rename. See journal/old-tiles-in-the-bucket.md.
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/disk"
+	"navarretrust.example/tilelog/internal/storage/remote"
+	"navarretrust.example/tilelog/internal/storage/segment"
+)
+
+const (
+	pollInterval = time.Second
+	// A pass of conversions asks the write set and reads headers, so the interval grows to maxPassInterval after the start.
+	maxPassInterval = time.Minute
+	// workerCount segments are converted at once. With 50 ms for each request, that is 40,000 entries/s.
+	workerCount = 8
+)
+
+// Bucket is the read access to the mirror.
+type Bucket interface {
+	// ReadDataTile returns unverified bytes. Its error wraps ErrNoTile if the object is absent or exceeds maxBytes.
+	ReadDataTile(ctx context.Context, shard ct.ShardName, tile ct.Tile, maxBytes int64) ([]byte, error)
+	// ReadSize returns the size of the bucket's checkpoint, after it has verified the signature.
+	ReadSize(context.Context, *ct.Log) (ct.TreeSize, error)
+}
+
+// Policy selects the segments that are archived: those whose every entry meets both minimums.
+type Policy struct {
+	IsEnabled       bool
+	MinAge          time.Duration
+	MinNewerEntries ct.TreeSize
+}
+
+// Settings is what a node's configuration supplies. The zero value keeps every data tile local.
+type Settings struct {
+	Policy Policy
+	// Bucket is nil without a mirror. It is set if Policy.IsEnabled.
+	Bucket Bucket
+	// CheckAgreement returns an error unless every node has this policy and this bucket.
+	CheckAgreement func() error
+}
+
+// Options configures an Archive.
+type Options struct {
+	Settings
+	Logs []*ct.Log
+	Disk *disk.Disk
+	// GetClient returns the client whose reads of archived tiles call ReadTile.
+	GetClient func() *remote.Client
+	// ReadRoot returns the published root of a segment.
+	ReadRoot   func(context.Context, segment.ID) (ct.Hash, error)
+	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	Scheduler  *scheduler.Scheduler
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Archive converts, reads and scrubs one node's archived copies. It is safe for concurrent use.
+type Archive struct {
+	options Options
+	shards  map[ct.LogID]*shard
+	// conversionSlots and readMemory are shared by all shards.
+	conversionSlots, readMemory *semaphore.Weighted
+	failedReads                 prometheus.Counter
+}
+
+type shard struct {
+	*Archive
+	log *ct.Log
+	// conversionFailure is the error of the last pass, and readFailure that of the last request for an archived tile.
+	conversionFailure, readFailure atomic.Pointer[error]
+
+	// The next fields belong to convertCopies.
+	failures map[uint32]failure
+	// oversized has the segments that do not satisfy CanArchive.
+	oversized *roaring.Bitmap
+
+	mutex sync.Mutex
+	// damagedTiles has the index of each archived data tile that was missing or wrong when it was last read.
+	damagedTiles *roaring.Bitmap
+}
+
+// New performs no I/O.
+func New(options Options) *Archive {
+	factory := promauto.With(options.Registerer)
+	a := &Archive{
+		options: options, shards: map[ct.LogID]*shard{},
+		conversionSlots: semaphore.NewWeighted(workerCount), readMemory: semaphore.NewWeighted(readMemoryBytes),
+		failedReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tilelog_archive_failed_reads_total", Help: "Requests for an archived data tile that the bucket refused or did not answer.",
+		}),
+	}
+	for _, log := range options.Logs {
+		s := &shard{Archive: a, log: log, failures: map[uint32]failure{}, oversized: roaring.New(), damagedTiles: roaring.New()}
+		a.shards[log.ID] = s
+		labels := prometheus.Labels{"shard": string(log.Name)}
+		factory.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "tilelog_segments_archived", Help: "Segment copies on this node whose data tiles are only in the bucket.", ConstLabels: labels},
+			func() float64 { return float64(s.listArchived().GetCardinality()) })
+		factory.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: "tilelog_archive_damaged_tiles", Help: "Archived data tiles that this node found missing or wrong in the bucket.", ConstLabels: labels},
+			func() float64 { return float64(s.listDamaged().GetCardinality()) })
+	}
+	return a
+}
+
+// Run converts and scrubs until ctx ends.
+func (a *Archive) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	limiter := newScrubLimiter()
+	for _, s := range a.shards {
+		group.Go(func() {
+			for startTime := time.Now(); wait.Sleep(ctx, min(pollInterval+time.Since(startTime)/20, maxPassInterval)); {
+				storeFailure(&s.conversionFailure, s.convertCopies(ctx))
+			}
+		})
+		if a.options.Bucket != nil {
+			group.Go(func() { s.runScrubber(ctx, limiter) })
+			group.Go(func() { s.runDamageMonitor(ctx) })
+		}
+	}
+}
+
+func storeFailure(failure *atomic.Pointer[error], err error) {
+	if err == nil {
+		failure.Store(nil)
+	} else {
+		failure.Store(&err)
+	}
+}
+
+func (s *shard) listArchived() *roaring.Bitmap { return s.options.Disk.ListArchived(s.log.ID) }
+
+func (s *shard) getID(index uint32) segment.ID {
+	return segment.ID{Log: s.log.ID, Index: ct.SegmentIndex(index)}
+}
+
+// Unverified names the archived copies of a node without a policy. Such a node is not ready, so that
+// neither the removal of the mirror nor restoring one disk after another can destroy the last data tiles.
+func (a *Archive) Unverified() (reasons []string) {
+	for _, log := range a.options.Logs {
+		s := a.shards[log.ID]
+		if count := s.listArchived().GetCardinality(); count > 0 && !a.options.Policy.IsEnabled {
+			reasons = append(reasons, fmt.Sprintf("the local data tiles of %d segments of shard %s, which it is restoring", count, log.Name))
+		}
+	}
+	return reasons
+}
+
+// Status is what an operator needs to know about a node's archived copies.
+type Status struct {
+	// SegmentCount is complete once the node has verified its disk.
+	SegmentCount uint64
+	// Damage describes the tiles that may be lost, and Problems everything else.
+	Damage, Problems []string
+}
+
+// GetStatus does not block.
+func (a *Archive) GetStatus() (status Status) {
+	for _, log := range a.options.Logs {
+		s := a.shards[log.ID]
+		archived := s.listArchived()
+		status.SegmentCount += archived.GetCardinality()
+		if damaged := s.listDamaged(); !damaged.IsEmpty() {
+			status.Damage = append(status.Damage, fmt.Sprintf("%d data tiles of shard %s, of which the first is %s",
+				damaged.GetCardinality(), log.Name, getDataTile(damaged.Minimum()).Path()))
+		}
+		if err := s.conversionFailure.Load(); err != nil {
+			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", log.Name, *err))
+		}
+		if err := s.readFailure.Load(); err != nil && !archived.IsEmpty() {
+			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", log.Name, *err))
+		}
+	}
+	return status
+}
+
+func getDataTile(index uint32) ct.Tile {
+	return ct.Tile{Kind: ct.DataTile, Index: uint64(index), Width: ct.TileWidth}
+}
