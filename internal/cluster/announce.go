@@ -48,6 +48,9 @@ func (r *Registry) Admit(ctx context.Context) error {
 func (r *Registry) announceStart(ctx context.Context) (isAnswered bool, cloneErr error) {
 	recipients, delay := r.ListRecipients(), 2*r.getProbeInterval()
 	rand.Shuffle(len(recipients), reflect.Swapper(recipients))
+	if r.mayBeOneOfMany() {
+		r.preferRelay(recipients)
+	}
 	calls := map[topology.NodeName]func() error{}
 	for _, name := range recipients {
 		calls[name] = sync.OnceValue(func() error { return r.announceTo(ctx, name) })
@@ -63,6 +66,13 @@ func (r *Registry) announceStart(ctx context.Context) (isAnswered bool, cloneErr
 		return nil, err
 	})
 	return err == nil, cloneErr
+}
+
+// preferRelay moves this node's relay to the front of names, so that one connection serves all calls to the lock nodes.
+func (r *Registry) preferRelay(names []topology.NodeName) {
+	if index := slices.Index(names, r.options.SelectRelay("")); index > 0 {
+		names[0], names[index] = names[index], names[0]
+	}
 }
 
 // mayBeOneOfMany is true for an ordinary node of a cluster that is large, or whose size it does not know.
@@ -90,12 +100,14 @@ func (r *Registry) keepAnnounced(ctx context.Context) error {
 		delay, maxDelay = 2*r.getProbeInterval(), 6*r.getProbeInterval()
 	}
 	for ; wait.Sleep(ctx, delay-rand.N(delay/2)); delay = min(2*delay, maxDelay) {
-		if r.Synced() && r.isFollowing.Load() || r.isQueued.Load() {
+		if r.Synced() && r.isFollowing.Load() {
 			continue
 		}
 		recipients := r.ListRecipients()
 		if r.mayBeOneOfMany() && len(recipients) > 0 {
-			recipients = []topology.NodeName{recipients[rand.N(len(recipients))]}
+			rand.Shuffle(len(recipients), reflect.Swapper(recipients))
+			r.preferRelay(recipients)
+			recipients = recipients[:1]
 		}
 		for _, name := range recipients {
 			group.Go(func() error {

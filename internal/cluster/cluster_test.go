@@ -88,7 +88,8 @@ func (c *testCluster) newRegistry(member *peertest.Peer, cacheFile string) (*Reg
 	unreachable.Watcher = clientv3.NewWatchFromWatchClient(etcdserverpb.NewWatchClient(pool.Conn("absent", peer.Commit)), unreachable)
 	return New(Options{
 		Self: member.Node, Seeds: c.seeds, CacheFile: cacheFile, Pool: pool, Server: member.Server, DownAfter: c.downAfter,
-		GetEtcd: func() *clientv3.Client { return cmp.Or(c.etcd.Load(), unreachable) },
+		RelayedPrefixes: []string{testRelayedPrefix},
+		GetEtcd:         func() *clientv3.Client { return cmp.Or(c.etcd.Load(), unreachable) },
 		SelectRelay: func(failed topology.NodeName) topology.NodeName {
 			others := slices.DeleteFunc(slices.Clone(c.seeds), func(seed topology.Node) bool { return seed.Name == failed && len(c.seeds) > 1 })
 			return others[rand.N(len(others))].Name

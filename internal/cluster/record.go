@@ -85,8 +85,11 @@ func convertPair(pair *mvccpb.KeyValue) *clusterpb.StoredRecord {
 	return &clusterpb.StoredRecord{Key: pair.Key, Value: pair.Value, Revision: pair.ModRevision}
 }
 
-func decodeRecord(key string, value []byte) (record, error) {
-	decoded, err := decodeVersioned[record](key, value)
+func decodeRecord(key string, value []byte) (decoded record, err error) {
+	// Every node decodes every record, so the usual case takes one pass.
+	if json.Unmarshal(value, &decoded) != nil || decoded.Version > formatVersion {
+		decoded, err = decodeVersioned[record](key, value)
+	}
 	if err == nil && (key != tablePrefix+string(decoded.Name) || pki.CheckName(decoded.Name) != nil) {
 		return record{}, fmt.Errorf("record %.100q has the invalid node name %.100q", key, decoded.Name)
 	}

@@ -3,7 +3,7 @@
 //
 // Each node keeps its own record in the lock current (register.go) and follows
 // the whole table: lock nodes in etcd (follow.go), the others through a lock node
-// (relay.go). Nothing is written while nothing changes: nodes
+// (relay.go), which adds other values of the lock (values.go). Nothing is written while nothing changes: nodes
 // probe a fixed number of peers directly and write only to report one that is
 // silent (detect.go). Announcements (announce.go) and a cache file (cache.go)
 // keep addresses usable while the lock is down.
@@ -42,10 +42,8 @@ type BootID string
 // Options configures a Registry.
 type Options struct {
 	// Self is this node. Its State and Draining fields are ignored.
-	Self topology.Node
-	// IsStandby, unless nil, names the nodes that a relay answers before all others.
-	IsStandby func(topology.NodeName) bool
-	Seeds     []topology.Node
+	Self  topology.Node
+	Seeds []topology.Node
 	// CacheFile keeps the last known table across restarts.
 	CacheFile string
 	// Pool is told every node's current address.
@@ -57,6 +55,8 @@ type Options struct {
 	// SelectRelay returns the lock node from which to read the table, another than
 	// failed if possible. If it returns "", the table is read from etcd.
 	SelectRelay func(failed topology.NodeName) topology.NodeName
+	// RelayedPrefixes select the keys that a lock node sends with the table, for GetRelayedValue.
+	RelayedPrefixes []string
 	// DownAfter is the silence after which a node is down. The default is 10 s.
 	DownAfter time.Duration
 	Logger    *slog.Logger
@@ -64,7 +64,6 @@ type Options struct {
 
 // Registry is one node's view of the membership table. It is safe for concurrent use.
 type Registry struct {
-	pacer         tablePacer
 	tableReceived chan struct{}
 	firstTable    sync.Once
 
@@ -76,12 +75,14 @@ type Registry struct {
 
 	isRegistered       atomic.Bool // the lock has held this boot's record
 	isFollowing        atomic.Bool // the last attempt to read the lock succeeded
-	isQueued           atomic.Bool // a relay can read the lock, but serves other nodes first
 	isPublishScheduled atomic.Bool
 	// isExpiryScheduled means that a timer will end Node.IsRebooting when it is due.
 	isExpiryScheduled atomic.Bool
 
-	relay relay
+	relay      relay
+	valueCache valueCache
+	// relayedValues are from the relay's last response, or nil once a poll has failed.
+	relayedValues atomic.Pointer[map[string][]byte]
 
 	mutex    sync.Mutex
 	self     topology.Node
@@ -108,7 +109,6 @@ func New(options Options) (*Registry, error) {
 		table:         table{},
 		removals:      removalHistory{},
 	}
-	r.pacer = newTablePacer(func() { _, _ = r.readSequence(context.Background()) })
 	r.self.State = topology.StateRecovering
 	known, err := r.loadKnownNodes()
 	if err != nil {
@@ -160,6 +160,10 @@ func (r *Registry) Changed() <-chan struct{} { return r.snapshot.Load().changed 
 // Synced reports whether this boot has read the table from the lock and is
 // registered in it. It is never true for a refused clone.
 func (r *Registry) Synced() bool { return r.isRegistered.Load() }
+
+// TableReceived returns a channel that is closed once this boot has read the lock's table.
+// Until then, a node without the lock role should make no other call to the lock.
+func (r *Registry) TableReceived() <-chan struct{} { return r.tableReceived }
 
 // ListJoinedNodes is like Nodes, but omits this node until it has registered, unless it
 // has the lock role. A table of only the seeds and itself would make every starting

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -106,25 +107,39 @@ func (s *service) PollTable(ctx context.Context, request *clusterpb.PollTableReq
 	if ctx.Err() != nil || !r.isFollowing.Load() {
 		return nil, status.Errorf(codes.Unavailable, "node %s cannot read the lock", r.options.Self.Name)
 	}
-	if !r.relay.hasGeneration(request.GetCursor()) && (r.options.IsStandby == nil || !r.options.IsStandby(peer.CallerName(ctx))) {
-		if err := r.pacer.waitForTurn(ctx, peer.RequireRole(ctx, topology.RoleSubmit, topology.RoleSequencer) == nil, r.getCheckInterval()); err != nil {
-			return nil, err
+	values := r.readValues(ctx)
+	response, err := r.relay.encodeChanges(ctx, request.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	response.Values = values
+	return response, nil
+}
+
+// getMaxPollDelay lets the relays together answer about 500 polls a second while the table keeps changing.
+func (r *Registry) getMaxPollDelay() time.Duration { return 4 * r.getSpread() }
+
+// delayPoll coalesces changes. It ends early for a change of the caller's own record, which may need its reaction.
+func (r *Registry) delayPoll(ctx context.Context, caller topology.NodeName, cursor *clusterpb.Cursor) {
+	const ownRecordInterval = 250 * time.Millisecond
+	// The random part keeps a burst of responses from delaying a commit.
+	delay := r.getMaxPollDelay()
+	for deadline := time.Now().Add(delay - rand.N(delay/2)); time.Now().Before(deadline) && !r.relay.hasChanged(caller, cursor); {
+		if !wait.Sleep(ctx, min(time.Until(deadline), ownRecordInterval)) {
+			return
 		}
 	}
-	return r.relay.encodeChanges(ctx, request.GetCursor())
 }
 
 // followRelay applies the records that the node named source relays, until a call fails.
 func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) error {
 	client := clusterpb.NewMembershipClient(r.options.Pool.Conn(source, peer.Commit))
+	defer r.relayedValues.Store(nil)
 	var cursor *clusterpb.Cursor
 	for {
-		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+r.getMaxPollDelay())
+		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+2*r.getMaxPollDelay())
 		response, err := client.PollTable(callContext, &clusterpb.PollTableRequest{Cursor: cursor})
 		cancel()
-		if r.isQueued.Store(status.Code(err) == status.Code(errRelayBusy)); r.isQueued.Load() && wait.Sleep(ctx, retryInterval) {
-			continue // Another relay would be as busy, and cost a handshake.
-		}
 		if err != nil {
 			return err
 		}
@@ -136,6 +151,7 @@ func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) er
 		if err != nil {
 			return fmt.Errorf("membership table from node %s: %w", source, err)
 		}
+		r.relayedValues.Store(&response.Values)
 		r.applyRecords(changes.Records, response.GetCursor().GetGeneration() != cursor.GetGeneration())
 		cursor = response.GetCursor()
 	}

@@ -21,7 +21,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
-	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
@@ -116,7 +115,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.startPublicServer, n.openScheduler,
-		n.checkTombstones, n.openLock, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {
@@ -128,22 +127,22 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 
 func (n *node) openMembership(ctx context.Context, c *components) (err error) {
 	c.registry, err = cluster.New(cluster.Options{
-		Self:      n.describeSelf(),
-		Seeds:     n.config.SeedNodes(),
-		CacheFile: n.joinDataPath(membershipFile),
-		Pool:      c.pool,
-		Server:    c.peerServer,
-		IsStandby: func(name topology.NodeName) bool {
-			standbys, _ := policy.ListStandbys(c.registry.Nodes())
-			return slices.Contains(standbys, name)
-		},
-		GetEtcd:     func() *clientv3.Client { return c.lock.Etcd() },
-		SelectRelay: func(failed topology.NodeName) topology.NodeName { return c.lock.SelectMember(failed) },
+		Self:            n.describeSelf(),
+		Seeds:           n.config.SeedNodes(),
+		CacheFile:       n.joinDataPath(membershipFile),
+		Pool:            c.pool,
+		Server:          c.peerServer,
+		RelayedPrefixes: []string{lock.RecordPrefix, roots.LockDigestKey},
+		GetEtcd:         func() *clientv3.Client { return c.lock.Etcd() },
+		SelectRelay:     func(failed topology.NodeName) topology.NodeName { return c.lock.SelectMember(failed) },
 	})
 	if err != nil {
 		return err
 	}
 	c.addComponent("membership", c.registry)
+	if err := n.openLock(c); err != nil {
+		return err
+	}
 	return c.registry.Admit(ctx)
 }
 
@@ -190,10 +189,12 @@ func (n *node) openReplicas(c *components) error {
 
 func (n *node) openWriteSets(c *components) error {
 	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas, Scheduler: c.scheduler}
+	records := lock.NewSharedReader(c.lock)
 	c.writeSets = writeset.NewClient(writeset.Options{
-		Transport: transport, Monitor: c.monitor, Logs: n.keys.Logs, Lock: c.lock, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
+		Transport: transport, Monitor: c.monitor, Logs: n.keys.Logs, Lock: records, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
+		GetRelayedRecord: func(id ct.LogID) []byte { return c.registry.GetRelayedValue(lock.FormatKey(id)) },
 	})
-	checker := n.openShardCheck(c)
+	checker := n.openShardCheck(c, records)
 	if c.replicas != nil {
 		c.writeSets.RegisterServer(c.peerServer)
 		watcher := writeset.NewRecoveryWatcher(c.writeSets, checker.ListStorageNodes)
@@ -301,6 +302,7 @@ func (n *node) openRoots(c *components) (err error) {
 		IsRegistered:       c.registry.Synced,
 		StatePath:          n.joinDataPath(rootsFile),
 		Lock:               c.lock.Etcd(),
+		GetRelayedValue:    c.registry.GetRelayedValue,
 		Signers:            n.keys.Signers,
 		DefersWrites:       !slices.ContainsFunc(n.config.Seeds, func(seed config.Seed) bool { return seed.Name == n.config.Name }),
 		CCADBURL:           n.config.CCADBURL,
@@ -354,7 +356,7 @@ func (n *node) openPublicAPI(c *components) error {
 		sequencers := sequencer.NewClient(sequencer.ClientOptions{
 			Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
 		})
-		c.tasks["open links"] = func(ctx context.Context) error { return c.keepLinksOpen(ctx, sequencers) }
+		c.tasks["open links"] = func(ctx context.Context) error { return c.keepLinksOpen(ctx, n.config.Name, sequencers) }
 		c.submissions = submit.NewHandler(submit.Options{
 			GetNodeCount:  sequencers.CountSubmitNodes,
 			Shards:        n.listSubmitShards(),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 )
 
@@ -17,11 +18,12 @@ const (
 
 // keepLinksOpen connects the links that submissions use. Otherwise a sudden
 // rise in load would begin with a TLS handshake for nearly every submission.
-func (c *components) keepLinksOpen(ctx context.Context, sequencers *sequencer.Client) error {
+func (c *components) keepLinksOpen(ctx context.Context, name topology.NodeName, sequencers *sequencer.Client) error {
 	for previousCount := 0; wait.Sleep(ctx, linkCheckInterval); {
-		// While nodes join, the index's placement keeps changing.
+		// While nodes join, the index's placement keeps changing. A node that cannot serve has better uses for its handshakes.
+		self, _ := c.registry.FindNode(name)
 		nodeCount := len(c.registry.Nodes())
-		if c.registry.Synced() && nodeCount == previousCount && nodeCount <= maxOpenLinksNodeCount {
+		if self.State.IsServing() && nodeCount == previousCount && nodeCount <= maxOpenLinksNodeCount {
 			c.index.OpenLinks()
 			sequencers.OpenLink()
 		}

@@ -11,6 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 )
 
+// openLock makes no call to an embedded lock, and starts no member.
 func (n *node) openLock(c *components) error {
 	if external := n.config.ExternalLock; len(external.Endpoints) > 0 {
 		credentials, err := peer.LoadCredentials(external.TLS)
@@ -19,7 +20,6 @@ func (n *node) openLock(c *components) error {
 		}
 		return err
 	}
-	var local lock.LocalMember
 	if n.config.HasRole(topology.RoleLock) {
 		c.lockMember = member.New(member.Options{
 			Name:              n.config.Name,
@@ -40,16 +40,11 @@ func (n *node) openLock(c *components) error {
 		})
 		c.addComponent("lock member", c.lockMember)
 		c.lockPorts.listVoters, c.tasks["lock port probe"] = c.lockMember.ListOtherVoters, c.lockPorts.run
-		local = c.lockMember
+		c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, c.lockMember, lock.FastRetries)
+		return nil
 	}
-	retries := lock.SlowRetries
-	if n.makesCommitCalls() {
-		retries = lock.FastRetries
-	}
-	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, local, retries)
-	if local == nil {
-		c.lock.HoldCallsUntil(c.registry.TableReceived())
-	}
+	c.lock = lock.NewEmbeddedClient(c.pool, c.registry.Nodes, nil, lock.SlowRetries)
+	c.lock.HoldCallsUntil(c.registry.TableReceived())
 	return nil
 }
 

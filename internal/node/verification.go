@@ -7,18 +7,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/cluster/shardcheck"
+	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // openShardCheck starts the comparison of this node's shards with its peers'. It needs c.writeSets.
-func (n *node) openShardCheck(c *components) *shardcheck.Checker {
+func (n *node) openShardCheck(c *components, records *lock.SharedReader) *shardcheck.Checker {
 	checker := shardcheck.New(shardcheck.Options{
 		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Self: n.config.AsSeed().AsNode(), Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
 		GetFaultCount: func() int { return c.writeSets.GetLargestWriteSetSize() / 2 },
 		ProveAbsence:  c.writeSets.ProveAbsence,
 		ReadLogState: func(ctx context.Context, logID ct.LogID) (shardcheck.LogState, error) {
-			encoded, err := c.lock.Get(ctx, logID)
+			encoded, err := records.Get(ctx, logID)
 			if err != nil {
 				return shardcheck.LogState{}, err
 			}

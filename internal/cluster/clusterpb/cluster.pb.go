@@ -313,8 +313,10 @@ type PollTableResponse struct {
 	Cursor *Cursor `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// A StoredRecords message, compressed with Zstandard.
 	CompressedRecords []byte `protobuf:"bytes,2,opt,name=compressed_records,json=compressedRecords,proto3" json:"compressed_records,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The lock's values under the relayed prefixes, by key. An earlier release sends none.
+	Values        map[string][]byte `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollTableResponse) Reset() {
@@ -357,6 +359,13 @@ func (x *PollTableResponse) GetCursor() *Cursor {
 func (x *PollTableResponse) GetCompressedRecords() []byte {
 	if x != nil {
 		return x.CompressedRecords
+	}
+	return nil
+}
+
+func (x *PollTableResponse) GetValues() map[string][]byte {
+	if x != nil {
+		return x.Values
 	}
 	return nil
 }
@@ -489,10 +498,14 @@ const file_internal_cluster_clusterpb_cluster_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"F\n" +
 	"\x10PollTableRequest\x122\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x1a.tilelog.cluster.v1.CursorR\x06cursor\"v\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x1a.tilelog.cluster.v1.CursorR\x06cursor\"\xfc\x01\n" +
 	"\x11PollTableResponse\x122\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1a.tilelog.cluster.v1.CursorR\x06cursor\x12-\n" +
-	"\x12compressed_records\x18\x02 \x01(\fR\x11compressedRecords\"K\n" +
+	"\x12compressed_records\x18\x02 \x01(\fR\x11compressedRecords\x12I\n" +
+	"\x06values\x18\x03 \x03(\v21.tilelog.cluster.v1.PollTableResponse.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"K\n" +
 	"\rStoredRecords\x12:\n" +
 	"\arecords\x18\x01 \x03(\v2 .tilelog.cluster.v1.StoredRecordR\arecords\"R\n" +
 	"\fStoredRecord\x12\x10\n" +
@@ -517,7 +530,7 @@ func file_internal_cluster_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_cluster_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_cluster_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*ProbeRequest)(nil),      // 0: tilelog.cluster.v1.ProbeRequest
 	(*ProbeResponse)(nil),     // 1: tilelog.cluster.v1.ProbeResponse
@@ -529,23 +542,25 @@ var file_internal_cluster_clusterpb_cluster_proto_goTypes = []any{
 	(*StoredRecords)(nil),     // 7: tilelog.cluster.v1.StoredRecords
 	(*StoredRecord)(nil),      // 8: tilelog.cluster.v1.StoredRecord
 	nil,                       // 9: tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
+	nil,                       // 10: tilelog.cluster.v1.PollTableResponse.ValuesEntry
 }
 var file_internal_cluster_clusterpb_cluster_proto_depIdxs = []int32{
-	9, // 0: tilelog.cluster.v1.AnnounceResponse.lock_addresses:type_name -> tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
-	4, // 1: tilelog.cluster.v1.PollTableRequest.cursor:type_name -> tilelog.cluster.v1.Cursor
-	4, // 2: tilelog.cluster.v1.PollTableResponse.cursor:type_name -> tilelog.cluster.v1.Cursor
-	8, // 3: tilelog.cluster.v1.StoredRecords.records:type_name -> tilelog.cluster.v1.StoredRecord
-	0, // 4: tilelog.cluster.v1.Membership.Probe:input_type -> tilelog.cluster.v1.ProbeRequest
-	2, // 5: tilelog.cluster.v1.Membership.Announce:input_type -> tilelog.cluster.v1.AnnounceRequest
-	5, // 6: tilelog.cluster.v1.Membership.PollTable:input_type -> tilelog.cluster.v1.PollTableRequest
-	1, // 7: tilelog.cluster.v1.Membership.Probe:output_type -> tilelog.cluster.v1.ProbeResponse
-	3, // 8: tilelog.cluster.v1.Membership.Announce:output_type -> tilelog.cluster.v1.AnnounceResponse
-	6, // 9: tilelog.cluster.v1.Membership.PollTable:output_type -> tilelog.cluster.v1.PollTableResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9,  // 0: tilelog.cluster.v1.AnnounceResponse.lock_addresses:type_name -> tilelog.cluster.v1.AnnounceResponse.LockAddressesEntry
+	4,  // 1: tilelog.cluster.v1.PollTableRequest.cursor:type_name -> tilelog.cluster.v1.Cursor
+	4,  // 2: tilelog.cluster.v1.PollTableResponse.cursor:type_name -> tilelog.cluster.v1.Cursor
+	10, // 3: tilelog.cluster.v1.PollTableResponse.values:type_name -> tilelog.cluster.v1.PollTableResponse.ValuesEntry
+	8,  // 4: tilelog.cluster.v1.StoredRecords.records:type_name -> tilelog.cluster.v1.StoredRecord
+	0,  // 5: tilelog.cluster.v1.Membership.Probe:input_type -> tilelog.cluster.v1.ProbeRequest
+	2,  // 6: tilelog.cluster.v1.Membership.Announce:input_type -> tilelog.cluster.v1.AnnounceRequest
+	5,  // 7: tilelog.cluster.v1.Membership.PollTable:input_type -> tilelog.cluster.v1.PollTableRequest
+	1,  // 8: tilelog.cluster.v1.Membership.Probe:output_type -> tilelog.cluster.v1.ProbeResponse
+	3,  // 9: tilelog.cluster.v1.Membership.Announce:output_type -> tilelog.cluster.v1.AnnounceResponse
+	6,  // 10: tilelog.cluster.v1.Membership.PollTable:output_type -> tilelog.cluster.v1.PollTableResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_cluster_proto_init() }
@@ -559,7 +574,7 @@ func file_internal_cluster_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_cluster_proto_rawDesc), len(file_internal_cluster_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

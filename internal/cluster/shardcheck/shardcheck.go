@@ -3,10 +3,11 @@
 package shardcheck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,8 @@ const (
 	// maxWaitingInterval replaces maxRetryInterval while the node does not serve.
 	maxWaitingInterval = 250 * time.Millisecond
 	// sampleSize bounds the peers that one attempt asks.
-	sampleSize = 8
+	sampleSize     = 8
+	sampleLifetime = 5 * time.Second
 
 	peerWait = "other hosts, to compare its list of shards with theirs"
 )
@@ -62,8 +64,9 @@ type LogState struct {
 // because the disk cannot have lost anything of a shard that is created later.
 type Checker struct {
 	shardcheckpb.UnimplementedShardCheckServer
-	options Options
-	last    atomic.Pointer[comparison]
+	options    Options
+	sampleSeed maphash.Seed
+	last       atomic.Pointer[comparison]
 }
 
 type comparison struct {
@@ -82,7 +85,7 @@ type peerKnowledge struct {
 
 // New returns a Checker and registers its service.
 func New(options Options) *Checker {
-	c := &Checker{options: options}
+	c := &Checker{options: options, sampleSeed: maphash.MakeSeed()}
 	shardcheckpb.RegisterShardCheckServer(options.Server, c)
 	return c
 }
@@ -156,9 +159,14 @@ func (c *Checker) compareShards(ctx context.Context) *comparison {
 		unstoredLogs = slices.Concat(unstoredLogs, c.options.Logs)
 	}
 	var unprovenLogs []*ct.Log
+	// Concurrent reads share one call to the lock.
+	errs := make([]error, len(unstoredLogs))
+	states := parallel.Map(len(unstoredLogs), unstoredLogs, func(index int, log *ct.Log) (state LogState) {
+		state, errs[index] = c.readLogState(ctx, log.ID)
+		return state
+	})
 	for index, log := range unstoredLogs {
-		state, err := c.readLogState(ctx, log.ID)
-		switch {
+		switch state, err := states[index], errs[index]; {
 		case state.HasEnded:
 			continue
 		case err != nil:
@@ -216,13 +224,18 @@ func (c *Checker) queryPeers(ctx context.Context, faultCount int) (peerKnowledge
 }
 
 // samplePeers returns up to sampleSize random nodes that are not down and run on other hosts.
-func (c *Checker) samplePeers(nodes []topology.Node) (sample []topology.Node) {
-	for _, index := range rand.Perm(len(nodes)) {
-		if node := nodes[index]; node.Host != c.options.Self.Host && node.State != topology.StateDown && len(sample) < sampleSize {
-			sample = append(sample, node)
+// A retry asks the same ones, so a handshake that outlasts callTimeout is not wasted.
+func (c *Checker) samplePeers(nodes []topology.Node) []topology.Node {
+	salt := time.Now().Truncate(sampleLifetime).String()
+	var sample []topology.Node
+	ranks := map[topology.NodeName]uint64{}
+	for _, node := range nodes {
+		if node.Host != c.options.Self.Host && node.State != topology.StateDown {
+			sample, ranks[node.Name] = append(sample, node), maphash.String(c.sampleSeed, salt+string(node.Name))
 		}
 	}
-	return sample
+	slices.SortFunc(sample, func(a, b topology.Node) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
+	return sample[:min(len(sample), sampleSize)]
 }
 
 func (c *Checker) listMissingLogs(responses []*shardcheckpb.ListShardsResponse) (missing []*ct.Log) {

@@ -152,7 +152,8 @@ func ListNodes(nodes []topology.Node) (names []topology.NodeName) {
 // keys are lost in a cold start, and a write may be applied twice.
 func (c *Client) Etcd() *clientv3.Client { return c.etcd }
 
-func formatKey(id ct.LogID) []byte { return fmt.Appendf(nil, "%s%x", RecordPrefix, id[:]) }
+// FormatKey returns the key of a shard's record.
+func FormatKey(id ct.LogID) string { return fmt.Sprintf("%s%x", RecordPrefix, id[:]) }
 
 func newRead(key []byte) []*etcdserverpb.RequestOp {
 	return []*etcdserverpb.RequestOp{{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key}}}}
@@ -173,7 +174,7 @@ func NewSwap(key, expected, next []byte) *etcdserverpb.TxnRequest {
 
 // Get returns the shard's record, or nil, by a linearizable read.
 func (c *Client) Get(ctx context.Context, id ct.LogID) ([]byte, error) {
-	response, err := c.runTransaction(ctx, &etcdserverpb.TxnRequest{Success: newRead(formatKey(id))})
+	response, err := c.runTransaction(ctx, &etcdserverpb.TxnRequest{Success: newRead([]byte(FormatKey(id)))})
 	return GetReadValue(response), err
 }
 

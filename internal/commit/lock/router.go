@@ -22,7 +22,7 @@ type RetryPolicy struct {
 }
 
 var (
-	// FastRetries is for the few clients that a commit or a user waits for.
+	// FastRetries is for lock nodes, operators and hedged transactions, which are few.
 	FastRetries = RetryPolicy{firstTimeout: 400 * time.Millisecond, firstDelay: time.Millisecond, maxDelay: 100 * time.Millisecond}
 	// SlowRetries is for the others. Thousands of them must not overload a lock that is starting.
 	SlowRetries = RetryPolicy{firstTimeout: 800 * time.Millisecond, firstDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second}
@@ -86,7 +86,7 @@ func (r *router) Invoke(ctx context.Context, method string, request, response an
 func (r *router) hedgeTransaction(ctx context.Context, request *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
 	first := r.index.Load()
 	return hedge.Read(ctx, []int64{first, first + 1, first + 2}, r.getHedgeDelay(), func(ctx context.Context, index int64) (*etcdserverpb.TxnResponse, error) {
-		attempt := &router{getConnection: r.getConnection, policy: r.policy}
+		attempt := &router{getConnection: r.getConnection, policy: FastRetries}
 		attempt.index.Store(index)
 		response, err := r.measureAttempt(func() (*etcdserverpb.TxnResponse, error) { return etcdserverpb.NewKVClient(attempt).Txn(ctx, request) })
 		if err == nil {

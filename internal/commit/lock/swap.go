@@ -25,7 +25,7 @@ func nestTransaction(request *etcdserverpb.TxnRequest) *etcdserverpb.RequestOp {
 }
 
 func (s Swap) buildTransaction() *etcdserverpb.TxnRequest {
-	key := formatKey(s.ID)
+	key := []byte(FormatKey(s.ID))
 	single := NewSwap(key, s.Expected[0], s.Next)
 	if len(s.Expected) == 1 {
 		return single

@@ -42,8 +42,10 @@ type Options struct {
 	Transport Transport
 	Logs      []*ct.Log
 	// Lock may be nil in an operator's tool, which then asks the storage nodes.
-	Lock  Lock
-	Nodes func() []topology.Node
+	Lock Lock
+	// GetRelayedRecord, unless nil, returns without I/O a lock record of any age, or nil.
+	GetRelayedRecord func(ct.LogID) []byte
+	Nodes            func() []topology.Node
 	// Monitor ranks the sources of tiles. If it is nil, the client has its own.
 	Monitor *monitor.Monitor
 	// Zone is that of this node, in which it chooses relays.

@@ -217,7 +217,10 @@ func (r *runningRead) startWriteSetSearch(ctx context.Context) {
 	})
 	if s.Lock != nil {
 		r.startOperation(ctx, func() continuation {
-			record, err := s.readLockRecord(ctx)
+			record, err := s.getRelayedRecord(), error(nil)
+			if !record.Head.IsCreated() {
+				record, err = s.readLockRecord(ctx)
+			}
 			return func() {
 				r.isAbsentFromLock = err == nil && !record.Head.IsCreated()
 				r.startCalls(ctx, r.Query(record.Head.Membership.Members()))
@@ -239,6 +242,25 @@ func (s *shard) readLockRecord(ctx context.Context) (protocol.LockRecord, error)
 		s.hasForked.Store(true)
 	}
 	return record, err
+}
+
+// getRelayedRecord returns a record that names the nodes to ask, but proves nothing about the present.
+// It is zero if there is none, or if it shows a fork, which only a read of the lock may establish.
+func (s *shard) getRelayedRecord() protocol.LockRecord {
+	if s.GetRelayedRecord == nil {
+		return protocol.LockRecord{}
+	}
+	record, err := protocol.ParseLockRecord(s.GetRelayedRecord(s.log.ID))
+	if err != nil || record.ForkReason != "" {
+		return protocol.LockRecord{}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if record.Head.IsCreated() && record.Head.Timestamp > s.lockHead.Timestamp {
+		s.lockHead = record.Head
+		s.observeCommit(record.Head)
+	}
+	return record
 }
 
 // sampleStorageNodes returns searchWidth random storage nodes, down ones last, or all without a lock.

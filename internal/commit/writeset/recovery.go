@@ -159,11 +159,15 @@ func (w *RecoveryWatcher) isStatusCurrent(name ct.ShardName, status membershipSt
 }
 
 func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previous membershipStatus, proof *shardProof) (_ membershipStatus, reason string) {
-	record, err := readLockRecordOnce(ctx, s)
+	name, record, err := s.Transport.Replicas.Name(), s.getRelayedRecord(), error(nil)
+	// A relayed record can lead only to a wait, or to storeCommittedHead, which reads the lock.
+	if previous != unconfirmed || !record.Head.IsCreated() || slices.Contains(record.Head.Membership.Members(), name) {
+		record, err = readLockRecordOnce(ctx, s)
+	}
 	if err == nil {
 		proof.lacksRecord.Store(!record.Head.IsCreated())
 	}
-	name, membership := s.Transport.Replicas.Name(), record.Head.Membership
+	membership := record.Head.Membership
 	switch members := membership.Members(); {
 	case err != nil:
 		return unconfirmed, "the lock, to learn the write set"
@@ -181,7 +185,7 @@ func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previ
 		return unconfirmed, "the sequencer, to install the tail in a new epoch"
 	case len(members) < cmp.Or(record.Head.Settings.WriteSetSize, s.WriteSetSize) && w.isEligible(s, members):
 		return unconfirmed, fmt.Sprintf("the sequencer, to add a member to the write set %v", members)
-	case previous != confirmedOutside && !storeCommittedHead(ctx, s):
+	case previous != confirmedOutside && !storeCommittedHead(ctx, s, record):
 		return unconfirmed, fmt.Sprintf("a majority of %v, to confirm that it is the write set", members)
 	default:
 		return confirmedOutside, ""
@@ -189,13 +193,16 @@ func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previ
 }
 
 // storeCommittedHead reports whether the node is outside the write set, and its disk names that set.
-func storeCommittedHead(ctx context.Context, s *shard) bool {
+// It fails if the lock no longer has the write set of expected.
+func storeCommittedHead(ctx context.Context, s *shard, expected protocol.LockRecord) bool {
 	result := s.awaitQuery(ctx)
 	if result.err != nil {
 		return false
 	}
 	record, err := readLockRecordOnce(ctx, s)
-	return err == nil && record.ProvesOutside(s.Transport.Replicas.Name(), result.head, result.checkpoint.TreeHead) &&
+	isUnchanged := slices.Equal(record.Head.Membership.Members(), expected.Head.Membership.Members()) &&
+		record.Head.Settings.WriteSetSize == expected.Head.Settings.WriteSetSize && record.ForkReason == expected.ForkReason
+	return err == nil && isUnchanged && record.ProvesOutside(s.Transport.Replicas.Name(), result.head, result.checkpoint.TreeHead) &&
 		s.local.StoreCommittedHead(record.Head) == nil
 }
 

@@ -15,10 +15,10 @@ import (
 
 const (
 	lockRecordPrefix = "/roots/v1/records/"
-	// lockDigestKey holds the digest of the last writer's records. It is only a
+	// LockDigestKey holds the digest of the last writer's records. It is only a
 	// hint: a node whose own digest differs exchanges records and overwrites it.
 	// That also repairs lost updates, so no write needs a comparison.
-	lockDigestKey = "/roots/v1/digest"
+	LockDigestKey = "/roots/v1/digest"
 
 	// recordsPerTransaction × maxRecordBytes is below etcd's limit of 1.5 MiB.
 	recordsPerTransaction = 16
@@ -30,9 +30,8 @@ const (
 // pollLock is exchangeRecords, except that a node that defers writes publishes with a
 // probability that starts at 4^-maxDeferralCount and quadruples with each poll.
 func (m *Manager) pollLock(ctx context.Context) error {
-	// A serializable read costs no Raft round, and a later poll finds what it misses. After an error, the read is repeated below.
 	if m.hasExchanged.Load() {
-		if isCurrent, _ := m.matchesLockDigest(ctx, clientv3.WithSerializable()); isCurrent {
+		if m.matchesRecentDigest(ctx) {
 			m.deferralCount = 0
 			return nil
 		}
@@ -73,7 +72,7 @@ func (m *Manager) mergePublished(ctx context.Context) (puts []clientv3.Op, err e
 			puts = append(puts, clientv3.OpPut(lockRecordPrefix+key, string(m.authenticator.seal(key, current[key]))))
 		}
 	}
-	return append(puts, clientv3.OpPut(lockDigestKey, digest)), nil
+	return append(puts, clientv3.OpPut(LockDigestKey, digest)), nil
 }
 
 func (m *Manager) commitPuts(ctx context.Context, puts []clientv3.Op) error {
@@ -87,10 +86,20 @@ func (m *Manager) commitPuts(ctx context.Context, puts []clientv3.Op) error {
 	return nil
 }
 
+// matchesRecentDigest uses the relayed digest, or else a serializable read. A later poll finds what those miss.
+func (m *Manager) matchesRecentDigest(ctx context.Context) bool {
+	if relayed := m.options.GetRelayedValue(LockDigestKey); relayed != nil {
+		_, digest := m.getRecords()
+		return string(relayed) == digest
+	}
+	isCurrent, _ := m.matchesLockDigest(ctx, clientv3.WithSerializable()) // The exchange reports an error.
+	return isCurrent
+}
+
 func (m *Manager) matchesLockDigest(ctx context.Context, options ...clientv3.OpOption) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, digestTimeout)
 	defer cancel()
-	response, err := m.options.Lock.Get(ctx, lockDigestKey, options...)
+	response, err := m.options.Lock.Get(ctx, LockDigestKey, options...)
 	_, digest := m.getRecords()
 	return err == nil && len(response.Kvs) == 1 && string(response.Kvs[0].Value) == digest, err
 }

@@ -41,6 +41,8 @@ type Options struct {
 	// StatePath is a file in an existing data directory.
 	StatePath string
 	Lock      clientv3.KV
+	// GetRelayedValue, if set, returns a recent value of a key in Lock without I/O, or nil.
+	GetRelayedValue func(key string) []byte
 	// Signers authenticate the shared records. Any two nodes need one in common.
 	Signers []*ct.Signer
 	// PollInterval is the period of checking Files and Lock; the default is 1 s.
@@ -119,6 +121,9 @@ func NewManager(options Options) (*Manager, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadRevision == nil {
 		options.ReadRevision = func() ConfigurationRevision { return 0 }
+	}
+	if options.GetRelayedValue == nil {
+		options.GetRelayedValue = func(string) []byte { return nil }
 	}
 	if options.ListNodes == nil {
 		options.ListNodes, options.IsRegistered = func() []topology.Node { return nil }, func() bool { return true }

@@ -99,9 +99,9 @@ func TestFileChangesReachAllNodes(t *testing.T) {
 	writeFile(t, second.options.Files.BlockedKeys[0], chaintest.EncodePEM(rootA))
 	checkConvergence(t, both, rootB)
 
-	set, revision := first.Store().Current(), testutil.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision
+	set, revision := first.Store().Current(), testutil.Must(lock.Get(t.Context(), LockDigestKey)).Header.Revision
 	checkConvergence(t, both, rootB)
-	if first.Store().Current() != set || testutil.Must(lock.Get(t.Context(), lockDigestKey)).Header.Revision != revision {
+	if first.Store().Current() != set || testutil.Must(lock.Get(t.Context(), LockDigestKey)).Header.Revision != revision {
 		t.Error("an idle poll replaced the set or wrote to the lock")
 	}
 
