@@ -143,13 +143,14 @@ func (t Table) ChooseCoordinator(logID ct.LogID) topology.NodeName {
 // ListCoordinatorCandidates returns the result of ChooseCoordinator and its successors. The first
 // that has the log coordinates it. At most f of them, fewer than CopyCount, lack a created log.
 func (t Table) ListCoordinatorCandidates(logID ct.LogID) (candidates []topology.NodeName) {
+	t = slices.Clone(t)
 	for len(candidates) < CopyCount {
 		chosen, isFound := t.Find(t.ChooseCoordinator(logID))
 		if !isFound {
 			break
 		}
 		candidates = append(candidates, chosen.Name)
-		t = t.Filter(func(node topology.Node) bool { return node.Host != chosen.Host })
+		t = slices.DeleteFunc(t, func(node topology.Node) bool { return node.Host == chosen.Host })
 	}
 	return candidates
 }

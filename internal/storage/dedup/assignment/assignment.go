@@ -64,12 +64,15 @@ func (s *Shard) ListUsualPartitions(name topology.NodeName) (partitions keystore
 func Compute(logID ct.LogID, storageNodes []topology.Node, replicaCount int) *Shard {
 	replicasPerShard := replicaCount * keystore.PartitionCount
 	c := chooser{
-		nodes: storageNodes, seeds: make([]uint64, len(storageNodes)), loads: make([]int, len(storageNodes)),
+		nodes: storageNodes, seeds: make([]uint64, len(storageNodes)), loads: make([]int, len(storageNodes)), hashes: make([]uint64, len(storageNodes)),
 		maxLoad: (replicasPerShard-1)/max(len(storageNodes), 1) + 2, replicaCount: replicaCount,
 	}
 	for i := range storageNodes {
 		c.seeds[i] = xxhash.Sum64String(string(storageNodes[i].Name)) ^ binary.BigEndian.Uint64(logID[:])
+		c.zones = append(c.zones, storageNodes[i].Zone)
 	}
+	slices.Sort(c.zones)
+	c.zones = slices.Compact(c.zones)
 	var preferred [keystore.PartitionCount][]int
 	for partition := range keystore.AllPartitions.All() {
 		preferred[partition] = c.addReplicas(partition, nil, func(*topology.Node) int { return 0 })
@@ -115,6 +118,10 @@ type chooser struct {
 	nodes []topology.Node
 	seeds []uint64
 	loads []int
+	// hashes are those of the partition that addReplicas is filling.
+	hashes []uint64
+	// zones are sorted and distinct.
+	zones []string
 	// maxLoad is one more than the mean number of replicas per node, rounded up.
 	maxLoad      int
 	replicaCount int
@@ -122,11 +129,19 @@ type chooser struct {
 
 // addReplicas extends chosen to replicaCount nodes, if there are enough hosts.
 func (c *chooser) addReplicas(partition keystore.Partition, chosen []int, getPenalty func(*topology.Node) int) []int {
+	if len(chosen) < c.replicaCount {
+		for i, seed := range c.seeds {
+			c.hashes[i] = rand.NewPCG(seed, uint64(partition)).Uint64()
+		}
+	}
 	for len(chosen) < c.replicaCount {
 		best, bestPenalty, bestHash := -1, penaltySameHost, uint64(0)
-		for i := range c.nodes {
+		minPenalty := c.getMinPenalty(chosen)
+		for i, hash := range c.hashes {
+			if bestPenalty == minPenalty && hash >= bestHash {
+				continue
+			}
 			penalty := getPenalty(&c.nodes[i]) | c.getPlacementPenalty(i, chosen)
-			hash := rand.NewPCG(c.seeds[i], uint64(partition)).Uint64()
 			if cmp.Or(cmp.Compare(penalty, bestPenalty), cmp.Compare(hash, bestHash)) < 0 {
 				best, bestPenalty, bestHash = i, penalty, hash
 			}
@@ -138,6 +153,16 @@ func (c *chooser) addReplicas(partition keystore.Partition, chosen []int, getPen
 		c.loads[best]++
 	}
 	return chosen
+}
+
+// getMinPenalty returns a lower bound of every candidate's penalty.
+func (c *chooser) getMinPenalty(chosen []int) int {
+	for _, zone := range c.zones {
+		if !slices.ContainsFunc(chosen, func(i int) bool { return c.nodes[i].Zone == zone }) {
+			return 0
+		}
+	}
+	return penaltySameZone
 }
 
 func (c *chooser) getPlacementPenalty(candidate int, chosen []int) (penalty int) {
