@@ -198,6 +198,9 @@ func (n *node) openWriteSets(c *components) error {
 	if c.replicas != nil {
 		c.writeSets.RegisterServer(c.peerServer)
 		watcher := writeset.NewRecoveryWatcher(c.writeSets, checker.ListStorageNodes)
+		watcher.RequestProof = func(ctx context.Context, log *ct.Log) error {
+			return checker.RequestProof(ctx, log, c.lock.SelectMember(""))
+		}
 		c.addComponent("write set recovery", watcher)
 		c.verificationLists = append(c.verificationLists, watcher.Unverified)
 	}

@@ -67,6 +67,8 @@ type Checker struct {
 	options    Options
 	sampleSeed maphash.Seed
 	last       atomic.Pointer[comparison]
+	// proofs has an element for each of Options.Logs.
+	proofs []sharedProof
 }
 
 type comparison struct {
@@ -85,7 +87,7 @@ type peerKnowledge struct {
 
 // New returns a Checker and registers its service.
 func New(options Options) *Checker {
-	c := &Checker{options: options, sampleSeed: maphash.MakeSeed()}
+	c := &Checker{options: options, sampleSeed: maphash.MakeSeed(), proofs: make([]sharedProof, len(options.Logs))}
 	shardcheckpb.RegisterShardCheckServer(options.Server, c)
 	return c
 }

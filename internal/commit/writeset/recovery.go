@@ -3,6 +3,7 @@ package writeset
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -37,6 +38,9 @@ const (
 // RecoveryWatcher tells whether a storage node's disk may be stale for any shard, as after a
 // restart, a pause or a partition. It recovers the shards of which the node is no member.
 type RecoveryWatcher struct {
+	// RequestProof, if set before Run, has another node call ProveAbsence, or returns errors.ErrUnsupported.
+	RequestProof func(context.Context, *ct.Log) error
+
 	client           *Client
 	listStorageNodes func(context.Context) ([]topology.Node, error)
 	lastCheck        atomic.Pointer[recoveryCheck]
@@ -96,10 +100,7 @@ func (w *RecoveryWatcher) runAbsenceProof(ctx context.Context, log *ct.Log, proo
 		if !proof.lacksRecord.Load() {
 			continue
 		}
-		storageNodes, err := w.listStorageNodes(ctx)
-		if err == nil {
-			err = w.client.ProveAbsence(ctx, log, storageNodes)
-		}
+		err := w.proveAbsence(ctx, log)
 		if err == nil {
 			proof.isProven.Store(true)
 			return
@@ -107,6 +108,24 @@ func (w *RecoveryWatcher) runAbsenceProof(ctx context.Context, log *ct.Log, proo
 		proof.absenceErr.Store(&err)
 		interval = min(2*interval, maxInterval+intervalPerNode*time.Duration(len(w.client.options.Nodes())))
 	}
+}
+
+// proveAbsence delegates a proof that needs more than one group of connections.
+func (w *RecoveryWatcher) proveAbsence(ctx context.Context, log *ct.Log) error {
+	if w.RequestProof != nil && len(w.client.options.Nodes()) > absenceGroupSize {
+		err := w.RequestProof(ctx, log)
+		if err == nil {
+			w.client.shards[log.Name].wasProvenAbsent.Store(true)
+		}
+		if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	storageNodes, err := w.listStorageNodes(ctx)
+	if err != nil {
+		return err
+	}
+	return w.client.ProveAbsence(ctx, log, storageNodes)
 }
 
 // Run keeps Waiting and Unverified current until ctx ends. It reads the lock only for shards whose
@@ -118,9 +137,7 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	statuses := make([]membershipStatus, len(logs))
 	var absenceProofs sync.WaitGroup
 	defer absenceProofs.Wait()
-	for index, log := range logs {
-		absenceProofs.Go(func() { w.runAbsenceProof(ctx, log, &w.proofs[index]) })
-	}
+	hasStartedProof := make([]bool, len(logs))
 	for interval := confirmedInterval; ; {
 		check := &recoveryCheck{startTime: time.Now()}
 		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge+max(0, interval-confirmedInterval)
@@ -135,6 +152,10 @@ func (w *RecoveryWatcher) Run(ctx context.Context) error {
 			statuses[index], reason = w.confirmMembership(ctx, w.client.shards[logs[index].Name], statuses[index], &w.proofs[index])
 			if statuses[index] != unconfirmed && statuses[index] != confirmedNotCreated {
 				w.proofs[index].isProven.Store(true)
+			}
+			if w.proofs[index].lacksRecord.Load() && !hasStartedProof[index] {
+				hasStartedProof[index] = true
+				absenceProofs.Go(func() { w.runAbsenceProof(ctx, logs[index], &w.proofs[index]) })
 			}
 			return reason
 		})

@@ -214,6 +214,95 @@ func (x *Shard) GetLogId() []byte {
 	return nil
 }
 
+type ProveAbsenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard *Shard                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The caller's f.
+	FaultCount    uint32 `protobuf:"varint,2,opt,name=fault_count,json=faultCount,proto3" json:"fault_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveAbsenceRequest) Reset() {
+	*x = ProveAbsenceRequest{}
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveAbsenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveAbsenceRequest) ProtoMessage() {}
+
+func (x *ProveAbsenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveAbsenceRequest.ProtoReflect.Descriptor instead.
+func (*ProveAbsenceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ProveAbsenceRequest) GetShard() *Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *ProveAbsenceRequest) GetFaultCount() uint32 {
+	if x != nil {
+		return x.FaultCount
+	}
+	return 0
+}
+
+type ProveAbsenceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveAbsenceResponse) Reset() {
+	*x = ProveAbsenceResponse{}
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveAbsenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveAbsenceResponse) ProtoMessage() {}
+
+func (x *ProveAbsenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveAbsenceResponse.ProtoReflect.Descriptor instead.
+func (*ProveAbsenceResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(), []int{5}
+}
+
 var File_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc = "" +
@@ -228,11 +317,17 @@ const file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc = "
 	"\x04host\x18\x02 \x01(\tR\x04host\"2\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\fR\x05logId2o\n" +
+	"\x06log_id\x18\x02 \x01(\fR\x05logId\"j\n" +
+	"\x13ProveAbsenceRequest\x122\n" +
+	"\x05shard\x18\x01 \x01(\v2\x1c.tilelog.shardcheck.v1.ShardR\x05shard\x12\x1f\n" +
+	"\vfault_count\x18\x02 \x01(\rR\n" +
+	"faultCount\"\x16\n" +
+	"\x14ProveAbsenceResponse2\xd8\x01\n" +
 	"\n" +
 	"ShardCheck\x12a\n" +
 	"\n" +
-	"ListShards\x12(.tilelog.shardcheck.v1.ListShardsRequest\x1a).tilelog.shardcheck.v1.ListShardsResponseBGZEnavarretrust.example/tilelog/internal/cluster/shardcheck/shardcheckpbb\x06proto3"
+	"ListShards\x12(.tilelog.shardcheck.v1.ListShardsRequest\x1a).tilelog.shardcheck.v1.ListShardsResponse\x12g\n" +
+	"\fProveAbsence\x12*.tilelog.shardcheck.v1.ProveAbsenceRequest\x1a+.tilelog.shardcheck.v1.ProveAbsenceResponseBGZEnavarretrust.example/tilelog/internal/cluster/shardcheck/shardcheckpbb\x06proto3"
 
 var (
 	file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescOnce sync.Once
@@ -246,23 +341,28 @@ func file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescGZIP(
 	return file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDescData
 }
 
-var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_goTypes = []any{
-	(*ListShardsRequest)(nil),  // 0: tilelog.shardcheck.v1.ListShardsRequest
-	(*ListShardsResponse)(nil), // 1: tilelog.shardcheck.v1.ListShardsResponse
-	(*StorageNode)(nil),        // 2: tilelog.shardcheck.v1.StorageNode
-	(*Shard)(nil),              // 3: tilelog.shardcheck.v1.Shard
+	(*ListShardsRequest)(nil),    // 0: tilelog.shardcheck.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),   // 1: tilelog.shardcheck.v1.ListShardsResponse
+	(*StorageNode)(nil),          // 2: tilelog.shardcheck.v1.StorageNode
+	(*Shard)(nil),                // 3: tilelog.shardcheck.v1.Shard
+	(*ProveAbsenceRequest)(nil),  // 4: tilelog.shardcheck.v1.ProveAbsenceRequest
+	(*ProveAbsenceResponse)(nil), // 5: tilelog.shardcheck.v1.ProveAbsenceResponse
 }
 var file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_depIdxs = []int32{
 	3, // 0: tilelog.shardcheck.v1.ListShardsResponse.shards:type_name -> tilelog.shardcheck.v1.Shard
 	2, // 1: tilelog.shardcheck.v1.ListShardsResponse.storage_nodes:type_name -> tilelog.shardcheck.v1.StorageNode
-	0, // 2: tilelog.shardcheck.v1.ShardCheck.ListShards:input_type -> tilelog.shardcheck.v1.ListShardsRequest
-	1, // 3: tilelog.shardcheck.v1.ShardCheck.ListShards:output_type -> tilelog.shardcheck.v1.ListShardsResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: tilelog.shardcheck.v1.ProveAbsenceRequest.shard:type_name -> tilelog.shardcheck.v1.Shard
+	0, // 3: tilelog.shardcheck.v1.ShardCheck.ListShards:input_type -> tilelog.shardcheck.v1.ListShardsRequest
+	4, // 4: tilelog.shardcheck.v1.ShardCheck.ProveAbsence:input_type -> tilelog.shardcheck.v1.ProveAbsenceRequest
+	1, // 5: tilelog.shardcheck.v1.ShardCheck.ListShards:output_type -> tilelog.shardcheck.v1.ListShardsResponse
+	5, // 6: tilelog.shardcheck.v1.ShardCheck.ProveAbsence:output_type -> tilelog.shardcheck.v1.ProveAbsenceResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_init() }
@@ -276,7 +376,7 @@ func file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc), len(file_internal_cluster_shardcheck_shardcheckpb_shardcheck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ShardCheck_ListShards_FullMethodName = "/tilelog.shardcheck.v1.ShardCheck/ListShards"
+	ShardCheck_ListShards_FullMethodName   = "/tilelog.shardcheck.v1.ShardCheck/ListShards"
+	ShardCheck_ProveAbsence_FullMethodName = "/tilelog.shardcheck.v1.ShardCheck/ProveAbsence"
 )
 
 // ShardCheckClient is the client API for ShardCheck service.
@@ -28,6 +29,9 @@ const (
 type ShardCheckClient interface {
 	// ListShards returns the shards in the callee's configuration, created or not.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
+	// ProveAbsence succeeds only if a proof that began after the call shows that the shard has signed nothing.
+	// It fails with UNIMPLEMENTED if the callee has another configuration, so that the caller runs its own proof.
+	ProveAbsence(ctx context.Context, in *ProveAbsenceRequest, opts ...grpc.CallOption) (*ProveAbsenceResponse, error)
 }
 
 type shardCheckClient struct {
@@ -48,12 +52,25 @@ func (c *shardCheckClient) ListShards(ctx context.Context, in *ListShardsRequest
 	return out, nil
 }
 
+func (c *shardCheckClient) ProveAbsence(ctx context.Context, in *ProveAbsenceRequest, opts ...grpc.CallOption) (*ProveAbsenceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProveAbsenceResponse)
+	err := c.cc.Invoke(ctx, ShardCheck_ProveAbsence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardCheckServer is the server API for ShardCheck service.
 // All implementations must embed UnimplementedShardCheckServer
 // for forward compatibility.
 type ShardCheckServer interface {
 	// ListShards returns the shards in the callee's configuration, created or not.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
+	// ProveAbsence succeeds only if a proof that began after the call shows that the shard has signed nothing.
+	// It fails with UNIMPLEMENTED if the callee has another configuration, so that the caller runs its own proof.
+	ProveAbsence(context.Context, *ProveAbsenceRequest) (*ProveAbsenceResponse, error)
 	mustEmbedUnimplementedShardCheckServer()
 }
 
@@ -66,6 +83,9 @@ type UnimplementedShardCheckServer struct{}
 
 func (UnimplementedShardCheckServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
+}
+func (UnimplementedShardCheckServer) ProveAbsence(context.Context, *ProveAbsenceRequest) (*ProveAbsenceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProveAbsence not implemented")
 }
 func (UnimplementedShardCheckServer) mustEmbedUnimplementedShardCheckServer() {}
 func (UnimplementedShardCheckServer) testEmbeddedByValue()                    {}
@@ -106,6 +126,24 @@ func _ShardCheck_ListShards_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ShardCheck_ProveAbsence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProveAbsenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardCheckServer).ProveAbsence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ShardCheck_ProveAbsence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardCheckServer).ProveAbsence(ctx, req.(*ProveAbsenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ShardCheck_ServiceDesc is the grpc.ServiceDesc for ShardCheck service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -116,6 +154,10 @@ var ShardCheck_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListShards",
 			Handler:    _ShardCheck_ListShards_Handler,
+		},
+		{
+			MethodName: "ProveAbsence",
+			Handler:    _ShardCheck_ProveAbsence_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

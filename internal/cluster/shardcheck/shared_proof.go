@@ -1,0 +1,72 @@
+package shardcheck
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/shardcheck/shardcheckpb"
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// sharedProof is the latest proof of one log's absence that this node ran for others.
+type sharedProof struct {
+	// mutex is held during a proof.
+	mutex     sync.Mutex
+	startTime time.Time
+	err       error
+}
+
+// RequestProof has a lock node prove that log is not created. A proof asks every storage node, so one by each
+// would connect them all to each other. The error wraps errors.ErrUnsupported if this node must run its own.
+func (c *Checker) RequestProof(ctx context.Context, log *ct.Log, prover topology.NodeName) error {
+	if prover == "" || c.options.Self.HasRole(topology.RoleLock) {
+		return errors.ErrUnsupported
+	}
+	_, err := shardcheckpb.NewShardCheckClient(c.options.Pool.Conn(prover, peer.Commit)).ProveAbsence(ctx, &shardcheckpb.ProveAbsenceRequest{
+		Shard: &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]}, FaultCount: uint32(c.options.GetFaultCount()),
+	})
+	switch status.Code(err) {
+	case codes.OK:
+		return nil
+	case codes.Unimplemented:
+		return errors.ErrUnsupported
+	default:
+		return fmt.Errorf("node %s: %s", prover, status.Convert(err).Message())
+	}
+}
+
+// ProveAbsence implements the ShardCheck service. Concurrent callers share a proof that starts after their calls.
+func (c *Checker) ProveAbsence(ctx context.Context, request *shardcheckpb.ProveAbsenceRequest) (*shardcheckpb.ProveAbsenceResponse, error) {
+	callTime, shard := time.Now(), request.GetShard()
+	index := slices.IndexFunc(c.options.Logs, func(log *ct.Log) bool {
+		return string(log.Name) == shard.GetName() && bytes.Equal(log.ID[:], shard.GetLogId())
+	})
+	if index < 0 || int(request.GetFaultCount()) != c.options.GetFaultCount() {
+		return nil, status.Errorf(codes.Unimplemented, "this node lacks shard %.100q with a fault count of %d", shard.GetName(), request.GetFaultCount())
+	}
+	proof := &c.proofs[index]
+	proof.mutex.Lock()
+	defer proof.mutex.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if !proof.startTime.After(callTime) {
+		ctx := context.WithoutCancel(ctx) // Each step has a timeout.
+		proof.startTime = time.Now()
+		storageNodes, err := c.ListStorageNodes(ctx)
+		if proof.err = err; err == nil {
+			proof.err = c.options.ProveAbsence(ctx, c.options.Logs[index], storageNodes)
+		}
+	}
+	return &shardcheckpb.ProveAbsenceResponse{}, proof.err
+}
