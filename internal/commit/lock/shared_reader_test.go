@@ -57,7 +57,9 @@ func TestConcurrentGetsShareOneReadThatStartsAfterThem(t *testing.T) {
 
 func TestFailedSharedReadIsNotAnAbsentRecord(t *testing.T) {
 	expected := errors.New("the lock has no leader")
-	reader := &SharedReader{runTransaction: func(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) { return nil, expected }}
+	reader := &SharedReader{runTransaction: func(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+		return nil, expected
+	}}
 	_, err := reader.Get(t.Context(), ct.LogID{1})
 	require.ErrorIs(t, err, expected)
 }
