@@ -23,7 +23,7 @@ In the simulation, whose lock takes one fsync, every commit takes under 600 ms.
 
 Once, while other programs saturated the real disk, commits stopped for 17 s, with appends of 2.4 s. It did not recur with the data in memory.
 In the same minutes, another run of `pause` on three nodes stopped for 11 s, with publications of 10 s beside normal appends and swaps, and kept no logs. That fits a control link that was silent until its timeout.
-One repetition at 3,000/s did not show it, so its cause is unknown.
+One repetition at 3,000/s did not show it, so its cause is unknown. It ended after the 10 s at which a link replaces a silent connection, so the control link now does that once a publication has expired, after 2 s.
 
 ## Publication by site
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 )
+
+// maxAnswerDelay exceeds a round trip between distant sites with three retransmissions.
+const maxAnswerDelay = 2 * time.Second
 
 var errLinkClosed = errors.New("the link was closed")
 
@@ -26,6 +30,9 @@ type LinkService struct {
 	// CarriesBlocks means that large requests consist of compressed blocks. A small one
 	// has small blocks, which still gain from being compressed together.
 	CarriesBlocks bool
+	// AnswersAtOnce means that calls are small and wait for no disk. A silence of maxAnswerDelay then shows a
+	// broken connection, which is replaced without waiting for keepaliveInterval or for TCP's backoff.
+	AnswersAtOnce bool
 }
 
 func (s LinkService) getProtocol() string { return wireProtocol + "/" + s.Name }
@@ -69,8 +76,8 @@ type linkSession struct {
 }
 
 type pendingCall struct {
-	deadline time.Time
-	callback func([]byte, error)
+	startTime, deadline time.Time
+	callback            func([]byte, error)
 }
 
 // frameWriter collects frames for one write. It has no connection before the handshake.
@@ -110,7 +117,8 @@ func (w *frameWriter) flush() {
 func (l *Link) Queue(request proto.Message, timeout time.Duration, callback func([]byte, error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err := l.queueCall(request, pendingCall{time.Now().Add(timeout), callback}); err != nil {
+	now := time.Now()
+	if err := l.queueCall(request, pendingCall{now, now.Add(timeout), callback}); err != nil {
 		go callback(nil, l.wrapError(err))
 	}
 }
@@ -292,7 +300,11 @@ func (l *Link) expireCalls(s *linkSession) {
 			s.expiryTime = call.deadline
 		}
 	}
-	if silence := now.Sub(s.receiveTime); len(expired) > 0 && silence >= keepaliveInterval || len(s.calls) == 0 && silence >= idleTimeout {
+	silence := now.Sub(s.receiveTime)
+	isBroken := slices.ContainsFunc(expired, func(call pendingCall) bool {
+		return silence >= keepaliveInterval || l.service.AnswersAtOnce && s.connection != nil && min(silence, now.Sub(call.startTime)) >= maxAnswerDelay
+	})
+	if isBroken || len(s.calls) == 0 && silence >= idleTimeout {
 		s.cancel()
 	} else if l.session == s {
 		s.timer.Reset(s.expiryTime.Sub(now))

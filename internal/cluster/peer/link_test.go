@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,29 @@ func TestDistanceOmitsThePeersDelay(t *testing.T) {
 	require.Zero(t, cluster.Peers[0].Pool.GetDistance(), "a node without links")
 	require.Positive(t, cluster.Peers[1].Pool.GetDistance())
 	require.Less(t, cluster.Peers[1].Pool.GetDistance(), handlerDelay)
+}
+
+func TestSilentConnectionIsReplacedIfItsServiceAnswersAtOnce(t *testing.T) {
+	service, cluster := peer.LinkService{Name: "prompt", ServerRole: topology.RoleStorage, AnswersAtOnce: true}, peertest.New(t, 2)
+	var callCount atomic.Int64
+	cluster.Peers[0].Server.RegisterLink(service, func(request []byte, responder peer.Responder) {
+		if callCount.Add(1) == 2 {
+			<-t.Context().Done() // This connection answers nothing further.
+		}
+		echoRequest(request, responder)
+	})
+	cluster.Start()
+	link, results := cluster.Peers[1].Pool.Link("n1", service), make(chan error)
+	callWithTimeout := func() error {
+		link.Queue(wrapperspb.Bytes(nil), 2*time.Second, func(_ []byte, err error) { results <- err })
+		link.Flush()
+		return <-results
+	}
+	require.NoError(t, callLink(t.Context(), link, nil))
+	require.ErrorIs(t, callWithTimeout(), context.DeadlineExceeded)
+	require.Eventually(t, func() bool {
+		err := callWithTimeout()
+		assert.NotErrorIs(t, err, context.DeadlineExceeded)
+		return err == nil
+	}, time.Minute, time.Millisecond)
 }

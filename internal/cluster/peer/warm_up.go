@@ -31,7 +31,7 @@ func (l *Link) KeepWarm() {
 		request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType), padding))
 		s.isWarm = true
 	}
-	if l.queueCall(request, pendingCall{time.Now().Add(keepaliveInterval), func([]byte, error) {}}) == nil {
+	if l.queueCall(request, pendingCall{deadline: time.Now().Add(keepaliveInterval), callback: func([]byte, error) {}}) == nil {
 		s.flush()
 	}
 }

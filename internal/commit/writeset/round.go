@@ -17,7 +17,7 @@ import (
 // A sequencer has two links to each member, so that heartbeats never wait for entries or a disk.
 var (
 	WriteLink   = peer.LinkService{Name: "write", ServerRole: topology.RoleStorage, ClientRole: topology.RoleSequencer, CarriesBlocks: true}
-	ControlLink = peer.LinkService{Name: "control", ServerRole: topology.RoleStorage, ClientRole: topology.RoleSequencer}
+	ControlLink = peer.LinkService{Name: "control", ServerRole: topology.RoleStorage, ClientRole: topology.RoleSequencer, AnswersAtOnce: true}
 )
 
 // SelectRoundLink returns the link for a sequencer's request. Reads and the chunks of a
