@@ -96,6 +96,6 @@ func TestTreeOf100BillionEntries(t *testing.T) {
 	cluster.restartNodes(failed)
 	waitForRoots(failed)
 	cluster.logStep("restarted that member")
-	cluster.waitForStatus(cluster.Nodes, "the imported size", func(status harness.Status) bool { return int64(status.Shards[0].TreeSize) == int64(log.Head.Size) })
+	cluster.waitForStatus(cluster.Nodes, "the imported size", func(status harness.Status) bool { return status.Shards[0].TreeSize == int64(log.Head.Size) })
 	cluster.requirePeakMemoryBelowGibibyte()
 }
