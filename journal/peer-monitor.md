@@ -94,4 +94,7 @@ Simulated time until the role has moved, in seconds: median and worst of 10 seed
 
 **The last row misses its goal of 0.5 s.** The node's own clients saturate it, and it stops committing before its heartbeats stop or a verdict is due.
 
+With the final threshold, at 1,000/s, nothing was lost either. Two crashes and a pause had gaps of 0.57, 0.73 and 0.66 s, and the sequencer's disk was normal after 3 s.
+A sequencer with pauses of 30 ms in every 40 then stays, with a p99 of 226 ms instead of 140.
+
 Two further runs, of a crash and of a lossy member, stopped for 10 and 19 s while the machine's load average was over 400. Their logs were not kept, and the next runs lost nothing, so the cause is unknown.
