@@ -53,15 +53,16 @@ func configureRandomRun(command *cobra.Command, space *workspace, kindNames *[]s
 		options := scenario.Options{Rounds: rounds, Load: harness.NewLoadOptions(space.rate), MaxWriteGap: harness.RecoveryTimeout, Progress: command.OutOrStdout()}
 		options.Load.Seed, options.Load.SizeOptions = *seed, sizes
 		options.VerifiesStorage = *verifiesStorage
-		err = space.runAction(command, cluster, func(*harness.Cluster) error {
-			if *segmentCount > 0 {
-				if err := cluster.ImportSyntheticLogs(command.Context(), *segmentCount); err != nil {
-					return err
-				}
-			}
-			_, err := runScenario(command, cluster, options)
-			return err
-		})
+		// The import creates the shards, which --outside-evidence waits for.
+		if *segmentCount > 0 {
+			err = cluster.ImportSyntheticLogs(command.Context(), *segmentCount)
+		}
+		if err == nil {
+			err = space.runAction(command, cluster, func(*harness.Cluster) error {
+				_, err := runScenario(command, cluster, options)
+				return err
+			})
+		}
 		cluster.Close()
 		if err != nil || space.keep {
 			return err
