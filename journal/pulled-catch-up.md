@@ -47,3 +47,12 @@ so it hardly paces large ones; counting bytes would instead let such a log outgr
 
 **Members that pass on new entries.** A member outside the majority could always pull, which would save one of three copies on the sequencer's link at 90,000/s. But a commit would then wait for the slower of two fixed members,
 or for a pull, instead of the second of three, on hosts of which one is usually starved. Only separate machines with limited links can show whether that wins, so it remains open.
+
+## Concurrent reads
+
+On [five machines at 24,000/s](worst-day-on-machines.md), a pull with one read at a time copied about 15,000 entries/s, although the scheduler never delayed it and the member used 2% of its CPU time for it.
+Each chunk of 3,000 entries took 200 ms: the source reads and compresses it, it crosses 30 ms, and both ends wait behind requests. A returned member therefore needed 30 s, 53 s or over 60 s, and
+probably finished only when the source's base jumped ahead. The machine with loopback had not shown that.
+
+A pull now has up to six reads in flight, for ranges that the last full chunk suggests. A chunk that ends early discards the later ones. The number halves when a read takes over 500 ms, so a slow link
+still has one at a time. Two members that returned together then served after 5 and 8 s.

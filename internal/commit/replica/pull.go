@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,8 +15,12 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// maxPullBytes bounds what one pull adds to the journal's queue.
-const maxPullBytes = 12 << 20
+const (
+	// maxPullBytes bounds what one pull adds to the journal's queue.
+	maxPullBytes = 12 << 20
+	// maxConcurrentReads of MaxChunkBytes fill a pull.
+	maxConcurrentReads = 6
+)
 
 var errPullReplaced = errors.New("a later pull has replaced this one")
 
@@ -23,7 +28,7 @@ var errPullReplaced = errors.New("a later pull has replaced this one")
 type CallMember func(member topology.NodeName, request *protocolpb.Request, timeout time.Duration, callback func(*protocolpb.Response, error))
 
 // pull copies entries from another member. It turns each chunk into an Append of the sequencer's epoch, so
-// it can do nothing that a delayed append could not. The next read overlaps a chunk's verification and fsync.
+// it can do nothing that a delayed append could not. Reads overlap each other, and a chunk's verification and fsync.
 type pull struct {
 	replica    *Replica
 	request    *protocolpb.Request
@@ -35,8 +40,25 @@ type pull struct {
 	// read asks for what follows the staged chunks, which have byteCount bytes.
 	read      *protocolpb.ReadTail
 	byteCount int
+	// pendingReads are for consecutive ranges, of which the first starts at read.Start.
+	pendingReads []*pendingRead
 	// respond is nil once the pull has ended.
 	respond func(*protocolpb.Response, error)
+}
+
+type pendingRead struct {
+	end      uint64
+	isDone   bool
+	response *protocolpb.Response
+	err      error
+}
+
+// readPlan is what a replica's pulls have learned about their sources. With the zero value, a pull has one read at a time.
+type readPlan struct {
+	// chunkEntryCount entries probably fit in one chunk.
+	chunkEntryCount atomic.Uint64
+	// extraReadCount is the number of concurrent reads beyond the first. It falls while reads take over PullDuration.
+	extraReadCount atomic.Int64
 }
 
 // HandlePull executes a request with a Pull. respond runs once, on any goroutine, and must not block.
@@ -56,21 +78,59 @@ func (s *Set) HandlePull(request *protocolpb.Request, callMember CallMember, res
 	}
 	replica.latestPull.Store(p)
 	// Waiting here and not before the response bounds the journal's queue, and yet a slow disk's timeout discards no progress.
-	s.journal.Sync(func(error) { p.startRead(request.GetPull().GetRead()) })
+	s.journal.Sync(func(error) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.startReads()
+	})
 }
 
-func (p *pull) startRead(read *protocolpb.ReadTail) {
-	pull := p.request.GetPull()
-	request := &protocolpb.Request{Shard: p.request.Shard, BootId: pull.SourceBootId, Operation: &protocolpb.Request_ReadTail{ReadTail: read}}
-	p.callMember(topology.NodeName(pull.Source), request, time.Duration(pull.TimeoutNanoseconds), p.handleChunk)
-}
-
-func (p *pull) handleChunk(response *protocolpb.Response, readErr error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.respond == nil {
-		return
+// startReads divides the next entries among concurrent reads. It requires the mutex, as do the remaining methods.
+func (p *pull) startReads() {
+	plan, options := &p.replica.readPlan, p.replica.set.options
+	entryCount := plan.chunkEntryCount.Load()
+	extraCount := min(int(plan.extraReadCount.Load()), (maxPullBytes-p.byteCount)/options.MaxChunkBytes-1)
+	start := p.read.GetStart()
+	for ; extraCount > 0 && entryCount > 0 && start+entryCount < p.read.GetEnd(); extraCount-- {
+		p.startRead(start, start+entryCount)
+		start += entryCount
 	}
+	p.startRead(start, p.read.GetEnd())
+}
+
+func (p *pull) startRead(start, end uint64) {
+	pull, read, pending := p.request.GetPull(), proto.CloneOf(p.read), &pendingRead{end: end}
+	if read != nil {
+		read.Start, read.End = start, end
+	}
+	p.pendingReads = append(p.pendingReads, pending)
+	clock := p.replica.set.options.MonotonicClock
+	startTime := clock()
+	request := &protocolpb.Request{Shard: p.request.Shard, BootId: pull.SourceBootId, Operation: &protocolpb.Request_ReadTail{ReadTail: read}}
+	p.callMember(topology.NodeName(pull.Source), request, time.Duration(pull.TimeoutNanoseconds), func(response *protocolpb.Response, err error) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.replica.readPlan.recordRead(clock().Sub(startTime))
+		pending.isDone = true
+		pending.response, pending.err = response, err
+		for p.respond != nil && len(p.pendingReads) > 0 && p.pendingReads[0].isDone {
+			first := p.pendingReads[0]
+			p.pendingReads = p.pendingReads[1:]
+			p.handleChunk(first)
+		}
+	})
+}
+
+func (plan *readPlan) recordRead(duration time.Duration) {
+	count := plan.extraReadCount.Load() + 1
+	if duration > protocol.PullDuration {
+		count = (count - 1) / 2
+	}
+	plan.extraReadCount.Store(min(count, maxConcurrentReads-1))
+}
+
+func (p *pull) handleChunk(finished *pendingRead) {
+	response, readErr := finished.response, finished.err
 	set, chunk := p.replica.set, response.GetChunk()
 	next, parseErr := protocol.AdvanceRead(p.read, chunk)
 	switch {
@@ -82,9 +142,17 @@ func (p *pull) handleChunk(response *protocolpb.Response, readErr error) {
 	default:
 		p.read = next
 		p.byteCount += proto.Size(chunk)
-		hasMore := next.Start < next.End && p.byteCount < maxPullBytes && set.options.MonotonicClock().Before(p.deadline)
-		if hasMore {
-			p.startRead(next)
+		if next.Start != finished.end {
+			// The chunk was full, or held a base, so the later reads do not continue it.
+			p.pendingReads = nil
+			if next.Start > chunk.Start {
+				p.replica.readPlan.chunkEntryCount.Store((next.Start - chunk.Start) * 7 / 8)
+			}
+		}
+		mayRead := p.byteCount < maxPullBytes && set.options.MonotonicClock().Before(p.deadline)
+		hasMore := next.Start < next.End && (len(p.pendingReads) > 0 || mayRead)
+		if hasMore && len(p.pendingReads) == 0 {
+			p.startReads()
 		}
 		p.stageChunk(chunk, hasMore)
 	}

@@ -40,6 +40,7 @@ type Replica struct {
 	proposedRevision atomic.Pointer[protocol.Revision]
 	// latestPull is the only one that may stage further chunks.
 	latestPull atomic.Pointer[pull]
+	readPlan   readPlan
 
 	// Set.snapshotMutex guards these fields and the writes to wal.
 	wal *wal.Log

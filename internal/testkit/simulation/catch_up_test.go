@@ -104,12 +104,17 @@ func TestMemberPullsFourShardsAtOnce(t *testing.T) {
 		}
 		w.runFor(30 * time.Millisecond)
 	}
-	pendingCount, maxCount := 0, 0
+	readCounts, maxCount := map[string]int{}, 0
 	w.network.intercept = func(m message) bool {
-		if m.request.GetReadTail() != nil {
-			pendingCount++
-			maxCount = max(maxCount, pendingCount)
-			w.schedule(50*time.Millisecond, func() { pendingCount--; m.deliver() })
+		if shard := m.request.GetShard(); m.request.GetReadTail() != nil {
+			readCounts[shard]++
+			maxCount = max(maxCount, len(readCounts))
+			w.schedule(50*time.Millisecond, func() {
+				if readCounts[shard]--; readCounts[shard] == 0 {
+					delete(readCounts, shard)
+				}
+				m.deliver()
+			})
 		}
 		return m.request.GetReadTail() != nil
 	}
@@ -149,4 +154,28 @@ func TestPullAcknowledgesOnlyADurableHead(t *testing.T) {
 	c.start()
 	w.runFor(time.Second)
 	require.Equal(t, 1, acceptedCount)
+}
+
+func TestMemberOverlapsTheReadsOfAPull(t *testing.T) {
+	t.Parallel()
+	w := startShardedWorld(t, 2)
+	sequencer, member := w.hosts[0], w.hosts[4]
+	member.crash()
+	for serial := range 100 {
+		leaf, issuer := newLeaf(serial)
+		sequencer.process.machine.Submit(w.signers[1].Name, "", newSubmissions(leaf, ct.TreeSize(serial)), []ct.Issuer{issuer}, func(machine.Answer, error) {})
+		w.runFor(30 * time.Millisecond)
+	}
+	pendingCount, maxCount := 0, 0
+	w.network.intercept = func(m message) bool {
+		if m.request.GetReadTail() != nil {
+			pendingCount++
+			maxCount = max(maxCount, pendingCount)
+			w.schedule(50*time.Millisecond, func() { pendingCount--; m.deliver() })
+		}
+		return m.request.GetReadTail() != nil
+	}
+	member.start()
+	w.runFor(3 * time.Second)
+	require.Equal(t, 6, maxCount)
 }
