@@ -129,3 +129,9 @@ Its limits were counts for 3,000/s. At 24,000/s and 150 ms, 3,600 submissions ar
 
 `TestBudgetsOfThePublicPortFitOneGiB` stays an expected failure. The 18,000 submissions that one of two surviving nodes holds for 1.5 s need 350 MiB of connections, and the other budgets alone exceed what 1 GiB leaves.
 On two cores, `stress combined` peaked at 798 MiB and lost 0.55 s of issuance, against 800 MiB and 1.67 s before. Its CA shares one address with its flood.
+
+## One step for each processor
+
+The dispatcher granted one step after each poll of the network, which suited the one-core nodes that it was tuned on. On [8-core virtual machines](worst-day-on-machines.md), handshakes then waited for seconds after a failover while
+a third of the processors idled, and the rule on busy connections refused 4,000 to 10,000 submissions a second for over 8 s. It now grants a usual step's time for each processor. With that and the concurrent reads of a pull,
+a site's loss cost 0.56 s instead of 3.9, in one run each.

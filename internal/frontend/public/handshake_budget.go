@@ -35,11 +35,15 @@ type handshakeBudget struct {
 	setPassShares    func(dropCause, passShares)
 	// processorCount is the CPU time that each second adds.
 	processorCount float64
+	// idleCredit is the CPU time of the steps that follow each waitForProcessor: a usual step for each processor.
+	idleCredit time.Duration
 
 	mutex sync.Mutex
 	// credit is negative after steps that exceeded their estimate.
 	credit     time.Duration
 	refillTime time.Time
+	// meanStepDuration is a moving mean of the charged steps.
+	meanStepDuration time.Duration
 	// rotation lists the values of queues in service order.
 	rotation     list.List
 	queues       map[admission.Client]*handshakeQueue
@@ -74,6 +78,7 @@ type handshakeWaiter struct {
 func newHandshakeBudget(processorCount int) *handshakeBudget {
 	return &handshakeBudget{
 		waitForProcessor: admission.YieldToNetwork, processorCount: handshakeProcessorShare * float64(processorCount),
+		idleCredit: time.Duration(processorCount) * estimatedStepDuration, meanStepDuration: estimatedStepDuration,
 		queues: map[admission.Client]*handshakeQueue{},
 	}
 }
@@ -127,7 +132,9 @@ func (b *handshakeBudget) waitForTurn(ctx context.Context, waiter *handshakeWait
 func (b *handshakeBudget) chargeStep(duration time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.credit += estimatedStepDuration - min(duration, maxStepDuration)
+	duration = min(duration, maxStepDuration)
+	b.credit += estimatedStepDuration - duration
+	b.meanStepDuration = (7*b.meanStepDuration + max(duration, estimatedStepDuration)) / 8
 	b.refill()
 	b.grantTurns()
 }
@@ -142,7 +149,8 @@ func (b *handshakeBudget) dispatchTurns() {
 func (b *handshakeBudget) grantIdleTurn() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.refill(); b.credit <= 0 && b.rotation.Len() > 0 {
+	b.refill()
+	for count := max(1, b.idleCredit/b.meanStepDuration); count > 0 && b.credit <= 0 && b.rotation.Len() > 0; count-- {
 		b.grantTurn(false)
 	}
 	b.grantTurns()
