@@ -56,3 +56,6 @@ probably finished only when the source's base jumped ahead. The machine with loo
 
 A pull now has up to six reads in flight, for ranges that the last full chunk suggests. A chunk that ends early discards the later ones. The number halves when a read takes over 500 ms, so a slow link
 still has one at a time. Two members that returned together then served after 5 and 8 s.
+
+A review found two faults in the estimate of a chunk's entries. It survived a page of issuers or of the base, so each such page was read six times: 121 reads for 20 pages. And after large entries it stayed small,
+so short pulls were divided and never carried the head. A chunk without entries, and a pull that would have fit in one chunk, now reset it.

@@ -55,7 +55,7 @@ type pendingRead struct {
 
 // readPlan is what a replica's pulls have learned about their sources. With the zero value, a pull has one read at a time.
 type readPlan struct {
-	// chunkEntryCount entries probably fit in one chunk.
+	// chunkEntryCount entries probably fit in one chunk. It is zero after a chunk without entries, and after a small pull.
 	chunkEntryCount atomic.Uint64
 	// extraReadCount is the number of concurrent reads beyond the first. It falls while reads take over PullDuration.
 	extraReadCount atomic.Int64
@@ -145,9 +145,10 @@ func (p *pull) handleChunk(finished *pendingRead) {
 		if next.Start != finished.end {
 			// The chunk was full, or held a base, so the later reads do not continue it.
 			p.pendingReads = nil
-			if next.Start > chunk.Start {
-				p.replica.readPlan.chunkEntryCount.Store((next.Start - chunk.Start) * 7 / 8)
-			}
+			p.replica.readPlan.chunkEntryCount.Store((next.Start - chunk.Start) * 7 / 8)
+		} else if next.Start == next.End && p.byteCount < set.options.MaxChunkBytes {
+			// One chunk would have sufficed, and only a pull of one chunk carries the head.
+			p.replica.readPlan.chunkEntryCount.Store(0)
 		}
 		mayRead := p.byteCount < maxPullBytes && set.options.MonotonicClock().Before(p.deadline)
 		hasMore := next.Start < next.End && (len(p.pendingReads) > 0 || mayRead)
