@@ -18,6 +18,7 @@ func (n *node) openShardCheck(c *components, records *lock.SharedReader) *shardc
 		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Self: n.config.AsSeed().AsNode(), Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
 		GetFaultCount: func() int { return c.writeSets.GetLargestWriteSetSize() / 2 },
 		ProveAbsence:  c.writeSets.ProveAbsence,
+		WriteSetSize:  n.config.WriteSetSize,
 		ReadLogState: func(ctx context.Context, logID ct.LogID) (shardcheck.LogState, error) {
 			encoded, err := records.Get(ctx, logID)
 			if err != nil {

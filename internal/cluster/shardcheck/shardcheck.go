@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,8 @@ type Options struct {
 	// Nodes returns the membership table. It is incomplete until IsRegistered is true.
 	Nodes        func() []topology.Node
 	IsRegistered func() bool
+	// WriteSetSize is that of this node's file, which sets the number of silent hosts that ProveAbsence permits.
+	WriteSetSize int
 	// GetFaultCount returns f, which may grow. If this node is stale, any f other hosts include one that is not.
 	GetFaultCount func() int
 	// ReadLogState reads a log's record in the lock.
@@ -69,6 +72,8 @@ type Checker struct {
 	last       atomic.Pointer[comparison]
 	// proofs has an element for each of Options.Logs.
 	proofs []sharedProof
+	// failedProvers maps a ct.LogID to the topology.NodeName whose proof the last RequestProof failed to get.
+	failedProvers sync.Map
 }
 
 type comparison struct {

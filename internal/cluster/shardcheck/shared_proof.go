@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,12 +29,17 @@ type sharedProof struct {
 
 // RequestProof has a lock node prove that log is not created. A proof asks every storage node, so one by each
 // would connect them all to each other. The error wraps errors.ErrUnsupported if this node must run its own.
+// The call after a failure of prover asks another lock node, because prover may be unable to reach the storage nodes.
 func (c *Checker) RequestProof(ctx context.Context, log *ct.Log, prover topology.NodeName) error {
-	if prover == "" || c.options.Self.HasRole(topology.RoleLock) {
+	faultCount := c.options.WriteSetSize / 2
+	if prover == "" || c.options.Self.HasRole(topology.RoleLock) || !c.hasFaultCount(faultCount) {
 		return errors.ErrUnsupported
 	}
+	if failed, _ := c.failedProvers.LoadAndDelete(log.ID); failed == prover {
+		prover = c.selectOtherProver(prover)
+	}
 	_, err := shardcheckpb.NewShardCheckClient(c.options.Pool.Conn(prover, peer.Commit)).ProveAbsence(ctx, &shardcheckpb.ProveAbsenceRequest{
-		Shard: &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]}, FaultCount: uint32(c.options.GetFaultCount()),
+		Shard: &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]}, FaultCount: uint32(faultCount),
 	})
 	switch status.Code(err) {
 	case codes.OK:
@@ -41,8 +47,26 @@ func (c *Checker) RequestProof(ctx context.Context, log *ct.Log, prover topology
 	case codes.Unimplemented:
 		return errors.ErrUnsupported
 	default:
+		c.failedProvers.Store(log.ID, prover)
 		return fmt.Errorf("node %s: %s", prover, status.Convert(err).Message())
 	}
+}
+
+// hasFaultCount reports whether both this node's file and its heads give faultCount. The first sets the
+// silent hosts that a proof permits, and the second the hosts that list the storage nodes.
+func (c *Checker) hasFaultCount(faultCount int) bool {
+	return c.options.WriteSetSize/2 == faultCount && c.options.GetFaultCount() == faultCount
+}
+
+// selectOtherProver returns a random running lock node other than failed, or else failed.
+func (c *Checker) selectOtherProver(failed topology.NodeName) topology.NodeName {
+	others := slices.DeleteFunc(topology.SelectByRole(c.options.Nodes(), topology.RoleLock), func(node topology.Node) bool {
+		return node.Name == failed || node.State == topology.StateDown
+	})
+	if len(others) == 0 {
+		return failed
+	}
+	return others[rand.N(len(others))].Name
 }
 
 // ProveAbsence implements the ShardCheck service. Concurrent callers share a proof that starts after their calls.
@@ -51,7 +75,7 @@ func (c *Checker) ProveAbsence(ctx context.Context, request *shardcheckpb.ProveA
 	index := slices.IndexFunc(c.options.Logs, func(log *ct.Log) bool {
 		return string(log.Name) == shard.GetName() && bytes.Equal(log.ID[:], shard.GetLogId())
 	})
-	if index < 0 || int(request.GetFaultCount()) != c.options.GetFaultCount() {
+	if index < 0 || !c.hasFaultCount(int(request.GetFaultCount())) {
 		return nil, status.Errorf(codes.Unimplemented, "this node lacks shard %.100q with a fault count of %d", shard.GetName(), request.GetFaultCount())
 	}
 	proof := &c.proofs[index]

@@ -21,7 +21,7 @@ func TestRequestedProofStartsAfterTheCallAndNeedsTheSameConfiguration(t *testing
 	var checkers []*Checker
 	for _, member := range cluster.Peers {
 		checkers = append(checkers, New(Options{
-			Logs: []*ct.Log{log}, Pool: member.Pool, Server: member.Server, Self: member.Node, Nodes: cluster.Nodes,
+			Logs: []*ct.Log{log}, Pool: member.Pool, Server: member.Server, Self: member.Node, Nodes: cluster.Nodes, WriteSetSize: 3,
 			GetFaultCount: func() int { return 1 }, IsRegistered: func() bool { return true },
 			ProveAbsence: func(context.Context, *ct.Log, []topology.Node) (err error) {
 				if isCreated.Load() {
@@ -48,4 +48,44 @@ func TestRequestedProofStartsAfterTheCallAndNeedsTheSameConfiguration(t *testing
 	require.ErrorIs(t, caller.RequestProof(t.Context(), log, ""), errors.ErrUnsupported, "the lock is external")
 	caller.options.GetFaultCount = func() int { return 2 }
 	require.ErrorIs(t, caller.RequestProof(t.Context(), log, prover), errors.ErrUnsupported)
+}
+
+// startProvers returns the checker of a node without the lock role, beside three lock nodes. configure changes each node's options.
+func startProvers(t *testing.T, log *ct.Log, configure func(*Options)) (caller *Checker) {
+	cluster := peertest.New(t, 3)
+	cluster.Add("caller", topology.RoleStorage)
+	for _, member := range cluster.Peers {
+		options := Options{
+			Logs: []*ct.Log{log}, Pool: member.Pool, Server: member.Server, Self: member.Node, Nodes: cluster.Nodes, WriteSetSize: 3,
+			GetFaultCount: func() int { return 1 }, IsRegistered: func() bool { return true },
+			ProveAbsence: func(context.Context, *ct.Log, []topology.Node) error { return nil },
+		}
+		configure(&options)
+		caller = New(options)
+	}
+	cluster.Start()
+	return caller
+}
+
+// The prover's file permits two silent hosts, and the caller's only one. Both have seen a head with a write set of five.
+func TestProverWithALargerWriteSetInItsFileProvesNothing(t *testing.T) {
+	log := &ct.Log{Name: "uncreated", ID: ct.LogID{1}}
+	caller := startProvers(t, log, func(options *Options) {
+		options.GetFaultCount = func() int { return 2 }
+		if options.Self.HasRole(topology.RoleLock) {
+			options.WriteSetSize = 5
+		}
+	})
+	require.ErrorIs(t, caller.RequestProof(t.Context(), log, "n1"), errors.ErrUnsupported)
+}
+
+func TestProverThatCannotReachTheStorageNodesIsReplaced(t *testing.T) {
+	log := &ct.Log{Name: "uncreated", ID: ct.LogID{1}}
+	caller := startProvers(t, log, func(options *Options) {
+		if options.Self.Name == "n1" {
+			options.ProveAbsence = func(context.Context, *ct.Log, []topology.Node) error { return errors.New("3 nodes do not answer") }
+		}
+	})
+	require.Error(t, caller.RequestProof(t.Context(), log, "n1"))
+	require.NoError(t, caller.RequestProof(t.Context(), log, "n1"))
 }
