@@ -67,8 +67,23 @@ The CPU times include the idle work until then. The counts of calls are the reli
 ## Mechanisms
 
 Before: the table pacer with two queues and a bypass for standbys, a poll delay by core count, the hold on calls until the table arrives, and retry policies by role.
-After: the last three, with a poll delay that ignores the cores, and the shared reads. The code grew by about 280 lines, and only `pollDelayPerNode` was deleted.
+After: the same, since the review restored the pacer, with a poll delay that ignores the cores, and the shared reads. The code grew by about 280 lines, and only `pollDelayPerNode` was deleted.
 The other constants per node protect the write set, the segment catalog or the node's own CPU, which the relay does not relieve.
+
+## Review
+
+The results above predate these changes, and no large start has run since.
+
+| Finding | Change | Test |
+|---|---|---|
+| Caller and prover compared the largest f that they had seen, but a proof permits as many silent hosts as the prover's file says. A prover with `write_set_size: 5` thus made a stale node with 3 `ready` while both other members were silent. | Both nodes' files and heads must give the same f. | `TestProverWithALargerWriteSetInItsFileProvesNothing` |
+| A lock node that reached the lock but not the storage nodes kept all of its callers from becoming `ready`. | The request after a failure goes to a random other lock node. | `TestProverThatCannotReachTheStorageNodesIsReplaced` |
+| The values' read had half the timeout of the table's. While the lock took 0.5 to 1 s, a relay sent the same values for ever, so its callers missed changes of the roots. | The timeouts are equal. | `TestRelayReadsTheValuesOfASlowLock` |
+| Nothing limited the rate of starts. | The table pacer is back, unchanged. | `TestStartsFollowTheLocksLatencyAndSignersDoNotWaitForOthers` |
+
+The last one is an inference, not a reproduced collapse. In the runs above, the callers' saturated cores limited the rate, which separate machines would not. A start costs the lock nodes 45 to 68 ms, so 1,000 nodes
+bring five cores about 10 s of work at once, against timeouts of 1 s. On machines, [no node started without the pacer, and 640 of 810 with it](small-machines.md#1500-nodes), at about twice that cost.
+Five one-core lock nodes admit 1,000 nodes in 20 s or more. The pacer follows the lock's latency, so it would probably not have helped the 700 nodes, whose own cores were the limit.
 
 ## What remains
 

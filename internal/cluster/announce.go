@@ -100,7 +100,7 @@ func (r *Registry) keepAnnounced(ctx context.Context) error {
 		delay, maxDelay = 2*r.getProbeInterval(), 6*r.getProbeInterval()
 	}
 	for ; wait.Sleep(ctx, delay-rand.N(delay/2)); delay = min(2*delay, maxDelay) {
-		if r.Synced() && r.isFollowing.Load() {
+		if r.Synced() && r.isFollowing.Load() || r.isQueued.Load() {
 			continue
 		}
 		recipients := r.ListRecipients()

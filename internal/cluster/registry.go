@@ -42,8 +42,10 @@ type BootID string
 // Options configures a Registry.
 type Options struct {
 	// Self is this node. Its State and Draining fields are ignored.
-	Self  topology.Node
-	Seeds []topology.Node
+	Self topology.Node
+	// IsStandby, unless nil, names the nodes that a relay answers before all others.
+	IsStandby func(topology.NodeName) bool
+	Seeds     []topology.Node
 	// CacheFile keeps the last known table across restarts.
 	CacheFile string
 	// Pool is told every node's current address.
@@ -64,6 +66,7 @@ type Options struct {
 
 // Registry is one node's view of the membership table. It is safe for concurrent use.
 type Registry struct {
+	pacer         tablePacer
 	tableReceived chan struct{}
 	firstTable    sync.Once
 
@@ -75,6 +78,7 @@ type Registry struct {
 
 	isRegistered       atomic.Bool // the lock has held this boot's record
 	isFollowing        atomic.Bool // the last attempt to read the lock succeeded
+	isQueued           atomic.Bool // a relay can read the lock, but serves other nodes first
 	isPublishScheduled atomic.Bool
 	// isExpiryScheduled means that a timer will end Node.IsRebooting when it is due.
 	isExpiryScheduled atomic.Bool
@@ -109,6 +113,7 @@ func New(options Options) (*Registry, error) {
 		table:         table{},
 		removals:      removalHistory{},
 	}
+	r.pacer = newTablePacer(func() { _, _ = r.readSequence(context.Background()) })
 	r.self.State = topology.StateRecovering
 	known, err := r.loadKnownNodes()
 	if err != nil {

@@ -107,6 +107,11 @@ func (s *service) PollTable(ctx context.Context, request *clusterpb.PollTableReq
 	if ctx.Err() != nil || !r.isFollowing.Load() {
 		return nil, status.Errorf(codes.Unavailable, "node %s cannot read the lock", r.options.Self.Name)
 	}
+	if !r.relay.hasGeneration(request.GetCursor()) && (r.options.IsStandby == nil || !r.options.IsStandby(peer.CallerName(ctx))) {
+		if err := r.pacer.waitForTurn(ctx, peer.RequireRole(ctx, topology.RoleSubmit, topology.RoleSequencer) == nil, r.getCheckInterval()); err != nil {
+			return nil, err
+		}
+	}
 	values := r.readValues(ctx)
 	response, err := r.relay.encodeChanges(ctx, request.GetCursor())
 	if err != nil {
@@ -140,6 +145,9 @@ func (r *Registry) followRelay(ctx context.Context, source topology.NodeName) er
 		callContext, cancel := context.WithTimeout(ctx, r.getCheckInterval()+2*r.getProbeInterval()+2*r.getMaxPollDelay())
 		response, err := client.PollTable(callContext, &clusterpb.PollTableRequest{Cursor: cursor})
 		cancel()
+		if r.isQueued.Store(status.Code(err) == status.Code(errRelayBusy)); r.isQueued.Load() && wait.Sleep(ctx, retryInterval) {
+			continue // Another relay would be as busy, and cost a handshake.
+		}
 		if err != nil {
 			return err
 		}

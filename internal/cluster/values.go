@@ -30,7 +30,8 @@ func (r *Registry) readValues(ctx context.Context) map[string][]byte {
 	for _, prefix := range r.options.RelayedPrefixes {
 		reads = append(reads, clientv3.OpGet(prefix, clientv3.WithPrefix()))
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lifetime)
+	// With a shorter timeout than readSequence's, a slow lock would leave the values outdated while the table is current.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.getProbeInterval())
 	defer cancel()
 	if response, err := r.options.GetEtcd().Txn(ctx).Then(reads...).Commit(); err == nil {
 		cached.values = map[string][]byte{}

@@ -21,6 +21,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
+	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
@@ -127,11 +128,15 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 
 func (n *node) openMembership(ctx context.Context, c *components) (err error) {
 	c.registry, err = cluster.New(cluster.Options{
-		Self:            n.describeSelf(),
-		Seeds:           n.config.SeedNodes(),
-		CacheFile:       n.joinDataPath(membershipFile),
-		Pool:            c.pool,
-		Server:          c.peerServer,
+		Self:      n.describeSelf(),
+		Seeds:     n.config.SeedNodes(),
+		CacheFile: n.joinDataPath(membershipFile),
+		Pool:      c.pool,
+		Server:    c.peerServer,
+		IsStandby: func(name topology.NodeName) bool {
+			standbys, _ := policy.ListStandbys(c.registry.Nodes())
+			return slices.Contains(standbys, name)
+		},
 		RelayedPrefixes: []string{lock.RecordPrefix, roots.LockDigestKey},
 		GetEtcd:         func() *clientv3.Client { return c.lock.Etcd() },
 		SelectRelay:     func(failed topology.NodeName) topology.NodeName { return c.lock.SelectMember(failed) },
