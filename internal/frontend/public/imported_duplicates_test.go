@@ -131,3 +131,24 @@ func (f *fixture) appendOtherEncoding(leaf, root *chaintest.Certificate) {
 	}
 	f.AppendLeaves([]ct.Leaf{testutil.Must(other.Encode())}, nil)
 }
+
+// Only the data tile tells which precertificate a re-encoded entry belongs to. See journal/old-tiles-in-the-bucket.md.
+func TestReencodedPrecertificateGetsItsReceiptWhileTheBucketIsDown(t *testing.T) {
+	f, root := newFixture(t), chaintest.IssueCA(nil, "root")
+	f.setRoots(root)
+	f.setLookup(func(context.Context) (dedup.Result, error) { return dedup.Result{}, nil })
+	leaf := chaintest.Issue(root, "leaf", chaintest.WithExtensions(chaintest.Poison))
+	tbs := leaf.TBS
+	tbs.Extensions = nil
+	imported := ct.Entry{
+		IsPrecertificate: true, Certificate: testutil.Must(asn1.Marshal(tbs)), Precertificate: leaf.DER, IssuerKeyHash: sha256.Sum256(root.PublicKeyInfo.FullBytes),
+	}
+	f.AppendLeaves([]ct.Leaf{testutil.Must(imported.Encode())}, nil)
+	f.AreDataTilesDown.Store(true)
+	response := f.sendRequest("POST", addPreChainPath, encodeCertificates(leaf, root))
+	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, response.StatusCode)
+	f.AreDataTilesDown.Store(false)
+	f.expectSuccess("POST", addPreChainPath, encodeCertificates(leaf, root))
+	require.Equal(t, 1, f.GetSize())
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode, response.body) })
+}

@@ -35,6 +35,8 @@ type Log struct {
 	Signer *ct.Signer
 	// HasNoMajority fails checkpoint reads, and AreSegmentsDown segment reads.
 	HasNoMajority, AreSegmentsDown atomic.Bool
+	// AreDataTilesDown fails the reads of data tiles, as if they were only in a bucket that is down.
+	AreDataTilesDown atomic.Bool
 	// IsLatestUnknown makes LatestCheckpoint return zero, as after a restart.
 	IsLatestUnknown atomic.Bool
 	// IsWriteSetSilent makes ReadTilePage wait until its context ends.
@@ -248,6 +250,9 @@ func (l *Log) ReadTile(_ context.Context, _ ct.ShardName, tile ct.Tile) ([]byte,
 	if tile.Level < ct.SegmentLevel && tile.End() <= sealedSize {
 		return nil, writeset.ErrSealed
 	}
+	if tile.Kind == ct.DataTile && l.AreDataTilesDown.Load() {
+		return nil, errInjected
+	}
 	return l.serveTile(tile), nil
 }
 
@@ -272,7 +277,7 @@ func (s segments) OpenTile(_ ct.ShardName, tile ct.Tile) paged.Reader {
 }
 
 func (s segments) readTile(tile ct.Tile) ([]byte, error) {
-	if _, sealedSize := s.log.getState(); tile.End() > sealedSize || s.log.AreSegmentsDown.Load() {
+	if _, sealedSize := s.log.getState(); tile.End() > sealedSize || s.log.AreSegmentsDown.Load() || tile.Kind == ct.DataTile && s.log.AreDataTilesDown.Load() {
 		return nil, errInjected
 	}
 	content := s.log.serveTile(tile.Full())
