@@ -82,3 +82,20 @@ A failover needs no guaranteed share, because the processors are idle while requ
 - If no node reports a queue, and six times the capacity enters it at once, the first 1.5 s admit so much that the next 20 s serve under half of the capacity.
   Twice the capacity is served at 90%.
 - Commits above 1.25 s count as queue delay, so the window is then small.
+
+A review then found that one window for the node let a shard whose calls time out close it for all others: 248 of a healthy shard's 320 submissions were late or refused.
+I had reasoned that this would end with the shard's outage. Each shard has its own controller again.
+
+## All mechanisms, before and after
+
+The kinds and the first counts are those of the review of f6fdc95. The aim was 20, with fewer lines.
+
+| Kind | Before | After | What remains |
+|---|---|---|---|
+| Admission | 17 | 13 | Window; overloaded flows; processor queue; memory shares; reputation; outage refusal; client limits; read slots; [handshake queue, loss rule, SYN filter, eviction](connections.md); busy connections (new) |
+| Background pacing | 9 | 3 | [The scheduler](scheduler.md); the mirror's upload limit; [the limit while sealing lags](sealing-back-pressure.md) (new) |
+| Commit and runtime | 6 | 5 | Round interval; forward interval; byte limits; `GOMAXPROCS`; memory limit |
+| Failure and slowness | 13 | 9 | [The monitor](peer-monitor.md); heartbeat timeouts; seven detectors of outages that are no delay |
+| | **45** | **30** | |
+
+Both aims are missed. Together with the work on large shards and reads, the product grew from 70,700 to about 78,000 lines, without tests, the test kit and generated code.
