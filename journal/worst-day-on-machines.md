@@ -57,3 +57,25 @@ Run C's pause, in which 24,000 requests waited. The limit is three round trips f
 
 The write gap was 870 ms against a limit of 650. The takeover took 418 ms, so about 450 were detection. Half of the requests sent in the first second had their receipt after 546 ms, and 99% after 1,240 ms.
 The nodes mostly waited, at 1.5 cores, and the clients opened 18,000 connections. Over the whole run, two nodes computed for 25% of the time, spent 21% in the kernel and the tunnels and 1% on the disk, lost 8 and 22% to the host, and idled for the rest.
+
+## Against f6fdc95 on one machine
+
+Five 4-core nodes on a 32-core machine without AVX-512, at 24,000/s, in three alternating runs of `worst-day --short`. The new code is a3e2cf0. Every receipt was verified. The host withheld much time in the first run of each, and in the second of f6fdc95.
+
+| Lost s, during and after | f6fdc95 | a3e2cf0 |
+|---|---|---|
+| The sequencer pauses | 8.3, 3.7, 0.42 | 0.15, 0, 0 |
+| Its site is lost, and returns | 12.6, 5.3, 0.42 | 0.003, 0, 0 |
+| p99 before the site's loss, ms | Over 2,000, over 2,000, 389 | 193, 152, 137 |
+
+## Why the other rows miss
+
+[The manual](../docs/performance-under-load.md#the-worst-day) has the figures of 9a17c24. Only the first cause was measured.
+
+| Event | Cause |
+|---|---|
+| Twice the capacity | A refusal costs 22 µs in a benchmark and about 50 in a saturated node, mostly system calls. About 23,000 a second on five cores then take a tenth to a quarter of them. Precertificates lost 42%, and all submissions 55%. |
+| A lossy or starved sequencer | Probably the detection: the monitor needs four bad periods of 500 ms, and at this rate the backlog of that time exceeds what the clients wait for. |
+| A stall | Probably the 96,000 new connections, with clients that fell behind. On separate machines the goal was met. |
+| fsyncs of 150 ms | The median commit takes 1 s, [mostly in etcd](slow-steps.md), so probably many exceed the window's 1.25 s. |
+| Sixty nodes on 4 cores, half of the goal's | They served 180 to 560/s. Lookups and swaps took 100 to 900 ms, and the pipeline's queue under 100. On 8 cores both this code and 645fc7f had a p99 near 250 ms. |

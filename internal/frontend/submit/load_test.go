@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 const (
@@ -157,6 +158,15 @@ func TestSlowCommitsWithSpareCapacityAdmitEveryRequest(t *testing.T) {
 			require.Zero(t, runLoadModel(t, scenario).refusalCount, "latency %s, priority %d", latency, priority)
 		}
 	}
+}
+
+func TestCommitsNearTheDeadlineAdmitEveryRequest(t *testing.T) {
+	scenario := newWorstDay(16)
+	scenario.path.latency = admission.HoldTimeout - 50*time.Millisecond
+	scenario.streams = newIssuanceStreams(newInterval(0, 16), 3000)
+	result := runLoadModel(t, scenario)
+	require.Positive(t, result.summarize(newInterval(8, 16)).receiptRate)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.refusalCount) })
 }
 
 func TestStarvedHostsWithSpareCapacityAdmitEveryRequest(t *testing.T) {
