@@ -8,6 +8,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -17,7 +18,7 @@ var (
 	// ErrNotSequencer refuses a command that only the serving sequencer can run.
 	ErrNotSequencer = errors.New("node is not the shard's sequencer")
 	// ErrHalted reports a fork, or evidence that more than f disks were rolled back.
-	ErrHalted = errors.New("shard is halted and signs nothing")
+	ErrHalted = verdict.ErrHalted
 )
 
 // runCommand calls done with start's error, if any; otherwise start has arranged
