@@ -48,6 +48,7 @@ type Head struct {
 	// Generation. The head is never committed, and a takeover that adopts it must claim a new generation.
 	IsGenerationInterrupted bool
 	MirrorRequirement       MirrorRequirement
+	Mirror                  MirrorState
 	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
 	// it signs none. The tree was imported without proof that the log had ended there.
 	PinnedCheckpoint ct.Checkpoint
@@ -73,6 +74,9 @@ func ParseHead(encoded []byte) (Head, error) {
 	if len(message.Root) != ct.HashSize || len(message.WriteSet) == 0 {
 		return Head{}, fmt.Errorf("head has a root of %d bytes and %d members", len(message.Root), len(message.WriteSet))
 	}
+	if mode := MirrorMode(message.Mirror.GetMode()); mode > Detaching {
+		return Head{}, fmt.Errorf("head has the unknown mirror mode %d", mode)
+	}
 	return Head{
 		TreeHead:      ct.TreeHead{Size: ct.TreeSize(message.Size), Root: ct.Hash(message.Root), Timestamp: ct.Timestamp(message.Timestamp)},
 		Epoch:         ParseEpoch(message.Epoch),
@@ -90,6 +94,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		AcceptedTimestamps: convertIntegers[ct.Timestamp](message.AcceptedTimestamps),
 		JoiningMembers:     convertStrings[topology.NodeName](message.JoiningMembers),
 		Settings:           parseSettings(message.Settings),
+		Mirror:             parseMirrorState(message.Mirror),
 		Encoded:            encoded,
 
 		IsGenerationInterrupted: message.IsGenerationInterrupted,
@@ -103,14 +108,14 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 	if h.IsPinned() {
 		pinned = EncodeCheckpoint(h.PinnedCheckpoint)
 	}
-	h.Encoded = encodeEnvelope(signer, headDomain, &protocolpb.Head{
+	h.Encoded = encodeVersionedEnvelope(signer, headDomain, h.Mirror.getEnvelopeVersion(), &protocolpb.Head{
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
 		JoiningMembers: convertStrings[string](h.JoiningMembers), CommittedLifecycle: uint32(h.CommittedLifecycle), StatusTimestamp: uint64(h.StatusTimestamp),
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
 		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
-		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp),
+		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp), Mirror: h.Mirror.encode(),
 	})
 	return h
 }

@@ -20,6 +20,8 @@ type Settings struct {
 	WriteSetSize int
 	// No entry has the timestamp FreezeTime or a later one, unless it is zero.
 	FreezeTime ct.Timestamp
+	// WaitsForMirror is the mode that the shard should have. Head.Mirror has the one in force.
+	WaitsForMirror bool
 	// The remaining fields say which certificates the shard accepts.
 	NotAfterStart, NotAfterLimit     UnixSeconds
 	RejectExpired, RequireServerAuth bool
@@ -54,6 +56,7 @@ func (s Settings) Encode() *protocolpb.Settings {
 	return &protocolpb.Settings{
 		Revision: uint64(s.Revision), WriteSetSize: uint32(s.WriteSetSize), FreezeTime: uint64(s.FreezeTime),
 		NotAfterStart: int64(s.NotAfterStart), NotAfterLimit: int64(s.NotAfterLimit), RejectExpired: s.RejectExpired, RequireServerAuth: s.RequireServerAuth,
+		WaitsForMirror: s.WaitsForMirror,
 	}
 }
 
@@ -61,6 +64,6 @@ func parseSettings(message *protocolpb.Settings) Settings {
 	return Settings{
 		Revision: Revision(message.GetRevision()), WriteSetSize: int(message.GetWriteSetSize()), FreezeTime: ct.Timestamp(message.GetFreezeTime()),
 		NotAfterStart: UnixSeconds(message.GetNotAfterStart()), NotAfterLimit: UnixSeconds(message.GetNotAfterLimit()),
-		RejectExpired: message.GetRejectExpired(), RequireServerAuth: message.GetRequireServerAuth(),
+		RejectExpired: message.GetRejectExpired(), RequireServerAuth: message.GetRequireServerAuth(), WaitsForMirror: message.GetWaitsForMirror(),
 	}
 }

@@ -228,8 +228,10 @@ type Head struct {
 	AcceptedTimestamps []uint64  `protobuf:"varint,10,rep,packed,name=accepted_timestamps,json=acceptedTimestamps,proto3" json:"accepted_timestamps,omitempty"`
 	JoiningMembers     []string  `protobuf:"bytes,12,rep,name=joining_members,json=joiningMembers,proto3" json:"joining_members,omitempty"`
 	Settings           *Settings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent for an asynchronous head. Its presence needs envelope version 2.
+	Mirror        *MirrorState `protobuf:"bytes,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -395,6 +397,81 @@ func (x *Head) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Head) GetMirror() *MirrorState {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
+}
+
+type MirrorState struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Mode           uint32                 `protobuf:"varint,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	RingId         uint64                 `protobuf:"fixed64,2,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"`
+	RingHint       uint64                 `protobuf:"varint,3,opt,name=ring_hint,json=ringHint,proto3" json:"ring_hint,omitempty"`
+	LocationDigest uint64                 `protobuf:"fixed64,4,opt,name=location_digest,json=locationDigest,proto3" json:"location_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MirrorState) Reset() {
+	*x = MirrorState{}
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorState) ProtoMessage() {}
+
+func (x *MirrorState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorState.ProtoReflect.Descriptor instead.
+func (*MirrorState) Descriptor() ([]byte, []int) {
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MirrorState) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *MirrorState) GetRingId() uint64 {
+	if x != nil {
+		return x.RingId
+	}
+	return 0
+}
+
+func (x *MirrorState) GetRingHint() uint64 {
+	if x != nil {
+		return x.RingHint
+	}
+	return 0
+}
+
+func (x *MirrorState) GetLocationDigest() uint64 {
+	if x != nil {
+		return x.LocationDigest
+	}
+	return 0
+}
+
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Revision          uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -404,13 +481,14 @@ type Settings struct {
 	NotAfterLimit     int64                  `protobuf:"varint,5,opt,name=not_after_limit,json=notAfterLimit,proto3" json:"not_after_limit,omitempty"`
 	RejectExpired     bool                   `protobuf:"varint,6,opt,name=reject_expired,json=rejectExpired,proto3" json:"reject_expired,omitempty"`
 	RequireServerAuth bool                   `protobuf:"varint,7,opt,name=require_server_auth,json=requireServerAuth,proto3" json:"require_server_auth,omitempty"`
+	WaitsForMirror    bool                   `protobuf:"varint,8,opt,name=waits_for_mirror,json=waitsForMirror,proto3" json:"waits_for_mirror,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +500,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[3]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +513,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetRevision() uint64 {
@@ -487,6 +565,13 @@ func (x *Settings) GetRequireServerAuth() bool {
 	return false
 }
 
+func (x *Settings) GetWaitsForMirror() bool {
+	if x != nil {
+		return x.WaitsForMirror
+	}
+	return false
+}
+
 // LockRecord is stored as: version byte, this message, MAC.
 type LockRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +586,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +598,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[4]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +611,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockRecord) GetEpoch() *Epoch {
@@ -569,7 +654,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +666,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[5]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +679,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restriction) GetForkReason() []byte {
@@ -622,7 +707,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +719,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[6]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +732,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Binding) GetMember() string {
@@ -683,7 +768,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +780,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[7]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +793,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -754,7 +839,7 @@ type Base struct {
 
 func (x *Base) Reset() {
 	*x = Base{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +851,7 @@ func (x *Base) String() string {
 func (*Base) ProtoMessage() {}
 
 func (x *Base) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[8]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +864,7 @@ func (x *Base) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Base.ProtoReflect.Descriptor instead.
 func (*Base) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Base) GetSegmentRoots() []byte {
@@ -827,7 +912,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +924,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[9]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +937,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetBase() *Base {
@@ -922,7 +1007,7 @@ type IssuerCursor struct {
 
 func (x *IssuerCursor) Reset() {
 	*x = IssuerCursor{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1019,7 @@ func (x *IssuerCursor) String() string {
 func (*IssuerCursor) ProtoMessage() {}
 
 func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[10]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1032,7 @@ func (x *IssuerCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerCursor.ProtoReflect.Descriptor instead.
 func (*IssuerCursor) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssuerCursor) GetBootId() uint64 {
@@ -979,7 +1064,7 @@ type CopyProgress struct {
 
 func (x *CopyProgress) Reset() {
 	*x = CopyProgress{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1076,7 @@ func (x *CopyProgress) String() string {
 func (*CopyProgress) ProtoMessage() {}
 
 func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[11]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1089,7 @@ func (x *CopyProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
 func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyProgress) GetStagedSize() uint64 {
@@ -1063,7 +1148,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1160,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1173,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetShard() string {
@@ -1325,7 +1410,7 @@ type Promises struct {
 
 func (x *Promises) Reset() {
 	*x = Promises{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1422,7 @@ func (x *Promises) String() string {
 func (*Promises) ProtoMessage() {}
 
 func (x *Promises) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1435,7 @@ func (x *Promises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promises.ProtoReflect.Descriptor instead.
 func (*Promises) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Promises) GetEpochs() map[string]*Epoch {
@@ -1372,7 +1457,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1469,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[14]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1482,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Poll) GetShards() []*Poll_Shard {
@@ -1431,7 +1516,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1528,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[15]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1541,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetEpoch() *Epoch {
@@ -1486,7 +1571,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1583,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[16]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1596,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Append) GetEpoch() *Epoch {
@@ -1552,7 +1637,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1649,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[17]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1662,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pull) GetEpoch() *Epoch {
@@ -1639,7 +1724,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1736,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1749,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -1710,7 +1795,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1807,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1820,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 // ReadSealed asks for the size below which the member has trimmed its entries, as Response.start.
@@ -1749,7 +1834,7 @@ type ReadSealed struct {
 
 func (x *ReadSealed) Reset() {
 	*x = ReadSealed{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1846,7 @@ func (x *ReadSealed) String() string {
 func (*ReadSealed) ProtoMessage() {}
 
 func (x *ReadSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1859,7 @@ func (x *ReadSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSealed.ProtoReflect.Descriptor instead.
 func (*ReadSealed) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadSealed) GetTilePath() string {
@@ -1803,7 +1888,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1900,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1913,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -1909,7 +1994,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2006,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2019,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -2048,7 +2133,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2145,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2158,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{23}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -2194,7 +2279,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2291,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2304,7 @@ func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll_Shard.ProtoReflect.Descriptor instead.
 func (*Poll_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Poll_Shard) GetName() string {
@@ -2256,7 +2341,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xc6\x06\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x80\a\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2279,7 +2364,13 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x13accepted_timestamps\x18\n" +
 	" \x03(\x04R\x12acceptedTimestamps\x12'\n" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
-	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\"\x94\x02\n" +
+	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\x128\n" +
+	"\x06mirror\x182 \x01(\v2 .tilelog.protocol.v1.MirrorStateR\x06mirror\"\x80\x01\n" +
+	"\vMirrorState\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x17\n" +
+	"\aring_id\x18\x02 \x01(\x06R\x06ringId\x12\x1b\n" +
+	"\tring_hint\x18\x03 \x01(\x04R\bringHint\x12'\n" +
+	"\x0flocation_digest\x18\x04 \x01(\x06R\x0elocationDigest\"\xbe\x02\n" +
 	"\bSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x0ewrite_set_size\x18\x02 \x01(\rR\fwriteSetSize\x12\x1f\n" +
@@ -2288,7 +2379,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0fnot_after_start\x18\x04 \x01(\x03R\rnotAfterStart\x12&\n" +
 	"\x0fnot_after_limit\x18\x05 \x01(\x03R\rnotAfterLimit\x12%\n" +
 	"\x0ereject_expired\x18\x06 \x01(\bR\rrejectExpired\x12.\n" +
-	"\x13require_server_auth\x18\a \x01(\bR\x11requireServerAuth\"\xb9\x01\n" +
+	"\x13require_server_auth\x18\a \x01(\bR\x11requireServerAuth\x12(\n" +
+	"\x10waits_for_mirror\x18\b \x01(\bR\x0ewaitsForMirror\"\xb9\x01\n" +
 	"\n" +
 	"LockRecord\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
@@ -2452,85 +2544,87 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
 	(*Generation)(nil),   // 2: tilelog.protocol.v1.Generation
 	(*Head)(nil),         // 3: tilelog.protocol.v1.Head
-	(*Settings)(nil),     // 4: tilelog.protocol.v1.Settings
-	(*LockRecord)(nil),   // 5: tilelog.protocol.v1.LockRecord
-	(*Restriction)(nil),  // 6: tilelog.protocol.v1.Restriction
-	(*Binding)(nil),      // 7: tilelog.protocol.v1.Binding
-	(*Checkpoint)(nil),   // 8: tilelog.protocol.v1.Checkpoint
-	(*Base)(nil),         // 9: tilelog.protocol.v1.Base
-	(*Chunk)(nil),        // 10: tilelog.protocol.v1.Chunk
-	(*IssuerCursor)(nil), // 11: tilelog.protocol.v1.IssuerCursor
-	(*CopyProgress)(nil), // 12: tilelog.protocol.v1.CopyProgress
-	(*Request)(nil),      // 13: tilelog.protocol.v1.Request
-	(*Promises)(nil),     // 14: tilelog.protocol.v1.Promises
-	(*Poll)(nil),         // 15: tilelog.protocol.v1.Poll
-	(*Fence)(nil),        // 16: tilelog.protocol.v1.Fence
-	(*Append)(nil),       // 17: tilelog.protocol.v1.Append
-	(*Pull)(nil),         // 18: tilelog.protocol.v1.Pull
-	(*ReadTail)(nil),     // 19: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 20: tilelog.protocol.v1.Query
-	(*ReadSealed)(nil),   // 21: tilelog.protocol.v1.ReadSealed
-	(*ReadKeys)(nil),     // 22: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 23: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 24: tilelog.protocol.v1.Report
-	nil,                  // 25: tilelog.protocol.v1.Promises.EpochsEntry
-	(*Poll_Shard)(nil),   // 26: tilelog.protocol.v1.Poll.Shard
+	(*MirrorState)(nil),  // 4: tilelog.protocol.v1.MirrorState
+	(*Settings)(nil),     // 5: tilelog.protocol.v1.Settings
+	(*LockRecord)(nil),   // 6: tilelog.protocol.v1.LockRecord
+	(*Restriction)(nil),  // 7: tilelog.protocol.v1.Restriction
+	(*Binding)(nil),      // 8: tilelog.protocol.v1.Binding
+	(*Checkpoint)(nil),   // 9: tilelog.protocol.v1.Checkpoint
+	(*Base)(nil),         // 10: tilelog.protocol.v1.Base
+	(*Chunk)(nil),        // 11: tilelog.protocol.v1.Chunk
+	(*IssuerCursor)(nil), // 12: tilelog.protocol.v1.IssuerCursor
+	(*CopyProgress)(nil), // 13: tilelog.protocol.v1.CopyProgress
+	(*Request)(nil),      // 14: tilelog.protocol.v1.Request
+	(*Promises)(nil),     // 15: tilelog.protocol.v1.Promises
+	(*Poll)(nil),         // 16: tilelog.protocol.v1.Poll
+	(*Fence)(nil),        // 17: tilelog.protocol.v1.Fence
+	(*Append)(nil),       // 18: tilelog.protocol.v1.Append
+	(*Pull)(nil),         // 19: tilelog.protocol.v1.Pull
+	(*ReadTail)(nil),     // 20: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 21: tilelog.protocol.v1.Query
+	(*ReadSealed)(nil),   // 22: tilelog.protocol.v1.ReadSealed
+	(*ReadKeys)(nil),     // 23: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 24: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 25: tilelog.protocol.v1.Report
+	nil,                  // 26: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 27: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
 	2,  // 1: tilelog.protocol.v1.Head.generation:type_name -> tilelog.protocol.v1.Generation
-	8,  // 2: tilelog.protocol.v1.Head.pinned_checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 3: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 4: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 5: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
-	8,  // 6: tilelog.protocol.v1.Restriction.required_head:type_name -> tilelog.protocol.v1.Checkpoint
-	9,  // 7: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
-	11, // 8: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	11, // 9: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	15, // 10: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
-	16, // 11: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
-	17, // 12: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	18, // 13: tilelog.protocol.v1.Request.pull:type_name -> tilelog.protocol.v1.Pull
-	8,  // 14: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	19, // 15: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	20, // 16: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	22, // 17: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	21, // 18: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
-	14, // 19: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
-	25, // 20: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
-	26, // 21: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
-	1,  // 22: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 23: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
-	1,  // 24: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
-	10, // 25: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	1,  // 26: tilelog.protocol.v1.Pull.epoch:type_name -> tilelog.protocol.v1.Epoch
-	19, // 27: tilelog.protocol.v1.Pull.read:type_name -> tilelog.protocol.v1.ReadTail
-	11, // 28: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 29: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	24, // 30: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	10, // 31: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	12, // 32: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	14, // 33: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
-	1,  // 34: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	7,  // 35: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	8,  // 36: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	4,  // 37: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 38: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 39: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 40: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	13, // 41: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	23, // 42: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 2: tilelog.protocol.v1.Head.pinned_checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	5,  // 3: tilelog.protocol.v1.Head.settings:type_name -> tilelog.protocol.v1.Settings
+	4,  // 4: tilelog.protocol.v1.Head.mirror:type_name -> tilelog.protocol.v1.MirrorState
+	1,  // 5: tilelog.protocol.v1.LockRecord.epoch:type_name -> tilelog.protocol.v1.Epoch
+	9,  // 6: tilelog.protocol.v1.LockRecord.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	9,  // 7: tilelog.protocol.v1.Restriction.required_head:type_name -> tilelog.protocol.v1.Checkpoint
+	10, // 8: tilelog.protocol.v1.Chunk.base:type_name -> tilelog.protocol.v1.Base
+	12, // 9: tilelog.protocol.v1.Chunk.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	12, // 10: tilelog.protocol.v1.CopyProgress.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	16, // 11: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
+	17, // 12: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
+	18, // 13: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
+	19, // 14: tilelog.protocol.v1.Request.pull:type_name -> tilelog.protocol.v1.Pull
+	9,  // 15: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
+	20, // 16: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	21, // 17: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	23, // 18: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	22, // 19: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
+	15, // 20: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
+	26, // 21: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	27, // 22: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	1,  // 23: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 24: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
+	1,  // 25: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
+	11, // 26: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
+	1,  // 27: tilelog.protocol.v1.Pull.epoch:type_name -> tilelog.protocol.v1.Epoch
+	20, // 28: tilelog.protocol.v1.Pull.read:type_name -> tilelog.protocol.v1.ReadTail
+	12, // 29: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 30: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	25, // 31: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	11, // 32: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	13, // 33: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	15, // 34: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 35: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 36: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	9,  // 37: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	5,  // 38: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 39: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 40: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 41: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	14, // 42: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	24, // 43: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2538,7 +2632,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 	if File_internal_commit_protocol_protocolpb_protocol_proto != nil {
 		return
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[13].OneofWrappers = []any{
 		(*Request_Poll)(nil),
 		(*Request_Fence)(nil),
 		(*Request_Append)(nil),
@@ -2553,14 +2647,14 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_ReadSealed)(nil),
 		(*Request_WatchPromises)(nil),
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
