@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.etcdBinary, "etcd-binary", "", "etcd binary for the external lock")
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
 		newColdStartsCommand(space), newWorstDayCommand(space), newSaturateCommand(space), newIdleCommand(space),
-		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space), newThroughputCommand(space))
+		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space), newThroughputCommand(space), newS3Command())
 	return root
 }
 

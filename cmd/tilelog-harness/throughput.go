@@ -30,6 +30,8 @@ func addLayoutFlags(command *cobra.Command, layout *throughput.Layout) {
 	command.Flags().IntVar(&layout.ShardCount, "shard-count", 1, "number of shards")
 	command.Flags().IntVar(&layout.WriteSetSize, "write-set-size", 3, "members of each write set")
 	command.Flags().BoolVar(&layout.HasTLS, "tls", false, "serve the public API over TLS")
+	addMirrorFlags(command.Flags(), &layout.Mirror)
+	command.Flags().StringVar(&layout.Mirror.Endpoint, "mirror-endpoint", "", "`URL` of a running \"tilelog-harness s3\", whose own flags then set the conditions")
 }
 
 // stepFlags are the flags of the commands that send load.
@@ -94,7 +96,9 @@ func (steps *stepFlags) measure(command *cobra.Command, space *workspace, progra
 			err = throughput.WriteJSON(steps.resultFile, result)
 		}
 		if options.ClientCount == 1 {
-			return errors.Join(err, throughput.WriteReport(command.OutOrStdout(), []*throughput.Result{result}, leastMicroseconds))
+			err = errors.Join(err, throughput.WriteReport(command.OutOrStdout(), []*throughput.Result{result}, leastMicroseconds))
+			fmt.Fprint(command.OutOrStdout(), result.MirrorRequests)
+			return err
 		}
 		verdict, failure := throughput.CombineVerdicts([]*throughput.Result{result})
 		fmt.Fprintln(command.OutOrStdout(), verdict)

@@ -34,6 +34,7 @@ func newWorstDayCommand(space *workspace) *cobra.Command {
 	flags.IntVar(&options.WriteSetSize, "write-set-size", 5, "members of the write set, at most --nodes; events that need spare nodes use 3")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 30*time.Millisecond, "round trip between sites")
 	flags.BoolVar(&options.HasHAProxy, "haproxy", false, "send the load through haproxy from PATH, with deploy/haproxy.cfg")
+	addMirrorFlags(flags, &options.Mirror)
 	flags.IntVar(&options.TailingMonitors, "tailing-monitors", 40, "monitors that download new entries")
 	flags.IntVar(&options.ExtraMonitors, "extra-monitors", 1000, "further monitors of the event monitors")
 	flags.IntVar(&options.Downloads, "downloads", 40, "downloads of the event downloads")

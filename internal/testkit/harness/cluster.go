@@ -58,6 +58,7 @@ type Cluster struct {
 	clientTLS *tls.Config
 	authority *testca.CA
 	loads     []*Load
+	s3Proxies []*http.Server
 
 	receiptsMutex sync.Mutex
 	receipts      []receipt
@@ -98,6 +99,9 @@ func (cluster *Cluster) Close() {
 		_, _ = traffic.Stop()
 	}
 	cluster.group.Close()
+	for _, proxy := range cluster.s3Proxies {
+		_ = proxy.Close()
+	}
 	cluster.network.Close()
 	cluster.ports.Close()
 }

@@ -12,8 +12,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 
@@ -56,8 +54,12 @@ func (cluster *Cluster) StartServer(ctx context.Context, executable, addressFlag
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%s-%d", filepath.Base(executable), len(cluster.Servers))
-	server := cluster.addHost(&Node{Name: name, URL: "http://" + addresses[0], Command: append([]string{executable, addressFlag, addresses[0]}, arguments...)}, name)
+	return cluster.startServerAt(ctx, addresses[0], append([]string{executable, addressFlag, addresses[0]}, arguments...))
+}
+
+func (cluster *Cluster) startServerAt(ctx context.Context, address string, command []string) (*Node, error) {
+	name := fmt.Sprintf("%s-%d", filepath.Base(command[0]), len(cluster.Servers))
+	server := cluster.addHost(&Node{Name: name, URL: "http://" + address, Command: command}, name)
 	cluster.Servers = append(cluster.Servers, server)
 	if err := server.Start(); err != nil {
 		return nil, err
@@ -98,33 +100,4 @@ func (cluster *Cluster) StartWitness(ctx context.Context, name string, generateK
 		return config.Witness{}, nil, err
 	}
 	return config.Witness{URL: server.URL, VerifierKey: verifierKey}, server, nil
-}
-
-// StartMirror creates a bucket that anyone can read. A cluster has at most one.
-func (cluster *Cluster) StartMirror(ctx context.Context) (config.Mirror, *Node, error) {
-	const accessKey, secretKey = "tilelog", "secret"
-	dataDirectory := filepath.Join(cluster.Directory, "s3-data")
-	mirror := config.Mirror{Region: "us-east-1", Bucket: "mirror", Prefix: "logs", CredentialsFile: filepath.Join(cluster.Directory, "s3-credentials")}
-	executable, err := S3Gateway.Install(ctx)
-	err = errors.Join(err, os.Mkdir(dataDirectory, 0o700), os.WriteFile(mirror.CredentialsFile,
-		[]byte("[default]\naws_access_key_id = "+accessKey+"\naws_secret_access_key = "+secretKey+"\n"), 0o600))
-	if err != nil {
-		return mirror, nil, err
-	}
-	server, err := cluster.StartServer(ctx, executable, "--port", "--quiet", "--access", accessKey, "--secret", secretKey, "posix", dataDirectory)
-	if err != nil {
-		return mirror, nil, err
-	}
-	mirror.Endpoint = server.URL
-	client, err := minio.New(strings.TrimPrefix(server.URL, "http://"), &minio.Options{Region: mirror.Region, Creds: credentials.NewStaticV4(accessKey, secretKey, "")})
-	if err != nil {
-		return mirror, nil, err
-	}
-	return mirror, server, errors.Join(client.MakeBucket(ctx, mirror.Bucket, minio.MakeBucketOptions{}), client.SetBucketPolicy(ctx, mirror.Bucket,
-		`{"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::mirror/*"}]}`))
-}
-
-// GetMirrorURL returns the shard's monitoring prefix in mirror.
-func (cluster *Cluster) GetMirrorURL(mirror config.Mirror) string {
-	return mirror.Endpoint + "/" + path.Join(mirror.Bucket, mirror.Prefix, cluster.Target.Logs[0].Name) + "/"
 }

@@ -3,11 +3,13 @@ package throughput
 import (
 	"context"
 	"fmt"
+	"net/http/httptest"
 	"path/filepath"
 
 	"navarretrust.example/tilelog/internal/config/bundle"
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 	"navarretrust.example/tilelog/internal/testkit/harness/process"
+	"navarretrust.example/tilelog/internal/testkit/harness/s3"
 )
 
 const portsPerNode = 4
@@ -36,6 +38,11 @@ func RunLocally(ctx context.Context, local LocalOptions, options Options) (*Resu
 		if machines[i].BasePort, err = allocator.Reserve(portsPerNode); err != nil {
 			return nil, err
 		}
+	}
+	if local.Mirror.NeedsServer() {
+		server := httptest.NewServer(s3.NewProxy(&s3.MemoryServer{MaxDataTileBytes: s3.DefaultMaxDataTileBytes}, local.Mirror.Conditions))
+		defer server.Close()
+		local.Mirror.Endpoint = server.URL
 	}
 	directory := filepath.Join(options.Directory, "cluster")
 	manifest, err := Prepare(ctx, local.Binary, directory, local.Layout, machines)
@@ -66,5 +73,9 @@ func RunLocally(ctx context.Context, local LocalOptions, options Options) (*Resu
 		return nil, err
 	}
 	options.beforeVerification = func() error { return cores.All.PinThisProcess(ctx) }
-	return Run(ctx, cluster, options)
+	result, err := Run(ctx, cluster, options)
+	if err == nil {
+		result.MirrorRequests = local.Mirror.DescribeRequests(ctx)
+	}
+	return result, err
 }

@@ -39,6 +39,7 @@ const (
 type Layout struct {
 	ShardCount, WriteSetSize int
 	HasTLS                   bool
+	Mirror                   Mirror
 }
 
 // Machine is the location of one node.
@@ -67,8 +68,12 @@ func Prepare(ctx context.Context, binary, directory string, layout Layout, machi
 	if err := testca.Create(filepath.Join(directory, caDirectory)); err != nil {
 		return nil, err
 	}
+	evidence, err := layout.Mirror.prepareEvidence(directory)
+	if err != nil {
+		return nil, err
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "version: 1\nurl: %s\nroots_files: [%s/%s]\noutside_evidence: none\nwrite_set_size: %d\n", publicURL, caDirectory, testca.RootsFile, layout.WriteSetSize)
+	fmt.Fprintf(&text, "version: 1\nurl: %s\nroots_files: [%s/%s]\noutside_evidence: %s\nwrite_set_size: %d\n", publicURL, caDirectory, testca.RootsFile, evidence, layout.WriteSetSize)
 	scheme := "http://"
 	if layout.HasTLS {
 		scheme = "https://"

@@ -14,6 +14,8 @@ type Result struct {
 	Steps       []StepResult `json:"steps"`
 	// Verdict is nil if the records were not checked.
 	Verdict *Verdict `json:"verdict"`
+	// MirrorRequests is the result of Mirror.DescribeRequests.
+	MirrorRequests string `json:"mirror_requests,omitempty"`
 }
 
 // Step is one level of load, over all clients. Exactly one field is positive.

@@ -33,7 +33,7 @@ const (
 var (
 	backlogPattern = regexp.MustCompile(`^tilelog_.*(lag|queue|backlog|unsealed|in_flight)`)
 	// distinguishingLabels are part of a key. Series that differ only in other labels are added.
-	distinguishingLabels = []string{"phase", "mode", "cause"}
+	distinguishingLabels = []string{"phase", "mode", "cause", "source"}
 )
 
 // sample is one scrape. A key is a metric's name, followed by a space and the value of a distinguishing label if it has one.

@@ -39,6 +39,7 @@ type cluster struct {
 	nodes                     []*node
 	// balancerURL is empty without HAProxy.
 	balancerURL string
+	mirror      throughput.Mirror
 }
 
 type node struct {
@@ -87,7 +88,12 @@ func startCluster(ctx context.Context, group *process.Group, options Options, ha
 		}
 		c.nodes = append(c.nodes, &node{host: host, cores: c.cores.Nodes[i%coreSetCount]})
 	}
-	manifest, err := throughput.Prepare(ctx, c.binary, c.filesDirectory, throughput.Layout{ShardCount: 1, WriteSetSize: options.WriteSetSize, HasTLS: true}, machines)
+	if c.mirror = options.Mirror; c.mirror.NeedsServer() {
+		if err := c.startS3Server(ctx, options.HarnessBinary); err != nil {
+			return nil, err
+		}
+	}
+	manifest, err := throughput.Prepare(ctx, c.binary, c.filesDirectory, throughput.Layout{ShardCount: 1, WriteSetSize: options.WriteSetSize, HasTLS: true, Mirror: c.mirror}, machines)
 	if err != nil {
 		return nil, err
 	}
@@ -146,10 +152,29 @@ func (c *cluster) startHAProxy(ctx context.Context) error {
 		return err
 	}
 	c.balancerURL = "https://" + address
+	return waitForListener(ctx, "HAProxy", address)
+}
+
+// startS3Server sets c.mirror.Endpoint. The server's conditions include the network's delay, so it is in no site.
+func (c *cluster) startS3Server(ctx context.Context, harnessBinary string) error {
+	host, err := c.network.AddHost(ctx, sites.Nearby)
+	if err != nil {
+		return err
+	}
+	address, conditions := net.JoinHostPort(host.Address, strconv.Itoa(publicPort)), c.mirror.Conditions
+	if _, err := c.startProgram("s3", host, c.cores.Clients, harnessBinary, "s3", address, fmt.Sprint("--mirror-latency=", conditions.MedianLatency),
+		fmt.Sprint("--mirror-p99=", conditions.P99Latency), fmt.Sprint("--mirror-write-limit=", conditions.LimitsWrites)); err != nil {
+		return err
+	}
+	c.mirror.Endpoint = "http://" + address
+	return waitForListener(ctx, "the S3 server", address)
+}
+
+func waitForListener(ctx context.Context, name, address string) error {
 	return harness.WaitUntil(ctx, func() error {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
-			return fmt.Errorf("connect to HAProxy: %w", err)
+			return fmt.Errorf("connect to %s: %w", name, err)
 		}
 		return connection.Close()
 	})

@@ -25,6 +25,8 @@ type Options struct {
 	NodeCount, CoresPerNode, WriteSetSize int
 	RoundTrip                             time.Duration
 	HasHAProxy                            bool
+	// Mirror has no Endpoint. Its server runs on the clients' cores.
+	Mirror throughput.Mirror
 
 	// Rate is the peak's submissions per second. A Capacity of zero is measured if the event requires it.
 	Rate, Capacity                            float64
@@ -149,6 +151,7 @@ func (r *run) measureEvent(ctx context.Context, output io.Writer) error {
 	}
 	fmt.Fprintf(output, "  At the start, %s: %v. Network: %v, in %.1f CPU seconds\n",
 		period.Start.UTC().Format(time.TimeOnly), current, r.cluster.network.Delay, load.MeasureCPU().Seconds())
+	fmt.Fprint(output, r.cluster.mirror.DescribeRequests(ctx))
 	if exited := r.cluster.selectNodes(func(candidate *node) bool { return !candidate.process.IsAlive() }); len(exited) > 0 {
 		err = errors.Join(err, fmt.Errorf("the nodes %v have exited", exited))
 	}
