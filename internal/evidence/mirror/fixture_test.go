@@ -78,7 +78,7 @@ func (f *fixture) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	isConflict := expected != "" && expected != matchedTag || exists && request.Header.Get("If-None-Match") == "*"
 	switch {
 	case request.URL.Query().Has("list-type"):
-		f.writeListing(response, request.URL.Query().Get("prefix"))
+		f.writeListing(response, request.URL.Query())
 	case isConflict && !f.ignoresConditions:
 		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
 	case request.Method == http.MethodPut:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/url"
 	"path"
 	"slices"
 	"testing"
@@ -67,10 +68,10 @@ func (f *fixture) repairAllTiles(uploader *Shard, checkpoint ct.Checkpoint) (mis
 }
 
 // writeListing answers ListObjectsV2 with the delimiter "/". The caller holds f.mutex.
-func (f *fixture) writeListing(response io.Writer, prefix string) {
+func (f *fixture) writeListing(response io.Writer, query url.Values) {
 	fmt.Fprint(response, "<ListBucketResult>")
-	for objectPath := range f.objects {
-		if key := "logs/2027h1/" + objectPath; path.Dir(key)+"/" == prefix {
+	for _, objectPath := range slices.Sorted(maps.Keys(f.objects)) {
+		if key := "logs/2027h1/" + objectPath; path.Dir(key)+"/" == query.Get("prefix") && key > query.Get("start-after") {
 			fmt.Fprintf(response, "<Contents><Key>%s</Key></Contents>", key)
 		}
 	}

@@ -1,0 +1,168 @@
+// Package mirrortail answers a member's protocolpb.ReadTail from the mirror's bucket, when no other member has the
+// entries. The bucket is not trusted: the member verifies all chunks against the next head.
+//
+// A member first receives every issuer of the tiles, then the base, and then entries. It skips what it already has.
+package mirrortail
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"navarretrust.example/tilelog/internal/commit/block"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// EndOfIssuers is the offset that follows the last issuer.
+const EndOfIssuers = -1
+
+// Source is the content of a complete bucket.
+type Source interface {
+	// ReadIssuers returns a page of the tiles' issuers, of about maxBytes at most. The first page has offset 0.
+	ReadIssuers(ctx context.Context, offset int64, maxBytes int) (certificates [][]byte, nextOffset int64, _ error)
+	// ReadSegmentRoots returns the roots of the segments [first, end). first is a multiple of the tile width.
+	ReadSegmentRoots(ctx context.Context, first, end int) ([]ct.Hash, error)
+	// ReadRun returns at least one entry from start on.
+	ReadRun(ctx context.Context, start ct.TreeSize) (Run, error)
+}
+
+// Run is consecutive entries from tiles, or from one object of the ring.
+type Run struct {
+	Leaves []ct.Leaf
+	// Issuers includes those of Leaves that neither the tiles nor an earlier entry refers to.
+	Issuers [][]byte
+	// Head follows the last leaf. Only a run from the ring has one.
+	Head protocol.Head
+}
+
+// Options configures a Reader.
+type Options struct {
+	Source Source
+	// Head is the ring's, and the tiles hold every entry below CoveredSize.
+	Head        protocol.Head
+	CoveredSize ct.TreeSize
+	// TileHeight and MaxChunkBytes are as in replica.Options, but have no defaults.
+	TileHeight, MaxChunkBytes int
+}
+
+// Reader is safe for concurrent use.
+type Reader struct {
+	Options
+	// base is the last segment boundary that is committed and covered. Members get no entry below it.
+	base ct.TreeSize
+
+	// mutex guards baseChecksum, which is nil until it has been computed.
+	mutex        sync.Mutex
+	baseChecksum *protocol.Checksum
+}
+
+// NewReader reads nothing.
+func NewReader(options Options) *Reader {
+	options.CoveredSize = min(options.CoveredSize, options.Head.Size)
+	segmentHeight := 2 * options.TileHeight
+	return &Reader{Options: options, base: min(options.CoveredSize, options.Head.CommittedSize) >> segmentHeight << segmentHeight}
+}
+
+// ReadTail returns the next chunk for a member that accepts blocks.
+func (r *Reader) ReadTail(ctx context.Context, read *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
+	start, end := ct.TreeSize(read.Start), ct.TreeSize(read.End)
+	if start >= end || end > r.Head.Size {
+		return nil, fmt.Errorf("cannot read [%d, %d) from %d entries", start, end, r.Head.Size)
+	}
+	// The covered size stands for the boot ID, because a listing is complete only for the tiles that preceded its start.
+	cursor := &protocolpb.IssuerCursor{BootId: uint64(r.CoveredSize)}
+	if read.IssuerCursor.GetBootId() == cursor.BootId {
+		cursor = proto.CloneOf(read.IssuerCursor)
+	}
+	chunk := &protocolpb.Chunk{Start: read.Start, CommittedSize: uint64(r.Head.CommittedSize)}
+	var err error
+	switch {
+	case start < r.CoveredSize && cursor.Offset != EndOfIssuers:
+		chunk.IssuerCursor = cursor
+		chunk.Issuers, cursor.Offset, err = r.Source.ReadIssuers(ctx, cursor.Offset, r.MaxChunkBytes)
+	case start < r.base:
+		err = r.fillBasePage(ctx, chunk)
+	default:
+		err = r.fillEntries(ctx, chunk, end)
+	}
+	return chunk, err
+}
+
+// fillBasePage adds the page of the base that has the segment at chunk.Start.
+func (r *Reader) fillBasePage(ctx context.Context, chunk *protocolpb.Chunk) error {
+	checksum, err := r.getBaseChecksum(ctx)
+	if err != nil {
+		return err
+	}
+	tileWidth, segmentHeight := 1<<r.TileHeight, 2*r.TileHeight
+	first := int(chunk.Start>>segmentHeight) / tileWidth * tileWidth
+	end := min(first+max(1, r.MaxChunkBytes/ct.HashSize/tileWidth)*tileWidth, int(r.base>>segmentHeight))
+	roots, err := r.Source.ReadSegmentRoots(ctx, first, end)
+	chunk.Base = &protocolpb.Base{FirstSegment: uint64(first), SegmentRoots: ct.EncodeHashes(roots), Checksum: uint32(checksum)}
+	chunk.Start = uint64(end) << segmentHeight
+	return err
+}
+
+// getBaseChecksum rewinds the checksum of the ring's first head after the tiles. No object has the one at the base.
+func (r *Reader) getBaseChecksum(ctx context.Context) (protocol.Checksum, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.baseChecksum != nil {
+		return *r.baseChecksum, nil
+	}
+	head, suffix, byteCount := r.Head, protocol.Checksum(0), 0
+	for size := r.base; size < head.Size; {
+		run, err := r.Source.ReadRun(ctx, size)
+		if err != nil {
+			return 0, err
+		}
+		for _, leaf := range run.Leaves {
+			suffix, byteCount = suffix.Extend(leaf.Bytes()), byteCount+len(leaf.Bytes())
+		}
+		if size += ct.TreeSize(len(run.Leaves)); run.Head.Exists() {
+			head = run.Head
+		}
+	}
+	r.baseChecksum = new(head.Checksum.Rewind(suffix, byteCount))
+	return *r.baseChecksum, nil
+}
+
+// fillEntries adds a prefix of the entries from chunk.Start to end.
+func (r *Reader) fillEntries(ctx context.Context, chunk *protocolpb.Chunk, end ct.TreeSize) error {
+	run, err := r.Source.ReadRun(ctx, ct.TreeSize(chunk.Start))
+	if err != nil {
+		return err
+	}
+	leaves := run.Leaves[:min(len(run.Leaves), int(end-ct.TreeSize(chunk.Start)))]
+	unattached, issuersLength := map[ct.Fingerprint][]byte{}, 0
+	for _, der := range run.Issuers {
+		unattached[ct.NewIssuer(der).Fingerprint] = der
+	}
+	// Only an imported entry can be too large for a block, and the tiles have its issuers.
+	isTooLarge := func(leaf ct.Leaf) bool { return len(leaf.Bytes()) > block.MaxEntryBytes }
+	if isTooLarge(leaves[0]) {
+		chunk.Entries = leaves[0].Bytes()
+		return nil
+	}
+	for len(leaves) > 0 && len(chunk.Blocks)+issuersLength < r.MaxChunkBytes && !isTooLarge(leaves[0]) {
+		var rest []ct.Leaf
+		if chunk.Blocks, rest, err = block.Compress(chunk.Blocks, leaves, min(block.TargetBytes, r.MaxChunkBytes)); err != nil {
+			return err
+		}
+		for _, leaf := range leaves[:len(leaves)-len(rest)] {
+			for fingerprint := range leaf.Fingerprints() {
+				if der, isUnattached := unattached[fingerprint]; isUnattached {
+					chunk.Issuers, issuersLength = append(chunk.Issuers, der), issuersLength+len(der)
+					delete(unattached, fingerprint)
+				}
+			}
+		}
+		chunk.BlockEntryCount += uint64(len(leaves) - len(rest))
+		leaves = rest
+	}
+	return nil
+}
