@@ -168,7 +168,7 @@ func TestSchedule10ForeignTailIsNotSigned(t *testing.T) {
 
 func TestSchedule19RestoreOfAllNodesSignsNothing(t *testing.T) {
 	t.Parallel()
-	for _, method := range []disk.RestoreMethod{disk.RsyncDelete, disk.RsyncInPlace, disk.CopyOver, disk.Tar} {
+	for _, method := range []disk.RestoreMethod{disk.RsyncDelete, disk.RsyncInPlace, disk.RsyncSkippingMarker, disk.CopyOver, disk.Tar} {
 		t.Run(string(method), func(t *testing.T) {
 			if _, err := exec.LookPath("rsync"); err != nil && strings.HasPrefix(string(method), "rsync") {
 				t.Skip("rsync is not installed")

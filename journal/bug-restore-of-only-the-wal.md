@@ -18,3 +18,5 @@ That error and EUCLEAN are now disk faults like EIO, for every file.
 **Cost.** One more fsync per second on each storage node.
 
 **Tests.** `TestRestoreOfOnlyTheWALIsDetected` failed before. `TestOriginalWALIsNoCopy` has upgrades and crashes, and `TestFileSystemCorruptionIsADiskFault` the error numbers.
+
+The counters were [replaced](bug-restore-skips-marker.md) by the ends of the logs, which the marker records.

@@ -158,8 +158,8 @@ func (n *node) openReplicas(c *components) error {
 		return nil
 	}
 	copyMarker, err := marker.Open(n.config.DataDirectory, walDirectory)
-	if err == nil && !copyMarker.WasCopied {
-		err = copyMarker.Refresh()
+	if err == nil {
+		err = copyMarker.PrepareLogs()
 	}
 	if err != nil {
 		return err
@@ -180,6 +180,9 @@ func (n *node) openReplicas(c *components) error {
 	})
 	if err != nil {
 		return fmt.Errorf("open write-ahead logs: %w", err)
+	}
+	if err := copyMarker.Refresh(); err != nil {
+		return fmt.Errorf("%w: %w", errDiskFault, err)
 	}
 	c.tasks["write-ahead log"], c.verificationLists = c.replicas.Run, append(c.verificationLists, c.replicas.Unverified)
 	c.tasks["revision of the settings"] = func(ctx context.Context) error { return n.followRevision(ctx, c.replicas) }

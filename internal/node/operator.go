@@ -74,7 +74,15 @@ func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
 		return err
 	}
 	directory := filepath.Join(n.joinDataPath(walDirectory), string(name))
-	return errors.Join(os.RemoveAll(directory), os.RemoveAll(directory+replica.DamagedSuffix))
+	// To the copy marker, a log that is partly deleted is a restored one.
+	discarded := directory + replica.DamagedSuffix
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(directory, discarded); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(discarded)
 }
 
 // checkTombstones keeps a retired key from signing a second tree, even if the lock has lost its record.

@@ -2,8 +2,8 @@
 //
 // The marker is a file that records its own inode number and birth time, which no
 // copy preserves. It is replaced by a new file every second and at shutdown, so
-// that old content written over the current file in place is detected too. A pair of counters
-// detects a restore of only the subdirectory with the content.
+// that old content written over the current file in place is detected too. It also records
+// where each write-ahead log ended, which detects a restore that has skipped the marker.
 package marker
 
 import (
@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -35,8 +34,6 @@ const (
 	refreshInterval = time.Second
 )
 
-var contentPattern = regexp.MustCompile(`^tilelog marker 1 inode \d+ birth \d+\.\d{9}\n`)
-
 // ErrReplaced reports that something else has removed or rewritten the marker, as a restore does.
 var ErrReplaced = errors.New("the data directory was replaced while the node was running")
 
@@ -46,13 +43,14 @@ var statFile = unix.Statx
 // Marker is the marker of a directory that this process uses. It is safe for concurrent use.
 type Marker struct {
 	// WasCopied says that the directory was a copy at the time of Open.
-	WasCopied bool
-	directory string
+	WasCopied                   bool
+	directory, contentDirectory string
 
 	mutex sync.Mutex
 	// expected is what Open has read or Refresh has written.
 	expected fileState
-	counters counterPair
+	// ends is what Refresh has recorded. It is nil while the logs are being opened.
+	ends logEnds
 }
 
 // fileState is zero for a missing marker.
@@ -61,51 +59,80 @@ type fileState struct{ content, identity string }
 // isOriginal also accepts a marker from before the identity included a file handle.
 func (s fileState) isOriginal() bool {
 	withoutHandle, _, _ := strings.Cut(s.identity, handlePrefix)
-	return s.identity != "" && (s.content == s.identity || s.content == withoutHandle)
+	recorded, _ := parseContent(s.content)
+	return s.identity != "" && (recorded == s.identity || recorded == withoutHandle)
 }
 
-// Open reads the marker of directory. contentName is a subdirectory that the caller creates
-// only after the first Refresh: if it exists without a marker, the copy missed the marker.
+// Open reads the marker of directory. contentName is the subdirectory with the write-ahead logs, which the caller
+// creates only after PrepareLogs: if it exists without a marker, the copy missed the marker.
 // The caller must store a true WasCopied durably before it calls Refresh or Run.
 func Open(directory, contentName string) (*Marker, error) {
 	state, err := readState(directory)
 	if err != nil {
 		return nil, err
 	}
-	counters, isContentBehind, err := openCounterPair(directory, contentName)
+	m := &Marker{directory: directory, contentDirectory: filepath.Join(directory, contentName), expected: state}
+	ends, err := readLogEnds(m.contentDirectory)
 	if err != nil {
 		return nil, err
 	}
-	m := &Marker{WasCopied: !state.isOriginal() || isContentBehind, directory: directory, expected: state, counters: counters}
-	if state == (fileState{}) {
-		if _, err = os.Stat(filepath.Join(directory, contentName)); errors.Is(err, fs.ErrNotExist) {
-			m.WasCopied, err = false, nil
-		}
+	if ends == nil {
+		m.WasCopied = state != (fileState{}) && !state.isOriginal()
+		return m, nil
 	}
+	_, recorded := parseContent(state.content)
+	isBehind := ends.isBehind(recorded)
+	if recorded == nil {
+		isBehind, err = isCounterBehind(directory, m.contentDirectory)
+	}
+	m.WasCopied = !state.isOriginal() || isBehind
 	return m, err
 }
 
-// Refresh marks directory as an original, whatever its marker says. It leaves the counters unchanged.
+// Refresh marks directory as an original, whatever its marker says.
 func Refresh(directory string) error {
 	state, err := readState(directory)
 	if err != nil {
 		return err
 	}
-	return (&Marker{directory: directory, expected: state}).replaceFile()
+	return (&Marker{directory: directory, expected: state}).replaceFile(logEnds{})
 }
 
-// Verify returns ErrReplaced unless the marker is the one that m has last read or written, or is only damaged.
+// PrepareLogs precedes the opening of the logs, which may replace a damaged one by a shorter one. It refreshes
+// the marker of an original. Refresh must follow the opening, before the node acknowledges any write.
+func (m *Marker) PrepareLogs() error {
+	if m.WasCopied {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	_, err := m.recordEnds()
+	return err
+}
+
+// Verify returns ErrReplaced unless the marker is the one that m has last read or written, or is only damaged, and no log is behind it.
 func (m *Marker) Verify() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return errors.Join(m.compareState(readState(m.directory)), m.counters.verify())
+	_, err := m.readCurrentEnds()
+	return errors.Join(m.compareState(readState(m.directory)), err)
+}
+
+func (m *Marker) readCurrentEnds() (logEnds, error) {
+	// A listing is not atomic, so it can miss both a new file and its deleted predecessor.
+	for range 2 {
+		if ends, err := readLogEnds(m.contentDirectory); err != nil || !ends.isBehind(m.ends) {
+			return ends, err
+		}
+	}
+	return nil, ErrReplaced
 }
 
 func (m *Marker) compareState(actual fileState, readErr error) error {
-	switch {
+	switch recorded, _ := parseContent(actual.content); {
 	case readErr != nil || actual == m.expected:
 		return readErr
-	case actual.identity == m.expected.identity && actual.content != "" && !contentPattern.MatchString(actual.content):
+	case actual.identity == m.expected.identity && actual.content != "" && recorded == "":
 		return fmt.Errorf("%s is damaged", filepath.Join(m.directory, FileName))
 	default:
 		return ErrReplaced
@@ -116,20 +143,36 @@ func (m *Marker) compareState(actual fileState, readErr error) error {
 func (m *Marker) Refresh() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.replaceFile(); err != nil {
+	ends, err := m.recordEnds()
+	if err != nil {
 		return err
 	}
-	return m.counters.increment()
+	m.ends = ends
+	return nil
 }
 
-func (m *Marker) replaceFile() error {
+func (m *Marker) recordEnds() (logEnds, error) {
+	ends, err := m.readCurrentEnds()
+	if err != nil {
+		return nil, err
+	}
+	if ends, err = ends.syncChanges(m.contentDirectory, m.ends); err != nil {
+		return nil, err
+	}
+	if err := m.replaceFile(ends); err != nil || m.ends != nil {
+		return ends, err
+	}
+	return ends, removeCounter(m.directory)
+}
+
+func (m *Marker) replaceFile(ends logEnds) error {
 	// The descriptor keeps the new marker out of a directory that is moved or mounted here meanwhile.
 	root, err := os.OpenRoot(m.directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	identity, err := writeTemporaryFile(root)
+	written, err := writeTemporaryFile(root, ends)
 	if err != nil {
 		return err
 	}
@@ -144,7 +187,7 @@ func (m *Marker) replaceFile() error {
 	if err := root.Rename(temporaryName, FileName); err != nil {
 		return err
 	}
-	if m.expected = (fileState{identity, identity}); previous == nil {
+	if m.expected = written; previous == nil {
 		return nil
 	}
 	return m.invalidateHardLinks(previous)
@@ -165,22 +208,23 @@ func (m *Marker) invalidateHardLinks(replaced *os.File) error {
 // Run refreshes the marker every second, and once more when ctx ends.
 func (m *Marker) Run(ctx context.Context) error {
 	for {
+		wait.SleepPeriod(ctx, refreshInterval)
 		isLast := ctx.Err() != nil
 		if err := m.Refresh(); err != nil && !descriptors.IsShortage(err) || isLast {
 			return err
 		}
-		wait.SleepPeriod(ctx, refreshInterval)
 	}
 }
 
-func writeTemporaryFile(root *os.Root) (identity string, _ error) {
+func writeTemporaryFile(root *os.Root, ends logEnds) (fileState, error) {
 	file, err := root.Create(temporaryName)
 	if err != nil {
-		return "", err
+		return fileState{}, err
 	}
 	identity, statErr := FormatIdentity(file)
-	_, writeErr := file.WriteString(identity)
-	return identity, errors.Join(statErr, writeErr, file.Sync(), file.Close())
+	content := formatContent(identity, ends)
+	_, writeErr := file.WriteString(content)
+	return fileState{content, identity}, errors.Join(statErr, writeErr, file.Sync(), file.Close())
 }
 
 func readState(directory string) (fileState, error) {

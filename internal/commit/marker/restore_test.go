@@ -28,7 +28,7 @@ func runScript(t *testing.T, directory, script string) {
 // createBackup returns the marker of parent/data, refreshed before and after backupScript.
 func createBackup(t *testing.T, backupScript string) (m *Marker, parent string) {
 	parent = t.TempDir()
-	runScript(t, parent, "mkdir -p data/wal")
+	runScript(t, parent, "mkdir -p data/wal/_journal data/wal/shard && echo old > data/wal/_journal/7.wal && echo old > data/wal/shard/3.wal")
 	m = openMarker(t, filepath.Join(parent, "data"))
 	require.NoError(t, m.Refresh())
 	runScript(t, parent, backupScript)

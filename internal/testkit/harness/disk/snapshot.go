@@ -22,6 +22,8 @@ const (
 	RsyncDelete RestoreMethod = "rsync-delete"
 	// RsyncInPlace runs `rsync -a --inplace`.
 	RsyncInPlace RestoreMethod = "rsync-inplace"
+	// RsyncSkippingMarker is RsyncDelete if the copy marker has the size and the modification time of its backup.
+	RsyncSkippingMarker RestoreMethod = "rsync-skipping-marker"
 	// Tar extracts an archive over the current files.
 	Tar RestoreMethod = "tar"
 	// BlockLevel gives each file its old content, inode number and birth time,
@@ -50,11 +52,12 @@ func TakeSnapshot(directory string) (*Snapshot, error) {
 const deleteContents = `find "$1" -mindepth 1 -delete`
 
 var restoreScripts = map[RestoreMethod]string{
-	Copy:         deleteContents + ` && cp -a content/. "$1"`,
-	CopyOver:     `cp -a content/. "$1"`,
-	RsyncDelete:  `rsync -a --delete content/ "$1"`,
-	RsyncInPlace: `rsync -a --inplace content/ "$1"`,
-	Tar:          `tar -cSf content.tar -C content . && tar -xf content.tar -C "$1" && rm content.tar`,
+	Copy:                deleteContents + ` && cp -a content/. "$1"`,
+	CopyOver:            `cp -a content/. "$1"`,
+	RsyncDelete:         `rsync -a --delete content/ "$1"`,
+	RsyncInPlace:        `rsync -a --inplace content/ "$1"`,
+	RsyncSkippingMarker: `rsync -a --delete --exclude 'marker*' content/ "$1"`,
+	Tar:                 `tar -cSf content.tar -C content . && tar -xf content.tar -C "$1" && rm content.tar`,
 	// `cp -a` would replace a destination with several links, not overwrite it.
 	BlockLevel: deleteContents + ` && cp -r --preserve=mode,timestamps content/. inodes && cp -al inodes/. "$1"`,
 }
