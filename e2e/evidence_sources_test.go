@@ -11,7 +11,7 @@ import (
 )
 
 func TestOneFileWithoutMirrorSkipsNoColdStartCheck(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	_, mirrorServer := cluster.restartWithMirror()
 	deviating := cluster.findSequencer(cluster.Nodes...)
 	cluster.killNodes(cluster.Nodes...)

@@ -73,7 +73,7 @@ func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := startEvidenceCluster(t)
+			cluster := startAsynchronousEvidenceCluster(t)
 			checkpointURL := addSource(cluster)
 			cluster.appendEntries(10)
 			cluster.killNodes(cluster.Nodes...)
@@ -112,7 +112,7 @@ func TestBlockLevelRollbackOfAllNodesSignsNothing(t *testing.T) {
 }
 
 func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	cluster.appendEntries(10)
 	cluster.killNodes(cluster.Nodes...)
 	older := cluster.takeSnapshots(cluster.Nodes...)
@@ -151,7 +151,7 @@ func TestForkFoundWhileServingHaltsEveryNode(t *testing.T) {
 }
 
 func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	cluster.appendEntries(10)
 	mirror, shardURL, mirrorServer := cluster.startMirror()
 	witness, witnessServer := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
@@ -176,7 +176,7 @@ func TestColdStartNeedsASourceThatIsCurrent(t *testing.T) {
 
 // This is the runbook's procedure. A witness that is current does not replace the mirror.
 func TestPowerCutWhileTheMirrorIsDown(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	witness, _ := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
 	shardURL, mirrorServer := cluster.restartWithMirror(witness)
 	original, err := config.Load(cluster.Nodes[0].GetConfigFile())
@@ -244,7 +244,7 @@ func TestSourcesFollowAFailover(t *testing.T) {
 
 // The service matches If-Match only without quotes, and verifies each request's signature.
 func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	mirror, shardURL, _ := cluster.startMirror()
 	var refusesTiles atomic.Bool
 	cluster.interceptMirror(&mirror, func(request *http.Request) int {

@@ -31,7 +31,7 @@ func (cluster fixture) waitUntilLaterRecordIsRequired() {
 }
 
 func TestColdStartAfterAnOutageOfTheMirrorWaitsForRecover(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	mirror, shardURL, _ := cluster.startMirror()
 	var isMirrorDown atomic.Bool
 	cluster.interceptMirror(&mirror, func(*http.Request) int {

@@ -36,6 +36,13 @@ func startEvidenceCluster(t *testing.T) fixture {
 	return startIdleCluster(t, harness.Options{})
 }
 
+// startAsynchronousEvidenceCluster is for tests whose subject is a mirror that commits do not wait for.
+func startAsynchronousEvidenceCluster(t *testing.T) fixture {
+	cluster := startEvidenceCluster(t)
+	cluster.MirrorMode = config.MirrorAsynchronous
+	return cluster
+}
+
 func (cluster fixture) startServer(executable, addressFlag string, arguments ...string) (url string, _ *process.Process) {
 	server, err := cluster.StartServer(cluster.t.Context(), executable, addressFlag, arguments...)
 	require.NoError(cluster.t, err)

@@ -40,7 +40,7 @@ func (cluster fixture) repeatShardCommand(name string, flags ...string) {
 
 // If the node with the mirror becomes the sequencer, the command waits for that mirror instead.
 func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	cluster.logChain(cluster.Nodes[0], cluster.issueChain())
 	cluster.repeatShardCommand("freeze")
 	_, standby, _ := cluster.findRoles()
@@ -55,7 +55,7 @@ func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
 }
 
 func TestRetirementFailsIfTheMirrorWasRemoved(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	evidence := cluster.startMirrorWithoutTiles()
 	cluster.configureEvidence(evidence)
 	cluster.restartNodes(cluster.Nodes...)

@@ -153,7 +153,7 @@ func TestCopyOfARunningCluster(t *testing.T) {
 }
 
 func TestOnlyOneCopyOfAStoppedClusterSigns(t *testing.T) {
-	cluster := startEvidenceCluster(t)
+	cluster := startAsynchronousEvidenceCluster(t)
 	shardURL, _ := cluster.restartWithMirror()
 	cluster.appendEntries(10)
 	cluster.waitForCurrentTree(shardURL + "checkpoint")

@@ -136,7 +136,7 @@ func (r *Registry) writeCache() error {
 	}
 	drainCounts := map[topology.NodeName]int{}
 	for i, node := range nodes {
-		nodes[i].Fault, nodes[i].LogIDPrefixes, nodes[i].ArchiveDigest = "", nil, "" // They would be outdated, and fail the checksum in an earlier release.
+		nodes[i].Fault, nodes[i].LogIDPrefixes, nodes[i].ArchiveDigest, nodes[i].ProtocolVersion = "", nil, "", 0 // They would be outdated, and fail the checksum in an earlier release.
 		// The row may have changed since, and a flag must have its own count.
 		if known := r.getRow(node.Name); known.DrainCount > 0 {
 			nodes[i].Draining, drainCounts[node.Name] = known.Draining, known.DrainCount

@@ -46,7 +46,7 @@ func (r row) resolve(now time.Time) (topology.Node, BootID) {
 		node.IsRebooting = node.State == topology.StateDown && isRecent && !node.Draining && node.Fault == ""
 		return node, r.BootID
 	}
-	node.Address, node.State = r.announced.address, topology.StateRecovering
+	node.Address, node.State, node.ProtocolVersion = r.announced.address, topology.StateRecovering, 0
 	return node, r.announced.bootID
 }
 
@@ -109,5 +109,5 @@ func (t table) listNodes(self topology.Node, now time.Time) []topology.Node {
 func equalNodes(a, b topology.Node) bool {
 	return a.Name == b.Name && a.Host == b.Host && a.Zone == b.Zone && slices.Equal(a.Roles, b.Roles) &&
 		a.Address == b.Address && a.State == b.State && a.Draining == b.Draining && a.FreeBytes == b.FreeBytes && a.Fault == b.Fault &&
-		a.IsRebooting == b.IsRebooting && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes) && a.ArchiveDigest == b.ArchiveDigest
+		a.IsRebooting == b.IsRebooting && slices.Equal(a.LogIDPrefixes, b.LogIDPrefixes) && a.ArchiveDigest == b.ArchiveDigest && a.ProtocolVersion == b.ProtocolVersion
 }

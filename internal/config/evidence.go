@@ -3,9 +3,12 @@ package config
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 const noEvidence = "none"
@@ -31,6 +34,15 @@ type Witness struct {
 	VerifierKey string `json:"verifier_key"`
 }
 
+// MirrorMode says whether commits wait for the mirror.
+type MirrorMode string
+
+// The mirror modes. An empty one means MirrorSynchronous.
+const (
+	MirrorSynchronous  MirrorMode = "synchronous"
+	MirrorAsynchronous MirrorMode = "asynchronous"
+)
+
 // Mirror is an S3 bucket that receives a copy of every shard.
 type Mirror struct {
 	// Endpoint is the URL of the S3 service, without the bucket.
@@ -39,7 +51,9 @@ type Mirror struct {
 	Bucket   string `json:"bucket"`
 	// Prefix precedes the shard name in object keys.
 	Prefix string `json:"prefix,omitempty"`
-	// CredentialsFile is an AWS shared credentials file. Sequencer nodes read it, and with OldDataTiles storage nodes too.
+	// Mode stays empty if the file omits it, so that an earlier release can read the nodes' files.
+	Mode MirrorMode `json:"mode,omitempty"`
+	// CredentialsFile is an AWS shared credentials file. Sequencer and storage nodes read it.
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	// UsesDefaultCredentials replaces CredentialsFile by the sources that AWS tools search.
 	UsesDefaultCredentials bool `json:"default_credentials,omitempty"`
@@ -75,6 +89,16 @@ func (e OutsideEvidence) DeclinesMirror() bool { return e.IsNone || e.Mirror.sca
 
 // HasMirror reports whether a mirror is configured.
 func (e OutsideEvidence) HasMirror() bool { return e.Mirror != Mirror{scalar: e.Mirror.scalar} }
+
+// WaitsForMirror reports whether a mirror is configured in synchronous mode.
+func (e OutsideEvidence) WaitsForMirror() bool {
+	return e.HasMirror() && e.Mirror.Mode != MirrorAsynchronous
+}
+
+// UsesMirror reports whether a node with roles reads or writes the mirror, or proposes its mode.
+func UsesMirror(hasRole func(topology.Role) bool) bool {
+	return hasRole(topology.RoleSequencer) || hasRole(topology.RoleStorage)
+}
 
 // HasSources reports whether a witness or a mirror is configured.
 func (e OutsideEvidence) HasSources() bool { return e.CountSources() > 0 }
@@ -153,6 +177,8 @@ func (e OutsideEvidence) validate(p *Problems) {
 	p.Require(e.Mirror.scalar == "" || e.DeclinesMirror(), field, `must be "none" or a mapping`)
 	if e.HasMirror() {
 		p.Require(len(p.checkURL(field+".endpoint", e.Mirror.Endpoint)) <= 1, field+".endpoint", "must have no path; use bucket and prefix")
+		p.Require(slices.Contains([]MirrorMode{"", MirrorSynchronous, MirrorAsynchronous}, e.Mirror.Mode), field+".mode",
+			"is %q, but must be %q or %q", e.Mirror.Mode, MirrorSynchronous, MirrorAsynchronous)
 		p.requireValue(field+".region", e.Mirror.Region)
 		p.RequireSuccess(field+".bucket", s3utils.CheckValidBucketName(e.Mirror.Bucket))
 		p.Require((e.Mirror.CredentialsFile == "") == e.Mirror.UsesDefaultCredentials, field+".credentials_file", "is required, or else default_credentials: true, but not both")

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/goccy/go-yaml"
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
 )
 
 func TestOutsideEvidenceRoundTrip(t *testing.T) {
@@ -31,10 +34,11 @@ func TestOutsideEvidenceRoundTrip(t *testing.T) {
 
 func TestOutsideEvidenceMistakes(t *testing.T) {
 	for text, expected := range map[string]string{
-		"nome":                                  `must be "none"`,
-		"{mirror: nome}":                        `mirror: must be "none"`,
-		"{mirrors: {}}":                         "unknown field",
-		"{witnesses: [{url: witness.example}]}": "witnesses[0].url",
+		"nome":           `must be "none"`,
+		"{mirror: nome}": `mirror: must be "none"`,
+		"{mirror: {endpoint: 'https://s3.example', mode: sync}}": `mirror.mode: is "sync"`,
+		"{mirrors: {}}":                                     "unknown field",
+		"{witnesses: [{url: witness.example}]}":             "witnesses[0].url",
 		"{mirror: {endpoint: 'https://s3.example/bucket'}}": "mirror.endpoint",
 	} {
 		var node Node
@@ -45,6 +49,18 @@ func TestOutsideEvidenceMistakes(t *testing.T) {
 		node.OutsideEvidence.validate(&found)
 		if len(found) == 0 || !strings.Contains(found[0].Field+": "+found[0].Message, expected) {
 			t.Errorf("%s gives %v, expected %q", text, found, expected)
+		}
+	}
+}
+
+func TestNodesThatProposeSettingsKnowTheMirrorMode(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"none": false, "{mirror: {bucket: b}}": true, "{mirror: {bucket: b, mode: synchronous}}": true, "{mirror: {bucket: b, mode: asynchronous}}": false,
+	} {
+		for _, role := range []topology.Role{topology.RoleStorage, topology.RoleSequencer} {
+			node := Node{Roles: []topology.Role{role}}
+			require.NoError(t, yaml.UnmarshalWithOptions([]byte("outside_evidence: "+text), &node, yaml.Strict()))
+			require.Equal(t, expected, node.SelectShared().OutsideEvidence.WaitsForMirror(), "%s on a %s node", text, role)
 		}
 	}
 }

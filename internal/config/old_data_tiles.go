@@ -36,18 +36,13 @@ func (e OutsideEvidence) GetLocation() string {
 	return strings.ToLower(strings.TrimSuffix(e.Mirror.Endpoint, "/")) + path.Join("/", e.Mirror.Bucket, e.Mirror.Prefix)
 }
 
-// UsesMirror reports whether a node with roles reads or writes the mirror.
-func (o OldDataTiles) UsesMirror(hasRole func(topology.Role) bool) bool {
-	return hasRole(topology.RoleSequencer) || hasRole(topology.RoleStorage) && !o.IsZero()
-}
-
 // ComputeArchiveDigest returns the topology.Node.ArchiveDigest of a node with these settings and roles.
 func (s Shared) ComputeArchiveDigest(hasRole func(topology.Role) bool) string {
 	if !s.OldDataTiles.IsOnlyInBucket() {
 		return ""
 	}
 	location := ""
-	if s.OldDataTiles.UsesMirror(hasRole) {
+	if UsesMirror(hasRole) {
 		location = s.OutsideEvidence.GetLocation()
 	}
 	digest := sha256.Sum256(fmt.Appendln(nil, s.OldDataTiles.MinAgeDays, s.OldDataTiles.MinNewerEntries, location))
@@ -64,5 +59,5 @@ func (n *Node) validateOldDataTiles(p *Problems) {
 	p.Require(0 <= o.MinAgeDays && o.MinAgeDays <= maxAgeDays, field+".min_age_days", "must be from 0 to %d", maxAgeDays)
 	p.Require(o.MinNewerEntries >= 0, field+".min_newer_entries", "must not be negative")
 	p.Require(!o.IsOnlyInBucket() || o.MinAgeDays != 0 || o.MinNewerEntries != 0, field, "needs min_age_days, min_newer_entries or both")
-	p.Require(n.OutsideEvidence.HasMirror() || !o.UsesMirror(n.HasRole), field, "needs outside_evidence.mirror, whose bucket has the only copy of the old data tiles")
+	p.Require(n.OutsideEvidence.HasMirror() || !UsesMirror(n.HasRole), field, "needs outside_evidence.mirror, whose bucket has the only copy of the old data tiles")
 }

@@ -65,7 +65,7 @@ func (n *Node) SelectShared() Shared {
 	if n.HasRole(topology.RoleSubmit) {
 		shared.RootsFiles, shared.BlockedKeysFiles = slices.Clone(n.RootsFiles), slices.Clone(n.BlockedKeysFiles)
 	}
-	if !n.OldDataTiles.UsesMirror(n.HasRole) {
+	if !UsesMirror(n.HasRole) {
 		shared.OutsideEvidence.Mirror = Mirror{}
 	}
 	if !n.ServesPublic() {

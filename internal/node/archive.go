@@ -14,7 +14,7 @@ import (
 // buildArchiveSettings gives a storage node any mirror that it has, since a restored disk may have archived copies.
 func (n *node) buildArchiveSettings(c *components) (archive.Settings, error) {
 	old := n.config.OldDataTiles
-	if !n.config.OutsideEvidence.HasMirror() || !n.config.HasRole(topology.RoleStorage) || !old.UsesMirror(n.config.HasRole) {
+	if !n.config.OutsideEvidence.HasMirror() || !n.config.HasRole(topology.RoleStorage) {
 		return archive.Settings{}, nil
 	}
 	bucket, err := mirror.OpenBucket(n.config.OutsideEvidence.Mirror)

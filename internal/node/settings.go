@@ -37,7 +37,7 @@ func buildSettings(file *config.Node, revision config.Revision) map[ct.ShardName
 	proposals := map[ct.ShardName]protocol.Settings{}
 	for _, shard := range file.Shards {
 		settings := protocol.Settings{
-			Revision: protocol.Revision(revision), WriteSetSize: file.WriteSetSize,
+			Revision: protocol.Revision(revision), WriteSetSize: file.WriteSetSize, WaitsForMirror: file.OutsideEvidence.WaitsForMirror(),
 			NotAfterStart: roundUp(shard.NotAfterStart), NotAfterLimit: roundUp(shard.NotAfterLimit),
 			RejectExpired: shard.RejectExpired, RequireServerAuth: shard.RequireServerAuth,
 		}

@@ -36,3 +36,14 @@ func CountHosts(nodes []Node) int {
 	}
 	return len(hosts)
 }
+
+// ListOutdatedNodes returns the nodes that are not known to have ProtocolVersion. That includes a node that is
+// registering, or has been down since the lock was founded, so the result may delay a change but must not revert one.
+func ListOutdatedNodes(nodes []Node) (names []NodeName) {
+	for i := range nodes {
+		if nodes[i].ProtocolVersion < ProtocolVersion {
+			names = append(names, nodes[i].Name)
+		}
+	}
+	return names
+}

@@ -62,7 +62,13 @@ type Node struct {
 	LogIDPrefixes []uint32 `json:"log_id_prefixes,omitempty"`
 	// ArchiveDigest identifies the settings with which the node has started, if they keep old data tiles only in the bucket.
 	ArchiveDigest string `json:"archive_digest,omitempty"`
+	// ProtocolVersion is set only by the node itself. It is 0 if unknown: an earlier release drops
+	// it from each record that it rewrites, and the node then publishes it again.
+	ProtocolVersion int `json:"protocol_version,omitempty"`
 }
+
+// ProtocolVersion 1 understands the heads of synchronous and of suspended shards.
+const ProtocolVersion = 1
 
 // RebootAllowance is how long a node may be down before all of its copies are replaced.
 const RebootAllowance = 10 * time.Minute

@@ -3,8 +3,10 @@ package setup
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -130,8 +132,10 @@ func TestBundlesHoldOnlyTheSecretsOfTheirRoles(t *testing.T) {
 	enterDirectory(t)
 	require.NoError(t, os.WriteFile("s3", []byte("\ufeff[default]\r\naws_access_key_id = a\r\naws_secret_access_key = b\r\n"), 0o644))
 	mirror := "{mirror: {endpoint: 'https://s3.example', region: r, bucket: logs, credentials_file: s3}}"
+	require.NoError(t, runInitialize(t, "submit, sequencer", "read", "none", mirror))
+	require.NoFileExists(t, "nodes/n4/files/s3")
 	require.NoError(t, runInitialize(t, "submit, sequencer", "storage", "none", mirror))
-	require.NoDirExists(t, "nodes/n4/files")
+	require.Equal(t, []string{"nodes/n4/files/s3"}, slices.Collect(maps.Keys(readFiles(t, "nodes/n4/files/s3", "nodes/n4/files/tls/*"))))
 	info, err := os.Stat("nodes/n1")
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o700), info.Mode().Perm())

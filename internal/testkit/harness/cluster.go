@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/testkit/harness/network"
 	"navarretrust.example/tilelog/internal/testkit/harness/ports"
 	"navarretrust.example/tilelog/internal/testkit/harness/process"
@@ -42,6 +43,8 @@ type Cluster struct {
 	Nodes []*Node
 	// EtcdMembers is the external lock, if any.
 	EtcdMembers []*Node
+	// MirrorMode is the mode of the mirror that StartMirror returns.
+	MirrorMode config.MirrorMode
 	// Servers are the other programs, such as a witness and the mirror.
 	Servers []*Node
 	// Balancers are the HAProxy processes.

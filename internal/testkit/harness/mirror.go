@@ -53,7 +53,7 @@ func (cluster *Cluster) StartMirror(ctx context.Context) (config.Mirror, *Node, 
 // StartMirrorOn creates a bucket that anyone can read. A cluster has at most one.
 func (cluster *Cluster) StartMirrorOn(ctx context.Context, implementation S3Server) (mirror config.Mirror, server *Node, err error) {
 	dataDirectory := filepath.Join(cluster.Directory, "s3-data")
-	mirror = config.Mirror{Region: "us-east-1", Bucket: "mirror", Prefix: "logs", CredentialsFile: filepath.Join(cluster.Directory, "s3-credentials")}
+	mirror = config.Mirror{Region: "us-east-1", Bucket: "mirror", Prefix: "logs", Mode: cluster.MirrorMode, CredentialsFile: filepath.Join(cluster.Directory, "s3-credentials")}
 	if err := errors.Join(os.Mkdir(dataDirectory, 0o700), WriteS3Credentials(mirror.CredentialsFile)); err != nil {
 		return mirror, nil, err
 	}
