@@ -89,6 +89,7 @@ func TestRestoreOfAllMachinesWithMemory(t *testing.T) {
 	for variant, clockOffset := range map[string]time.Duration{"correct-clock": 0, "restored-clock": -10 * time.Minute} {
 		t.Run(variant, func(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{NodeProgram: harness.FaultNode, SkipCreation: true})
+			cluster.MirrorMode = config.MirrorAsynchronous
 			node, shard := cluster.Nodes[0], cluster.Target.Logs[0].Name
 			for _, node := range cluster.Nodes {
 				require.NoError(t, node.SetFaults(inject.Faults{ClockOffset: clockOffset}))
@@ -130,6 +131,7 @@ func TestCopyOfARunningCluster(t *testing.T) {
 	for variant, isMirrorDown := range map[string]bool{"mirror-up": false, "mirror-down": true} {
 		t.Run(variant, func(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{})
+			cluster.MirrorMode = config.MirrorAsynchronous
 			witness, _ := cluster.startWitness("witness.test", harness.GenerateEd25519Key)
 			shardURL, mirrorServer := cluster.restartWithMirror(witness)
 			cluster.appendEntries(10)
@@ -175,6 +177,7 @@ func TestOnlyOneCopyOfAStoppedClusterSigns(t *testing.T) {
 func TestRollbackWhileTheMirrorIsFilled(t *testing.T) {
 	installServers(t)
 	cluster := startImportCluster(t)
+	cluster.MirrorMode = config.MirrorAsynchronous
 	mirror, shardURL, _ := cluster.startMirror()
 	// No upload of a data tile ends, so the mirror stays incomplete, as after a large import.
 	cluster.interceptMirror(&mirror, func(request *http.Request) int {
