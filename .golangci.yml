@@ -70,7 +70,7 @@ linters:
           files: ["**/internal/{base,format,commit/writeset}/**", "!$test"]
           deny: [pkg: navarretrust.example/tilelog/internal/frontend]
         protocol-is-deterministic:
-          files: ["**/internal/commit/{protocol,sequencer/machine}/*.go", "!$test"]
+          files: ["**/internal/commit/{protocol,sequencer/machine,sequencer/verdict}/*.go", "!$test"]
           deny: [pkg: context, pkg: crypto/rand, pkg: math/rand, pkg: net, pkg: os, pkg: sync]
     gocyclo:
       min-complexity: 25

@@ -51,7 +51,7 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 		}
 	}
 	for _, name := range n.config.ShardNames() {
-		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, LacksClockAgreement: statuses[name].LacksClockAgreement}
+		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
 		if c.replicas != nil {
 			replica := c.replicas.Get(name)
 			head, proposed := replica.Head(), proposals[name]

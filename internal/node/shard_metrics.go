@@ -9,6 +9,7 @@ import (
 	metricspb "github.com/prometheus/client_model/go"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/diagnosis"
 )
@@ -66,7 +67,7 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		setGauge("tilelog_shard_lacks_clock_agreement", "1 if this node sequences the shard although fewer than f+1 members' clocks agree.",
 			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.LacksClockAgreement))
 		setGauge("tilelog_shard_history_unverified", "1 if this node does not resume the shard, because the mirror cannot rule out a restore or a copy.",
-			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(diagnosis.IsHistoryUnverified(shard.TakeoverError)))
+			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.TakeoverReason == verdict.ReasonHistoryUnverified))
 	}
 	if hasStalledShard {
 		cluster := n.newCluster(now, status, n.collectActivity(ctx, c), make([]diagnosis.Shard, len(status.Shards)))

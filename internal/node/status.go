@@ -137,7 +137,7 @@ func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) adm
 	if c.sequencer != nil {
 		for _, own := range c.sequencer.Status() {
 			if own.Name == name {
-				status.TakeoverError = own.Problem
+				status.TakeoverError, status.TakeoverReason = own.Problem, own.Reason
 			}
 		}
 	}

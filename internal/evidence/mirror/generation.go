@@ -16,7 +16,7 @@ const (
 	generationPath    = "mirror/generation.json"
 	generationVersion = 1
 	// recordTimeout bounds each read and write of the record. It lets a sequencer reach a mirror
-	// that has returned before a copy of the cluster ends its wait for machine.maxContactInterval.
+	// that has returned before a copy of the cluster ends its wait for verdict.MaxContactInterval.
 	recordTimeout = 2500 * time.Millisecond
 )
 

@@ -12,6 +12,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -47,6 +48,8 @@ type ShardStatus struct {
 	Error string `json:"error,omitempty"`
 	// TakeoverError says why this node cannot take the shard over, if it has tried or the shard has forked.
 	TakeoverError string `json:"takeover_error,omitempty"`
+	// TakeoverReason is the code of TakeoverError, if it has one.
+	TakeoverReason verdict.Reason `json:"takeover_reason,omitempty"`
 }
 
 // Problems lists what keeps the cluster from being fully healthy.

@@ -9,6 +9,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -61,9 +62,11 @@ func TestEachCauseIsOneFinding(t *testing.T) {
 		}},
 		"^The mirror cannot confirm .*tilelog recover": {Outage, func(c *Cluster) {
 			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError = time.Time{}, "the mirror cannot rule out a restore or a copy of the cluster"
+			c.Nodes[0].Shards[1].TakeoverReason = verdict.ReasonHistoryUnverified
 		}},
 		"^The mirror does not answer after a cold start. waiting for the mirror: denied New .*power cut while the mirror": {Outage, func(c *Cluster) {
 			c.Shards[1].CheckpointTime, c.Nodes[0].Shards[1].TakeoverError, c.Nodes[1].Shards[1].TakeoverError = time.Time{}, "waiting for [n2]", "waiting for the mirror: denied"
+			c.Nodes[0].Shards[1].TakeoverReason, c.Nodes[1].Shards[1].TakeoverReason = verdict.ReasonNoQuorum, verdict.ReasonMirrorUnavailable
 		}},
 		"^Node n3 does not answer.* only 90 MB of free disk space.*journalctl": {Degraded, func(c *Cluster) {
 			c.Nodes[2].State, c.Nodes[2].FreeBytes, c.Nodes[0].UnreachableLockPorts = topology.StateDown, 90e6, map[topology.NodeName]string{"n3": "c:8403"}

@@ -3,7 +3,6 @@ package diagnosis
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -11,9 +10,6 @@ import (
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/storage/placement"
 )
-
-// mirrorWaitText is in the error of a takeover that waits for the mirror.
-const mirrorWaitText = "waiting for the mirror"
 
 func (c Cluster) isStalled(shard Shard) bool {
 	return !shard.IsNotCreated && IsStalled(shard.CheckpointTime, c.Time)
@@ -91,27 +87,10 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 	if answeringCount, nodeCount := countAnswering(topology.RoleSequencer); nodeCount > 0 && answeringCount == 0 {
 		return c.describeDownNodes(c.listDownNodes(), ", so no node has the sequencer role")
 	}
-	finding := Finding{Cause: "No sequencer commits.", NextStep: `Follow "A shard signs nothing" in the runbook.`}
 	if c.LockError != nil {
 		return c.diagnoseLock()[0]
 	}
-	for _, node := range c.Nodes {
-		if own, _ := node.findShard(shard.Name); own.TakeoverError != "" {
-			finding.Cause = "No sequencer can take over."
-			finding.Details = append(finding.Details, own.TakeoverError)
-		}
-	}
-	// The other nodes' errors may date from before all members had started.
-	if refusals := slices.DeleteFunc(slices.Clone(finding.Details), func(text string) bool { return !IsHistoryUnverified(text) }); len(refusals) > 0 {
-		return describeUnverifiedHistory(refusals)
-	}
-	if waits := slices.DeleteFunc(slices.Clone(finding.Details), func(text string) bool { return !strings.Contains(text, mirrorWaitText) }); len(waits) > 0 {
-		return Finding{
-			Cause: "The mirror does not answer after a cold start.", Details: waits,
-			NextStep: `Repair the mirror or its credentials. If that is impossible, follow "A power cut while the mirror is down" in the runbook.`,
-		}
-	}
-	return finding
+	return c.describeTakeoverErrors(shard)
 }
 
 // diagnoseStalledShards returns one finding for all shards with the same cause.

@@ -5,6 +5,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
 )
@@ -41,6 +42,7 @@ type ShardDescription struct {
 	// HasDifferentSettings compares the node's file with the replicated settings.
 	HasDifferentSettings bool `json:"has_different_settings,omitempty"`
 	// Only a node with the sequencer role sets the remaining fields.
-	TakeoverError       string `json:"takeover_error,omitempty"`
-	LacksClockAgreement bool   `json:"lacks_clock_agreement,omitempty"`
+	TakeoverError       string         `json:"takeover_error,omitempty"`
+	TakeoverReason      verdict.Reason `json:"takeover_reason,omitempty"`
+	LacksClockAgreement bool           `json:"lacks_clock_agreement,omitempty"`
 }

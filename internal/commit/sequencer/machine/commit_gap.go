@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 )
@@ -53,15 +54,15 @@ func (c *committer) advanceGapCheck(head protocol.Head) bool {
 func (c *committer) finishGapCheck(head protocol.Head, mirror MirrorEvidence, err error) {
 	c.gap.isPending = false
 	evidence := Evidence{Head: mirror.Signed, Mirror: &mirror}
-	switch conflict := cmp.Or(evidence.checkGeneration(head), evidence.checkCoveredBy(head)); {
+	switch conflict := cmp.Or(evidence.CheckGeneration(head), evidence.CheckCoveredBy(head)); {
 	case c.err != nil:
 	case conflict != nil && err == nil:
 		c.gap.conflict, c.gap.fences = conflict, c.replicator.startFenceRound(c.replicator.followers)
 	case !c.wasSuspendedAt(head) || c.isRecoveringByOperator():
 	case err != nil:
-		c.fail(newUnverifiedHistoryError(fmt.Errorf("node %s or the write set was suspended, and the mirror gives no answer: %w", c.machine.Name, err)))
+		c.fail(verdict.NewUnverifiedHistoryRefusal("node %s or the write set was suspended, and the mirror gives no answer: %v", c.machine.Name, err))
 	default:
-		c.fail(mirror.checkCurrent(head))
+		c.fail(mirror.CheckCurrent(head).AsError())
 	}
 	c.shard.advance()
 }

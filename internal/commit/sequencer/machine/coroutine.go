@@ -38,7 +38,7 @@ func (t *takeover) recordTakeover() {
 	t.logger.Info("took over", "epoch", t.epoch.Counter, "cause", t.cause, "duration", takeover.Duration,
 		"tree_size", t.head.Size, "write_set", t.head.Membership.Members())
 	t.hasTakenOver, t.requiredMembers = true, nil
-	t.setProblem("")
+	t.setProblem(nil)
 	t.finishTakeover(nil)
 	t.env.After(0, t.shard.advance)
 }

@@ -6,6 +6,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -53,32 +54,29 @@ func (t *takeover) checkOwnWriteSetSize() error {
 	return nil
 }
 
-// checkCreation makes the checks of a cold start on tree before anything is written, so
-// that a refusal leaves no lock record or promise that could block a later creation.
+// checkCreation returns the refusal of verdict.JudgeCreation for a shard that starts with tree.
 func (t *takeover) checkCreation(tree ct.TreeHead) error {
-	head := protocol.Head{TreeHead: tree}
-	var reports protocol.Reports
-	for _, member := range t.record.Head.Membership.Current {
-		report, _ := t.getReport(member)
+	head := t.record.Head
+	head.TreeHead = tree
+	result, err := t.awaitVerdict(verdict.JudgeCreation, t.newFacts(t.listPolledReports(head.Membership.Current), head))
+	if refusal := result.Refusal; refusal != nil && refusal.Reason == verdict.ReasonCopiedDirectories && t.imported != nil {
+		return fmt.Errorf("%w: %s", ErrInvalidImport, refusal.Message)
+	}
+	return cmp.Or(err, result.Refusal.AsError())
+}
+
+// checkOwnEvidenceSources checks the survey of the standbys for a shard that no member has yet.
+func (t *takeover) checkOwnEvidenceSources(head protocol.Head) error {
+	facts := t.newFacts(nil, head)
+	facts.Survey = t.surveyStandbys(head, false)
+	return cmp.Or(facts.CheckSurvey(false).AsError(), t.err)
+}
+
+// listPolledReports has the zero Report for a member that does not answer.
+func (s *shard) listPolledReports(members protocol.WriteSet) (reports protocol.Reports) {
+	for _, member := range members {
+		report, _ := s.getReport(member)
 		reports = append(reports, report)
 	}
-	if required := t.restriction.RequiredHead; !head.Covers(required) {
-		return fmt.Errorf("%w: the key has signed a later checkpoint, of size %d", ErrHalted, required.Size)
-	}
-	if err := t.checkOwnEvidenceSources(t.record.Head); err != nil {
-		return err
-	}
-	evidence, err := t.fetchEvidence()
-	if conflict := evidence.checkDirectories(reports); conflict != nil && t.imported != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidImport, conflict)
-	} else if conflict != nil {
-		return fmt.Errorf("%w: %w", ErrHalted, conflict)
-	}
-	if conflict := cmp.Or(evidence.checkCoveredBy(head), evidence.checkGeneration(head)); conflict != nil {
-		return fmt.Errorf("%w: it cannot start at tree size %d: %w", ErrHalted, tree.Size, conflict)
-	}
-	if err != nil {
-		return fmt.Errorf("every witness and the mirror must answer: %w", err)
-	}
-	return nil
+	return reports
 }

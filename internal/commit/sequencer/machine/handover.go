@@ -25,7 +25,7 @@ func (s *shard) reviewTerm() {
 		if t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember()); !t.unboundTime.IsZero() {
 			s.advanceRenewal()
 		} else {
-			s.setProblem("")
+			s.setProblem(nil)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -195,6 +196,8 @@ type ShardStatus struct {
 	Head  protocol.Head
 	// Problem says why the shard has no sequencer, if this node has tried.
 	Problem string
+	// Reason is set if Problem is a verdict.Refusal.
+	Reason verdict.Reason
 	// HasForked means that the shard never signs again.
 	HasForked bool
 	// LacksClockAgreement means that this node serves the shard although fewer than f+1 members' clocks agree.
@@ -219,7 +222,7 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Problem: s.problem, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
+			Problem: s.problem, Reason: s.problemReason, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
 		})
 	}
 	return statuses

@@ -54,7 +54,7 @@ func (t *term) canAppend() bool {
 func (s *shard) advanceRenewal() {
 	t := s.term
 	if err := s.checkQuorumAvailable(t.head.Membership); err != nil {
-		s.setProblem(err.Error())
+		s.setProblem(err)
 		if t.renewal != nil {
 			t.fail(err) // Members would ignore suspicions about an epoch that only the lock knows.
 		}

@@ -7,6 +7,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -67,6 +68,7 @@ type shard struct {
 	// epochTime is when latestEpoch changed, and presenceTime when its owner last did not count as missing.
 	epochTime, presenceTime time.Time
 	problem                 string
+	problemReason           verdict.Reason
 	// hasFailedClaim keeps problem until a commit, because each failing claim follows a head that the members accept.
 	hasFailedClaim bool
 	takeovers      []Takeover
@@ -77,7 +79,7 @@ func (s *shard) advance() {
 	switch err := s.checkForFork(); {
 	case err != nil:
 		s.endTerm(err)
-		s.setProblem(err.Error())
+		s.setProblem(err)
 	case s.term == nil:
 		s.watchSequencer()
 	default:
@@ -144,7 +146,13 @@ func (s *shard) endTerm(cause error) {
 	}
 }
 
-func (s *shard) setProblem(problem string) {
+// setProblem records why the shard has no sequencer. A nil err clears it.
+func (s *shard) setProblem(err error) {
+	problem := ""
+	if err != nil {
+		problem = err.Error()
+	}
+	s.problemReason = verdict.GetReason(err)
 	if problem != s.problem && problem != "" {
 		s.logger.Warn("cannot take over", "problem", problem)
 	}

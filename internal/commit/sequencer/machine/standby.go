@@ -2,7 +2,6 @@ package machine
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 )
 
 const (
@@ -103,19 +103,19 @@ func (s *shard) isStandby() bool {
 // heartbeats and the standbys ahead of this one have had their turn.
 func (s *shard) watchSequencer() {
 	if !s.isStandby() || s.latestHead.Lifecycle == protocol.Importing {
-		s.setProblem("")
+		s.setProblem(nil)
 		return
 	}
 	now := s.env.Now()
 	if !s.isSequencerMissing() {
 		s.presenceTime = now
 		if s.problem != "" && s.hasWorkingSequencer() && (!s.hasFailedClaim || s.hint.Head.Epoch == s.latestEpoch) {
-			s.setProblem("")
+			s.setProblem(nil)
 		}
 		return
 	}
 	if err := s.checkQuorumAvailable(s.latestHead.Membership); err != nil {
-		s.setProblem(err.Error())
+		s.setProblem(err)
 		// After a cold start, each shard goes to its first standby.
 		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
 	} else if !now.Before(s.nextAttemptTime) && s.hasStaggerElapsed() {
@@ -212,21 +212,12 @@ func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
 	if membership.HasTakeoverQuorum(s.isRecovered, hasAnswered) {
 		return nil
 	}
-	return newQuorumError(membership, hasAnswered)
+	return verdict.NewQuorumRefusal(membership, hasAnswered)
 }
 
 func (s *shard) isRecovered(member topology.NodeName) bool {
 	report, _ := s.getReport(member)
 	return report.Recovered
-}
-
-func newQuorumError(membership protocol.Membership, hasAnswered func(topology.NodeName) bool) error {
-	advice := "run `tilelog recover`"
-	if !membership.HasMajority(hasAnswered) {
-		advice = "start a node with its name and an empty data directory"
-	}
-	return fmt.Errorf("waiting for %v: no majority of the write set %v has kept running, so every member must answer; "+
-		"if one is permanently lost, %s", slices.DeleteFunc(membership.Members(), hasAnswered), membership.Members(), advice)
 }
 
 // recordFailure delays the next takeover after t has failed. A fence counts as a
@@ -239,7 +230,7 @@ func (s *shard) recordFailure(t *term) {
 		delay = retryDelay // isSequencerMissing leaves the other epoch its time.
 	}
 	s.nextAttemptTime = s.env.Now().Add(delay + time.Duration(s.env.Random()%uint64(delay/2)))
-	if errors.Is(t.err, errUnverifiedHistory) && s.wasSuspendedAt(s.latestHead) {
+	if verdict.GetReason(t.err) == verdict.ReasonHistoryUnverified && s.wasSuspendedAt(s.latestHead) {
 		// Two suspended standbys would otherwise alternate, and exclude one that has kept running.
 		s.nextAttemptTime = s.nextAttemptTime.Add(time.Duration(max(0, len(s.plan.standbys)-2)) * (callTimeout + delay))
 	} else if count := s.plan.healthyStandbyCount; t.takeover.needsOutsideEvidence && !t.published.Exists() && !errors.Is(t.err, errSuperseded) {
@@ -250,7 +241,7 @@ func (s *shard) recordFailure(t *term) {
 	if errors.Is(t.err, errSuperseded) {
 		s.logger.Info("standing by", "reason", t.err)
 	} else if t.cause != CauseCreation && s.latestHead.IsCreated() {
-		s.setProblem(t.err.Error())
+		s.setProblem(t.err)
 	}
 }
 
@@ -288,7 +279,7 @@ func (s *shard) isHintCurrent() bool {
 func (s *shard) handleHint(encoded []byte, _ error) {
 	record, err := s.observeRecord(encoded)
 	if err != nil {
-		s.setProblem(err.Error())
+		s.setProblem(err)
 	} else {
 		s.hint, s.hintTime = record, s.env.Now()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/tree"
 )
@@ -293,7 +294,7 @@ func (t *takeover) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
 			t.latestHead = latest
 		}
 		t.requiredMembers = t.latestHead.Membership.Members()
-		return nil, newQuorumError(t.latestHead.Membership, round.reports.Contains)
+		return nil, verdict.NewQuorumRefusal(t.latestHead.Membership, round.reports.Contains)
 	}
 	return slices.Clip(round.reports), t.err
 }

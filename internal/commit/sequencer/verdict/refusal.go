@@ -14,7 +14,7 @@ var ErrHalted = errors.New("shard is halted and signs nothing")
 type Reason string
 
 // Refusal is the error of a takeover that may not proceed.
-type Refusal struct {
+type Refusal struct { //nolint:errname // It is also a field of Verdict, which is no error.
 	Reason  Reason
 	Message string
 	// IsHalted means that waiting does not help, and that the Refusal wraps ErrHalted.
@@ -46,10 +46,17 @@ func (r *Refusal) Unwrap() error {
 	return nil
 }
 
+// AsError returns nil for a nil r, which a conversion to error would not.
+func (r *Refusal) AsError() error {
+	if r == nil {
+		return nil
+	}
+	return r
+}
+
 // GetReason returns the Reason of the first Refusal in err's tree, or "".
 func GetReason(err error) Reason {
-	var refusal *Refusal
-	if errors.As(err, &refusal) {
+	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
 		return refusal.Reason
 	}
 	return ""
