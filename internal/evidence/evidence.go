@@ -47,6 +47,8 @@ type mirrorShard interface {
 	ForgetCheckedIssuers()
 	RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, firstTile ct.Tile) (missingCount int, _ error)
 	TakeRegression() bool
+	GetMirroredSize() ct.TreeSize
+	ForgetState()
 	WriteMetadata(ctx context.Context, content []byte) error
 }
 

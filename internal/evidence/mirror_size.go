@@ -16,3 +16,11 @@ func (s *Service) ReadMirrorSize(ctx context.Context, name ct.ShardName) (size c
 	evidence, err := state.mirror.ReadEvidence(ctx)
 	return evidence.Complete.Size, true, err
 }
+
+// GetMirroredSize implements machine.Environment.GetMirroredSize.
+func (s *Service) GetMirroredSize(name ct.ShardName) ct.TreeSize {
+	if target := s.shards[name].mirror; target != nil {
+		return target.GetMirroredSize()
+	}
+	return 0
+}

@@ -90,6 +90,9 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 	var attempts sync.WaitGroup
 	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
 	defer s.shards[name].collector.Clear() // The next sequencer serves later checkpoints.
+	if target := s.shards[name].mirror; target != nil {
+		defer target.ForgetState()
+	}
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -225,6 +225,7 @@ func (n *node) openWriteSets(c *components) error {
 			EvidenceSources: n.listEvidenceSources(),
 			FetchEvidence:   c.fetchEvidence,
 			ClaimGeneration: c.claimGeneration,
+			GetMirroredSize: c.getMirroredSize,
 			CheckMirror:     c.checkMirrorWrites,
 			NotifyTakeover:  c.notifyTakeover,
 			Registerer:      n.metrics,

@@ -80,6 +80,13 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (mac
 	return c.evidence.FetchEvidence(ctx, shard)
 }
 
+func (c *components) getMirroredSize(shard ct.ShardName) ct.TreeSize {
+	if c.evidence == nil {
+		return 0
+	}
+	return c.evidence.GetMirroredSize(shard)
+}
+
 func (c *components) checkMirrorWrites(ctx context.Context, shard ct.ShardName) error {
 	if c.evidence == nil {
 		return nil

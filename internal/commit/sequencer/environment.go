@@ -108,6 +108,13 @@ func (e environment) FetchMirrorEvidence(shard ct.ShardName, timeout time.Durati
 	})
 }
 
+func (e environment) GetMirroredSize(shard ct.ShardName) ct.TreeSize {
+	if e.options.GetMirroredSize == nil {
+		return 0
+	}
+	return e.options.GetMirroredSize(shard)
+}
+
 func (e environment) ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error)) {
 	startOperation(e, timeout, func(_ struct{}, err error) { callback(err) }, func(ctx context.Context) (struct{}, error) {
 		if e.options.ClaimGeneration == nil {

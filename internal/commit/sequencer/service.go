@@ -50,6 +50,8 @@ type Options struct {
 	ClaimGeneration func(context.Context, ct.ShardName, protocol.Generation) error
 	// FetchMirrorEvidence is nil without a mirror.
 	FetchMirrorEvidence func(context.Context, ct.ShardName) (machine.MirrorEvidence, error)
+	// GetMirroredSize, if not nil, implements the method of machine.Environment.
+	GetMirroredSize func(ct.ShardName) ct.TreeSize
 	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
 	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.

@@ -53,6 +53,7 @@ type Shard struct {
 	// uploadedTimestamp is that of the bucket's checkpoint after the last successful Upload.
 	uploadedTimestamp ct.Timestamp
 	hasRegressed      atomic.Bool
+	coverage          coverage
 
 	// checkedIssuers belongs to RepairIssuers.
 	checkedIssuers *lru.Cache[ct.Fingerprint, struct{}]
@@ -176,6 +177,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 			return err
 		}
 	}
+	s.coverage.setSize(current.head.Size)
 	if current.head.Timestamp < s.uploadedTimestamp {
 		s.hasRegressed.Store(true)
 	}
@@ -188,10 +190,17 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 			return err
 		}
 		current.head, current.tag, current.uploadedSize = checkpoint.TreeHead, tag, checkpoint.Size
+		s.coverage.setSize(checkpoint.Size)
 	}
 	s.state, s.uploadedTimestamp = current, current.head.Timestamp
 	s.deletePartialTiles(ctx, current.head)
 	return nil
+}
+
+// ForgetState discards what this uploader knows of the bucket, which another one will change. It must not overlap with Upload.
+func (s *Shard) ForgetState() {
+	s.state = nil
+	s.coverage.setSize(0)
 }
 
 func (s *Shard) readState(ctx context.Context, checkpoint ct.Checkpoint, hashes tlog.HashReader) (*state, error) {

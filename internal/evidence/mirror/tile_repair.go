@@ -54,18 +54,26 @@ func (s *Shard) RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, first
 			missing = append(missing, tile)
 		}
 	}
-	if len(missing) == 0 {
-		return 0, nil
+	if len(missing) > 0 {
+		s.coverage.setGroupIncomplete(firstTile, true)
+		if err := s.replaceTiles(ctx, checkpoint, missing); err != nil {
+			return len(missing), err
+		}
 	}
+	s.coverage.setGroupIncomplete(firstTile, false)
+	return len(missing), nil
+}
+
+func (s *Shard) replaceTiles(ctx context.Context, checkpoint ct.Checkpoint, missing []ct.Tile) error {
 	hashes, err := s.tiles.OpenTree(ctx, s.signer.Name, checkpoint.Size)
 	if err != nil {
-		return len(missing), err
+		return err
 	}
 	if err := s.uploadTiles(ctx, hashes, missing); !errors.Is(err, remote.ErrBucketDamaged) {
-		return len(missing), err
+		return err
 	}
 	// A tile that only the bucket had must not prevent the repair of the others.
-	return len(missing), cmp.Or(parallel.Map(workerCount, missing, func(_ int, tile ct.Tile) error {
+	return cmp.Or(parallel.Map(workerCount, missing, func(_ int, tile ct.Tile) error {
 		return s.uploadTiles(ctx, hashes, []ct.Tile{tile})
 	})...)
 }

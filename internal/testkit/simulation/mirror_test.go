@@ -23,6 +23,9 @@ type mirror struct {
 	// isRecordBlocked keeps this cluster from recording checkpoints, but not from reads and claims.
 	isRecordBlocked bool
 	readCount       int
+	// tileSize is the size that the tiles cover. It stays as it is while areTilesBlocked.
+	tileSize        ct.TreeSize
+	areTilesBlocked bool
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
 }

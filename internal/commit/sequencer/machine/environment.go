@@ -37,6 +37,9 @@ type Environment interface {
 	FetchEvidence(shard ct.ShardName, timeout time.Duration, callback func(Evidence, error))
 	// FetchMirrorEvidence reads only the mirror's generation record. It requires Options.HasMirror.
 	FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(MirrorEvidence, error))
+	// GetMirroredSize returns the size of a tree of which this process knows the bucket to hold every tile and issuer, or 0.
+	// A full tile may stand for a partial one. It is 0 shortly after a takeover, and falls once a restore is noticed.
+	GetMirroredSize(shard ct.ShardName) ct.TreeSize
 	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,
 	// and atomic with Generation.CheckSucceeds, whose error it yields.
 	ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error))

@@ -1,0 +1,15 @@
+package simulation
+
+import "navarretrust.example/tilelog/internal/format/ct"
+
+// GetMirroredSize lets the tiles follow the last signature at once, while this process can upload them.
+func (p *process) GetMirroredSize(shard ct.ShardName) ct.TreeSize {
+	m := p.world.mirror
+	if m == nil || shard != shardName || p.lacksMirror {
+		return 0
+	}
+	if !m.isDown && !m.areTilesBlocked && !p.isMirrorBlocked {
+		m.tileSize = max(m.tileSize, p.world.checker.lastSigned.Size)
+	}
+	return m.tileSize
+}
