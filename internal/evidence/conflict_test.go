@@ -37,7 +37,7 @@ func TestOnlySignedProofHalts(t *testing.T) {
 		service, _ := newTestService(t)
 		haltCount := 0
 		service.options.HaltShard = func(ct.ShardName, string) { haltCount++ }
-		detector := &conflictDetector{service: service, shard: service.shards[tilestest.Shard]}
+		detector := &conflictDetector{service: service, shard: service.shards.Get(tilestest.Shard)}
 		service.options.DescribeShard = func(context.Context, ct.ShardName) (writeset.Description, error) {
 			return writeset.Description{Head: latest.Authenticate(detector.shard.signer.Signer)}, nil
 		}

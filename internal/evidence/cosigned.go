@@ -32,7 +32,7 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 func (s cosignatureServer) ReadCheckpoint(_ context.Context, request *evidencepb.ReadCheckpointRequest) (*evidencepb.ReadCheckpointResponse, error) {
 	response := new(evidencepb.ReadCheckpointResponse)
 	name := ct.ShardName(request.Shard)
-	state := s.service.shards[name]
+	state := s.service.shards.Find(name)
 	if response.HasWitnesses = state != nil && len(state.sizeReaders) > 0; !response.HasWitnesses {
 		return response, nil
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -80,9 +81,12 @@ type Options struct {
 
 // Service runs on every node with the sequencer role.
 type Service struct {
-	options Options
-	metrics metrics
-	shards  map[ct.ShardName]*shard
+	options   Options
+	metrics   metrics
+	witnesses []*witness.Client
+	// bucket is nil without a mirror.
+	bucket *mirror.Bucket
+	shards table.Table[ct.ShardName, *shard]
 }
 
 type shard struct {
@@ -114,69 +118,81 @@ type shard struct {
 
 // NewService checks the keys and credentials of the sources. It sends no request.
 func NewService(options Options) (*Service, error) {
-	s := &Service{options: options, metrics: newMetrics(options.Registerer), shards: map[ct.ShardName]*shard{}}
-	for _, signer := range options.Signers {
-		logSigner, err := witness.NewLogSigner(signer)
+	s := &Service{options: options, metrics: newMetrics(options.Registerer)}
+	for _, configured := range options.Sources.Witnesses {
+		client, err := witness.NewClient(configured)
 		if err != nil {
 			return nil, err
 		}
-		s.shards[signer.Name] = &shard{
-			signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1), scrubRequests: make(chan struct{}, 1),
-			sizeReaders: map[string]func(context.Context) (ct.TreeHead, error){},
-		}
-	}
-	for _, configured := range options.Sources.Witnesses {
-		if err := s.addWitness(configured); err != nil {
-			return nil, err
-		}
+		s.witnesses = append(s.witnesses, client)
 	}
 	if options.Sources.HasMirror() {
-		return s, s.addMirror(options.Sources.Mirror)
+		bucket, err := mirror.OpenBucket(options.Sources.Mirror)
+		if err != nil {
+			return nil, err
+		}
+		s.bucket, bucket.Scheduler = bucket, options.Scheduler
+	}
+	for _, signer := range options.Signers {
+		if err := s.AddShard(signer); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }
 
-func (s *Service) addWitness(configured config.Witness) error {
-	client, err := witness.NewClient(configured)
+// AddShard adds to Options.Signers.
+func (s *Service) AddShard(signer *ct.Signer) error {
+	logSigner, err := witness.NewLogSigner(signer)
 	if err != nil {
 		return err
 	}
-	for _, state := range s.shards {
-		name, target := "witness "+client.Name(), client.OpenShard(state.signer, s.options.Tiles, &state.collector)
-		state.sizeReaders[name] = target.ReadHead
-		s.addSource(state, name, func(ctx context.Context, p publication) error { return target.Publish(ctx, p.checkpoint) })
+	state := &shard{
+		signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1), scrubRequests: make(chan struct{}, 1),
+		sizeReaders: map[string]func(context.Context) (ct.TreeHead, error){},
 	}
+	for _, client := range s.witnesses {
+		s.addWitness(state, client)
+	}
+	if s.bucket != nil {
+		s.addMirror(state)
+	}
+	s.shards.Add(signer.Name, state)
 	return nil
 }
 
-func (s *Service) addMirror(configured config.Mirror) error {
-	bucket, err := mirror.OpenBucket(configured)
-	if err != nil {
+// RemoveShard returns once the shard is no longer published.
+func (s *Service) RemoveShard(name ct.ShardName) {
+	s.shards.Remove(name)
+	s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
+}
+
+func (s *Service) addWitness(state *shard, client *witness.Client) {
+	name, target := "witness "+client.Name(), client.OpenShard(state.signer, s.options.Tiles, &state.collector)
+	state.sizeReaders[name] = target.ReadHead
+	s.addSource(state, name, func(ctx context.Context, p publication) error { return target.Publish(ctx, p.checkpoint) })
+}
+
+func (s *Service) addMirror(state *shard) {
+	target := s.bucket.OpenShard(state.signer.Signer, s.options.Tiles)
+	state.mirror = target
+	s.addSource(state, generationSource, func(ctx context.Context, p publication) error {
+		return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
+	})
+	s.addSource(state, mirrorSource, func(ctx context.Context, p publication) (err error) {
+		if p.head.IsPinned() {
+			err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
+		} else {
+			err = target.Publish(ctx, p.head.Generation, p.checkpoint)
+		}
+		if err == nil {
+			err = s.publishMetadata(ctx, state, p.head)
+		}
+		if err == nil {
+			state.lastUpload.Store(&p)
+		}
 		return err
-	}
-	bucket.Scheduler = s.options.Scheduler
-	for _, state := range s.shards {
-		target := bucket.OpenShard(state.signer.Signer, s.options.Tiles)
-		state.mirror = target
-		s.addSource(state, generationSource, func(ctx context.Context, p publication) error {
-			return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
-		})
-		s.addSource(state, mirrorSource, func(ctx context.Context, p publication) (err error) {
-			if p.head.IsPinned() {
-				err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
-			} else {
-				err = target.Publish(ctx, p.head.Generation, p.checkpoint)
-			}
-			if err == nil {
-				err = s.publishMetadata(ctx, state, p.head)
-			}
-			if err == nil {
-				state.lastUpload.Store(&p)
-			}
-			return err
-		})
-	}
-	return nil
+	})
 }
 
 func (s *Service) addSource(state *shard, name string, publish publishFunc) {
@@ -188,7 +204,7 @@ func (s *Service) addSource(state *shard, name string, publish publishFunc) {
 // timestamp that any source has reported to this process, also with an error. The error
 // names each source that did not answer.
 func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine.Evidence, error) {
-	state := s.shards[name]
+	state := s.shards.Get(name)
 	evidence := machine.Evidence{HasMirror: state.mirror != nil}
 	var errs []error
 	addAnswer := func(sourceName string, head ct.TreeHead, err error) {
@@ -227,12 +243,12 @@ func (s *Service) FetchEvidence(ctx context.Context, name ct.ShardName) (machine
 
 // FetchMirrorEvidence implements machine.Environment.FetchMirrorEvidence.
 func (s *Service) FetchMirrorEvidence(ctx context.Context, name ct.ShardName) (machine.MirrorEvidence, error) {
-	return s.shards[name].mirror.ReadGenerationRecord(ctx)
+	return s.shards.Get(name).mirror.ReadGenerationRecord(ctx)
 }
 
 // ClaimGeneration implements machine.Environment.ClaimGeneration.
 func (s *Service) ClaimGeneration(ctx context.Context, name ct.ShardName, generation protocol.Generation) error {
-	if target := s.shards[name].mirror; target != nil {
+	if target := s.shards.Get(name).mirror; target != nil {
 		return target.ClaimGeneration(ctx, generation)
 	}
 	return nil
@@ -240,7 +256,7 @@ func (s *Service) ClaimGeneration(ctx context.Context, name ct.ShardName, genera
 
 // CheckMirrorWrites returns an error if there is a mirror, and it would refuse the writes of ClaimGeneration.
 func (s *Service) CheckMirrorWrites(ctx context.Context, name ct.ShardName) error {
-	if state := s.shards[name]; state != nil && state.mirror != nil {
+	if state := s.shards.Get(name); state != nil && state.mirror != nil {
 		return state.mirror.CheckWrites(ctx)
 	}
 	return nil

@@ -47,13 +47,13 @@ func newTestService(t *testing.T) (*Service, map[string]publishFunc) {
 	log := tilestest.NewLog(t)
 	service, err := NewService(Options{Signers: []*ct.Signer{log.Signer}, Tiles: log.NewReader(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
-	return service, service.shards[tilestest.Shard].sources
+	return service, service.shards.Get(tilestest.Shard).sources
 }
 
 func TestLaggingSourceHidesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, _ := newTestService(t)
-		state := service.shards[tilestest.Shard]
+		state := service.shards.Get(tilestest.Shard)
 		requireEvidence := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			defer cancel()
@@ -93,7 +93,7 @@ func (m damagedCheckpointMirror) ReadGenerationRecord(context.Context) (machine.
 func TestFetchMirrorEvidenceIgnoresADamagedCheckpoint(t *testing.T) {
 	service, _ := newTestService(t)
 	expected := machine.MirrorEvidence{Generation: protocol.Generation{Number: 3}, Signed: ct.TreeHead{Size: 10}}
-	service.shards[tilestest.Shard].mirror = damagedCheckpointMirror{record: expected}
+	service.shards.Get(tilestest.Shard).mirror = damagedCheckpointMirror{record: expected}
 	actual, err := service.FetchMirrorEvidence(t.Context(), tilestest.Shard)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

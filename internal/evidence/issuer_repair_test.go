@@ -55,7 +55,7 @@ func TestIssuerRepairCoversSealedEntriesAndTailOnce(t *testing.T) {
 			return &protocolpb.Response{Chunk: chunk}, nil
 		}
 		service.options.GetServedHead = func(ct.ShardName) (protocol.Head, bool) { return protocol.Head{}, false }
-		state, recorder := service.shards[tilestest.Shard], issuerRecorder{issuers: make(chan string, 100)}
+		state, recorder := service.shards.Get(tilestest.Shard), issuerRecorder{issuers: make(chan string, 100)}
 		state.mirror = recorder
 		go func() { _ = service.Run(t.Context()) }()
 

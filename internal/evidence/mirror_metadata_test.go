@@ -30,7 +30,7 @@ func TestMetadataIsMirroredAfterEachChangeOrFailure(t *testing.T) {
 	service.options.BuildMetadata = func(_ context.Context, _ ct.ShardName, head protocol.Head) ([]byte, error) {
 		return fmt.Append(nil, head.Size), nil
 	}
-	state, bucket := service.shards[tilestest.Shard], new(metadataMirror)
+	state, bucket := service.shards.Get(tilestest.Shard), new(metadataMirror)
 	state.mirror = bucket
 	var head protocol.Head
 	for _, change := range []func(){

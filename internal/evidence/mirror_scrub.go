@@ -53,7 +53,7 @@ func (s *Service) scrubMirror(ctx context.Context, state *shard) {
 // RequestMirrorScrub needs a shard with a mirror. The first call with scrubID requests a pass. Once one that began
 // later has left no tile or issuer missing, the result is the size of its tree, and until then 0.
 func (s *Service) RequestMirrorScrub(name ct.ShardName, scrubID string) ct.TreeSize {
-	state := s.shards[name]
+	state := s.shards.Get(name)
 	result, isRepeated := state.scrubResults.LoadOrStore(scrubID, ct.TreeSize(0))
 	if !isRepeated {
 		select {

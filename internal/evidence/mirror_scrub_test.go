@@ -43,7 +43,7 @@ func TestMirrorIsScrubbedSoonAfterALoss(t *testing.T) {
 		service.options.CallMember = func(context.Context, topology.NodeName, *protocolpb.Request) (*protocolpb.Response, error) {
 			return &protocolpb.Response{Chunk: &protocolpb.Chunk{Start: ct.SegmentSize}}, nil
 		}
-		state, bucket := service.shards[tilestest.Shard], new(scrubbedMirror)
+		state, bucket := service.shards.Get(tilestest.Shard), new(scrubbedMirror)
 		state.mirror = bucket
 		go service.scrubMirror(t.Context(), state)
 		var uploaded publication

@@ -9,7 +9,7 @@ import (
 // ReadMirrorSize returns the number of a shard's entries that the mirror serves.
 // hasMirror is false if this node does not mirror the shard.
 func (s *Service) ReadMirrorSize(ctx context.Context, name ct.ShardName) (size ct.TreeSize, hasMirror bool, _ error) {
-	state := s.shards[name]
+	state := s.shards.Find(name)
 	if state == nil || state.mirror == nil {
 		return 0, false, nil
 	}
@@ -19,7 +19,7 @@ func (s *Service) ReadMirrorSize(ctx context.Context, name ct.ShardName) (size c
 
 // GetMirroredSize implements machine.Environment.GetMirroredSize.
 func (s *Service) GetMirroredSize(name ct.ShardName) ct.TreeSize {
-	if target := s.shards[name].mirror; target != nil {
+	if target := s.shards.Get(name).mirror; target != nil {
 		return target.GetMirroredSize()
 	}
 	return 0

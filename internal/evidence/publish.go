@@ -56,30 +56,31 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 // Run publishes each shard while this node is its sequencer, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	var shards sync.WaitGroup
-	for name, state := range s.shards {
-		if state.mirror != nil {
-			shards.Go(func() { state.mirror.ProbeService(ctx) })
-			shards.Go(func() { s.scrubMirror(ctx, state) })
-		}
-		shards.Go(func() {
-			for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
-				s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
-				if head, isSequencer := s.options.GetServedHead(name); isSequencer {
-					s.publishShard(ctx, name, head)
-				}
-			}
-		})
-	}
-	shards.Wait()
+	s.shards.Run(ctx, s.runShard)
 	return nil
+}
+
+func (s *Service) runShard(ctx context.Context, state *shard) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if state.mirror != nil {
+		tasks.Go(func() { state.mirror.ProbeService(ctx) })
+		tasks.Go(func() { s.scrubMirror(ctx, state) })
+	}
+	name := state.signer.Name
+	for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
+		s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
+		if head, isSequencer := s.options.GetServedHead(name); isSequencer {
+			s.publishShard(ctx, name, head)
+		}
+	}
 }
 
 // NotifyTakeover makes a new sequencer publish at once. It does not block.
 func (s *Service) NotifyTakeover(name ct.ShardName) {
-	s.shards[name].collector.Clear() // publishShard may have missed the end of the former term.
+	s.shards.Get(name).collector.Clear() // publishShard may have missed the end of the former term.
 	select {
-	case s.shards[name].takeovers <- struct{}{}:
+	case s.shards.Get(name).takeovers <- struct{}{}:
 	default:
 	}
 }
@@ -89,22 +90,22 @@ func (s *Service) NotifyTakeover(name ct.ShardName) {
 func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head protocol.Head) {
 	var attempts sync.WaitGroup
 	defer s.metrics.lag.DeletePartialMatch(prometheus.Labels{"shard": string(name)})
-	defer s.shards[name].collector.Clear() // The next sequencer serves later checkpoints.
-	if target := s.shards[name].mirror; target != nil {
+	defer s.shards.Get(name).collector.Clear() // The next sequencer serves later checkpoints.
+	if target := s.shards.Get(name).mirror; target != nil {
 		defer target.ForgetState()
 	}
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var publishers []*publisher
-	for sourceName, target := range s.shards[name].sources {
+	for sourceName, target := range s.shards.Get(name).sources {
 		if head.IsPinned() && sourceName != mirrorSource {
 			continue // They may have later checkpoints.
 		}
 		publishers = append(publishers, &publisher{
 			name:      sourceName,
 			publish:   target,
-			isWitness: s.shards[name].sizeReaders[sourceName] != nil,
+			isWitness: s.shards.Get(name).sizeReaders[sourceName] != nil,
 			lag:       s.metrics.lag.WithLabelValues(string(name), sourceName),
 			failures:  s.metrics.failures.WithLabelValues(string(name), sourceName),
 			logger:    s.options.Logger.With("shard", name, "source", sourceName),
@@ -112,16 +113,16 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 			warnings:  rate.Sometimes{Interval: warningInterval},
 		})
 	}
-	s.shards[name].publishers.Store(&publishers)
-	defer s.shards[name].publishers.Store(nil)
+	s.shards.Get(name).publishers.Store(&publishers)
+	defer s.shards.Get(name).publishers.Store(nil)
 	ticks, tickCount := time.Tick(publishInterval), 0
 	for isSequencer := true; isSequencer; head, isSequencer = s.options.GetServedHead(name) {
 		readTime := time.Now()
 		checkpoint, err := s.options.Tiles.ReadCheckpoint(ctx, name)
 		if err == nil && !head.IsPinned() {
-			checkpoint, err = s.shards[name].signer.AddSignature(checkpoint)
+			checkpoint, err = s.shards.Get(name).signer.AddSignature(checkpoint)
 		}
-		s.shards[name].collector.DiscardExpired(checkpoint.Timestamp) // Every witness may be busy.
+		s.shards.Get(name).collector.DiscardExpired(checkpoint.Timestamp) // Every witness may be busy.
 		latest := &offer{publication{checkpoint, head}, readTime}
 		for _, p := range publishers {
 			if p.isWitness && err == nil && tickCount%commonTickPeriod == 0 {
@@ -142,7 +143,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 // ListLaggingSources describes each source that lags by more than warningLag, for
 // the shards that this node publishes.
 func (s *Service) ListLaggingSources() (descriptions []string) {
-	for name, state := range s.shards {
+	for _, state := range s.shards.List() {
 		publishers := state.publishers.Load()
 		if publishers == nil {
 			continue
@@ -150,7 +151,7 @@ func (s *Service) ListLaggingSources() (descriptions []string) {
 		for _, p := range *publishers {
 			p.mutex.Lock()
 			if lag := time.Since(p.readTime); lag > warningLag {
-				descriptions = append(descriptions, fmt.Sprintf("the %s of shard %s lags by %s: %v", p.name, name, lag.Round(time.Second), cmp.Or(p.lastError, errStillPublishing)))
+				descriptions = append(descriptions, fmt.Sprintf("the %s of shard %s lags by %s: %v", p.name, state.signer.Name, lag.Round(time.Second), cmp.Or(p.lastError, errStillPublishing)))
 			}
 			p.mutex.Unlock()
 		}

@@ -27,7 +27,7 @@ func TestSlowWitnessesOutOfPhaseGetCommonCheckpoints(t *testing.T) {
 			var commonTimestamp ct.Timestamp
 			cosignatureCounts := map[ct.Timestamp]int{}
 			for name, extraDelay := range map[string]time.Duration{"first": 0, "second": time.Second} {
-				service.shards[tilestest.Shard].sizeReaders[name] = slowSource{}.ReadHead
+				service.shards.Get(tilestest.Shard).sizeReaders[name] = slowSource{}.ReadHead
 				sources[name] = func(ctx context.Context, offered publication) error {
 					wait.Sleep(ctx, latency+extraDelay)
 					extraDelay = 0

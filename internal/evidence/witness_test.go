@@ -54,7 +54,7 @@ func newWitnessFixture(t *testing.T) *witnessFixture {
 		Signers: []*ct.Signer{log.Signer}, Tiles: log.NewReader(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	f.shard, f.service, f.log, f.server = service.shards[tilestest.Shard], service, log, server
+	f.shard, f.service, f.log, f.server = service.shards.Get(tilestest.Shard), service, log, server
 	return f
 }
 
