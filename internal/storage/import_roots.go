@@ -37,7 +37,7 @@ func (s *Store) checkImportedRoot(ctx context.Context, id segment.ID, root ct.Ha
 	if _, isConfirmed := s.importRoots.confirmed.Get(segmentRoot{id, root}); isCreated || isConfirmed {
 		return nil
 	}
-	log := s.options.Logs[slices.IndexFunc(s.options.Logs, func(log *ct.Log) bool { return log.ID == id.Log })]
+	log := s.logs.Get(id.Log)
 	if _, _, err := s.options.WriteSet.ReadBounds(ctx, log.Name); err == nil {
 		s.importRoots.createdLogs.Store(id.Log, true)
 		return nil

@@ -28,7 +28,7 @@ func (s *Store) registerMetrics() {
 	description := prometheus.NewDesc("tilelog_segments",
 		"Segments by the number of live hosts with a copy, from the shard's repair coordinator only.", []string{"shard", "copies"}, nil)
 	s.options.Registerer.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		for _, log := range s.options.Logs {
+		for _, log := range s.logs.List() {
 			redundancy, err := s.repair.GetRedundancy(log.ID)
 			if err != nil {
 				continue

@@ -27,14 +27,15 @@ import (
 // seconds old, without using the lock. A shard whose coordinator has no answer
 // in time is absent from the result and named in the error.
 func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]topology.Redundancy, error) {
-	responses, errs := make([]*storagepb.Redundancy, len(s.options.Logs)), make([]error, len(s.options.Logs))
+	logs := s.logs.List()
+	responses, errs := make([]*storagepb.Redundancy, len(logs)), make([]error, len(logs))
 	var group sync.WaitGroup
-	for i, log := range s.options.Logs {
+	for i, log := range logs {
 		group.Go(func() { responses[i], errs[i] = s.client.ReadRedundancy(ctx, log.ID) })
 	}
 	group.Wait()
 	result := make(map[ct.ShardName]topology.Redundancy)
-	for i, log := range s.options.Logs {
+	for i, log := range logs {
 		if errs[i] != nil {
 			errs[i] = fmt.Errorf("read redundancy of shard %s: %w", log.Name, errs[i])
 			continue
@@ -56,7 +57,7 @@ func (s *Store) ReadRedundancy(ctx context.Context) (map[ct.ShardName]topology.R
 func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (topology.Redundancy, error) {
 	var total topology.Redundancy
 	others := s.client.GetTable().Filter(func(node topology.Node) bool { return placement.IsLive(node) && node.Name != name })
-	for _, log := range s.options.Logs {
+	for _, log := range s.logs.List() {
 		view, err := catalog.ReadView(ctx, s.options.Etcd, log.ID)
 		if err != nil {
 			return total, err
@@ -86,7 +87,7 @@ func (s *Store) InspectNode(ctx context.Context, name topology.NodeName) (topolo
 
 // DeleteNodeRecords deletes the catalog records of a node that was removed from the cluster.
 func (s *Store) DeleteNodeRecords(ctx context.Context, name topology.NodeName) error {
-	for _, log := range s.options.Logs {
+	for _, log := range s.logs.List() {
 		if err := catalog.DeleteRecord(ctx, s.options.Etcd, log.ID, name); err != nil {
 			return err
 		}

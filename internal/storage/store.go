@@ -27,6 +27,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -121,13 +122,15 @@ type Options struct {
 type Store struct {
 	options Options
 	client  *remote.Client
+	logs    table.Table[ct.LogID, *ct.Log]
 
 	// The rest is nil without Options.Directory. With Options.IsReadOnly, only disk is set.
-	disk     *disk.Disk
-	sealer   *sealing.Sealer
-	recovery *recovery.Recovery
-	repair   *repair.Service
-	archive  *archive.Archive
+	disk      *disk.Disk
+	publisher *catalog.Publisher
+	sealer    *sealing.Sealer
+	recovery  *recovery.Recovery
+	repair    *repair.Service
+	archive   *archive.Archive
 
 	importRoots importRoots
 	builders    importBuilders
@@ -137,6 +140,9 @@ type Store struct {
 // not use the network.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options}
+	for _, log := range options.Logs {
+		s.logs.Add(log.ID, log)
+	}
 	s.importRoots.confirmed, _ = lru.New[segmentRoot, struct{}](maxConfirmedRoots) // The size is positive.
 	clientOptions := remote.Options{Registry: options.Registry, Pool: options.Pool, Monitor: options.Monitor}
 	if options.Directory == "" {
@@ -168,20 +174,20 @@ func Open(options Options) (*Store, error) {
 	if s.client = remote.NewClient(clientOptions); options.IsReadOnly {
 		return s, nil
 	}
-	publisher := catalog.NewPublisher(options.Etcd, options.Name, logIDs, s.disk)
+	s.publisher = catalog.NewPublisher(options.Etcd, options.Name, logIDs, s.disk)
 	s.sealer = sealing.New(sealing.Options{
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
 		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Scheduler: options.Scheduler, Logger: logger,
 		FirstTransferTimeout: cmp.Or(options.FirstTransferTimeout, defaultFirstTransferTimeout),
 	})
 	server := holder.NewServer(holder.Options{
-		Disk: s.disk, Publisher: publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
+		Disk: s.disk, Publisher: s.publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
 		ReadIssuer: s.readIssuer, ReadArchivedTile: s.archive.ReadTile,
 		Scheduler: options.Scheduler,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
-		ReadRoot: s.readRoot, Disk: s.disk, Publisher: publisher, Holder: server, Client: s.client, Logger: logger,
+		ReadRoot: s.readRoot, Disk: s.disk, Publisher: s.publisher, Holder: server, Client: s.client, Logger: logger,
 		IsExistenceKnown:  options.WriteSet.IsExistenceKnown,
 		ReadWriteSet:      options.ReadWriteSet,
 		SilentPeerTimeout: cmp.Or(options.SilentPeerTimeout, defaultSilentPeerTimeout),
@@ -196,6 +202,38 @@ func Open(options Options) (*Store, error) {
 	storagepb.RegisterCoordinatorServer(options.Server, s.repair)
 	s.registerMetrics()
 	return s, nil
+}
+
+// AddShard adds to Options.Logs. isServing is that of recovery.Recovery.AddShard. An error is a disk fault.
+func (s *Store) AddShard(log *ct.Log, isServing bool) error {
+	s.logs.Add(log.ID, log)
+	if s.disk == nil {
+		return nil
+	}
+	if err := s.disk.AddLogs(log.ID); err != nil || s.options.IsReadOnly {
+		return err
+	}
+	s.publisher.AddLog(log.ID)
+	s.archive.AddShard(log)
+	s.recovery.AddShard(log, isServing)
+	s.repair.AddShard(log)
+	s.sealer.AddShard(log)
+	return nil
+}
+
+// RemoveShard returns once the shard's tasks have ended. It keeps the files and the catalog records.
+func (s *Store) RemoveShard(log *ct.Log) {
+	if s.recovery != nil {
+		s.sealer.RemoveShard(log)
+		s.repair.RemoveShard(log)
+		s.recovery.RemoveShard(log)
+		s.archive.RemoveShard(log)
+		s.publisher.RemoveLog(log.ID)
+	}
+	if s.disk != nil {
+		s.disk.RemoveLog(log.ID)
+	}
+	s.logs.Remove(log.ID)
 }
 
 // Run seals, recovers, scrubs and repairs until ctx ends.
@@ -260,7 +298,7 @@ func (s *Store) GetRequiredCopies() int {
 }
 
 func (s *Store) findLogID(shard ct.ShardName) (ct.LogID, error) {
-	for _, log := range s.options.Logs {
+	for _, log := range s.logs.List() {
 		if log.Name == shard {
 			return log.ID, nil
 		}
@@ -269,31 +307,25 @@ func (s *Store) findLogID(shard ct.ShardName) (ct.LogID, error) {
 }
 
 func (s *Store) readRoot(ctx context.Context, id segment.ID) (ct.Hash, error) {
-	for _, log := range s.options.Logs {
-		if log.ID == id.Log {
-			return id.ReadRoot(func(tile ct.Tile) ([]byte, error) { return s.options.WriteSet.ReadTile(ctx, log.Name, tile) })
-		}
+	if log := s.logs.Find(id.Log); log != nil {
+		return id.ReadRoot(func(tile ct.Tile) ([]byte, error) { return s.options.WriteSet.ReadTile(ctx, log.Name, tile) })
 	}
 	return ct.Hash{}, fmt.Errorf("log %x is not configured", id.Log[:])
 }
 
 func (s *Store) readIssuer(ctx context.Context, logID ct.LogID, fingerprint ct.Fingerprint) ([]byte, error) {
-	for _, log := range s.options.Logs {
-		if log.ID == logID {
-			return s.options.WriteSet.ReadIssuer(ctx, log.Name, fingerprint)
-		}
+	if log := s.logs.Find(logID); log != nil {
+		return s.options.WriteSet.ReadIssuer(ctx, log.Name, fingerprint)
 	}
 	return nil, fmt.Errorf("log %x is not configured", logID[:])
 }
 
 func (s *Store) isRootInWAL(id segment.ID, root ct.Hash) bool {
-	for _, log := range s.options.Logs {
-		if log.ID == id.Log && !s.options.IsReadOnly {
-			sealed, isKnown := s.options.GetReplica(log.Name).GetSealedRoot(id.Index)
-			return isKnown && sealed == root
-		}
+	if s.options.IsReadOnly {
+		return false
 	}
-	return false
+	sealed, isKnown := s.sealer.GetSealedRoot(id)
+	return isKnown && sealed == root
 }
 
 func (s *Store) readBounds(ctx context.Context, shard ct.ShardName) (sealed, published ct.TreeSize, err error) {

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/shardmetrics"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/disk"
@@ -76,7 +78,7 @@ type Options struct {
 // Archive converts, reads and scrubs one node's archived copies. It is safe for concurrent use.
 type Archive struct {
 	options Options
-	shards  map[ct.LogID]*shard
+	shards  table.Table[ct.LogID, *shard]
 	// conversionSlots and readMemory are shared by all shards.
 	conversionSlots, readMemory *semaphore.Weighted
 	failedReads                 prometheus.Counter
@@ -102,42 +104,44 @@ type shard struct {
 func New(options Options) *Archive {
 	factory := promauto.With(options.Registerer)
 	a := &Archive{
-		options: options, shards: map[ct.LogID]*shard{},
+		options:         options,
 		conversionSlots: semaphore.NewWeighted(workerCount), readMemory: semaphore.NewWeighted(readMemoryBytes),
 		failedReads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tilelog_archive_failed_reads_total", Help: "Requests for an archived data tile that the bucket refused or did not answer.",
 		}),
 	}
 	for _, log := range options.Logs {
-		s := &shard{Archive: a, log: log, failures: map[uint32]failure{}, oversized: roaring.New(), damagedTiles: roaring.New()}
-		a.shards[log.ID] = s
-		labels := prometheus.Labels{"shard": string(log.Name)}
-		factory.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "tilelog_segments_archived", Help: "Segment copies on this node whose data tiles are only in the bucket.", ConstLabels: labels},
-			func() float64 { return float64(s.listArchived().GetCardinality()) })
-		factory.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "tilelog_archive_damaged_tiles", Help: "Archived data tiles that this node found missing or wrong in the bucket.", ConstLabels: labels},
-			func() float64 { return float64(s.listDamaged().GetCardinality()) })
+		a.AddShard(log)
 	}
+	shardmetrics.RegisterGauge(options.Registerer, "tilelog_segments_archived", "Segment copies on this node whose data tiles are only in the bucket.",
+		a.shards.List, func(s *shard) (ct.ShardName, float64) { return s.log.Name, float64(s.listArchived().GetCardinality()) })
+	shardmetrics.RegisterGauge(options.Registerer, "tilelog_archive_damaged_tiles", "Archived data tiles that this node found missing or wrong in the bucket.",
+		a.shards.List, func(s *shard) (ct.ShardName, float64) { return s.log.Name, float64(s.listDamaged().GetCardinality()) })
 	return a
 }
 
+// AddShard adds to Options.Logs.
+func (a *Archive) AddShard(log *ct.Log) {
+	a.shards.Add(log.ID, &shard{Archive: a, log: log, failures: map[uint32]failure{}, oversized: roaring.New(), damagedTiles: roaring.New()})
+}
+
+// RemoveShard returns once the shard's tasks have ended.
+func (a *Archive) RemoveShard(log *ct.Log) { a.shards.Remove(log.ID) }
+
 // Run converts and scrubs until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
-	var group sync.WaitGroup
-	defer group.Wait()
 	limiter := newScrubLimiter()
-	for _, s := range a.shards {
-		group.Go(func() {
-			for startTime := time.Now(); wait.Sleep(ctx, min(pollInterval+time.Since(startTime)/20, maxPassInterval)); {
-				storeFailure(&s.conversionFailure, s.convertCopies(ctx))
-			}
-		})
+	a.shards.Run(ctx, func(ctx context.Context, s *shard) {
+		var group sync.WaitGroup
+		defer group.Wait()
 		if a.options.Bucket != nil {
 			group.Go(func() { s.runScrubber(ctx, limiter) })
 			group.Go(func() { s.runDamageMonitor(ctx) })
 		}
-	}
+		for startTime := time.Now(); wait.Sleep(ctx, min(pollInterval+time.Since(startTime)/20, maxPassInterval)); {
+			storeFailure(&s.conversionFailure, s.convertCopies(ctx))
+		}
+	})
 }
 
 func storeFailure(failure *atomic.Pointer[error], err error) {
@@ -157,10 +161,9 @@ func (s *shard) getID(index uint32) segment.ID {
 // Unverified names the archived copies of a node without a policy. Such a node is not ready, so that
 // neither the removal of the mirror nor restoring one disk after another can destroy the last data tiles.
 func (a *Archive) Unverified() (reasons []string) {
-	for _, log := range a.options.Logs {
-		s := a.shards[log.ID]
+	for _, s := range a.shards.List() {
 		if count := s.listArchived().GetCardinality(); count > 0 && !a.options.Policy.IsEnabled {
-			reasons = append(reasons, fmt.Sprintf("the local data tiles of %d segments of shard %s, which it is restoring", count, log.Name))
+			reasons = append(reasons, fmt.Sprintf("the local data tiles of %d segments of shard %s, which it is restoring", count, s.log.Name))
 		}
 	}
 	return reasons
@@ -176,19 +179,18 @@ type Status struct {
 
 // GetStatus does not block.
 func (a *Archive) GetStatus() (status Status) {
-	for _, log := range a.options.Logs {
-		s := a.shards[log.ID]
+	for _, s := range a.shards.List() {
 		archived := s.listArchived()
 		status.SegmentCount += archived.GetCardinality()
 		if damaged := s.listDamaged(); !damaged.IsEmpty() {
 			status.Damage = append(status.Damage, fmt.Sprintf("%d data tiles of shard %s, of which the first is %s",
-				damaged.GetCardinality(), log.Name, getDataTile(damaged.Minimum()).Path()))
+				damaged.GetCardinality(), s.log.Name, getDataTile(damaged.Minimum()).Path()))
 		}
 		if err := s.conversionFailure.Load(); err != nil {
-			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", log.Name, *err))
+			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", s.log.Name, *err))
 		}
 		if err := s.readFailure.Load(); err != nil && !archived.IsEmpty() {
-			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", log.Name, *err))
+			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", s.log.Name, *err))
 		}
 	}
 	return status

@@ -45,7 +45,10 @@ func (a *Archive) ReadTile(ctx context.Context, id segment.ID, tile ct.Tile) ([]
 	if !isArchived {
 		return nil, fmt.Errorf("the copy of %s is not archived", id)
 	}
-	s := a.shards[id.Log]
+	s := a.shards.Get(id.Log)
+	if s == nil {
+		return nil, errUnreadable // The disk has the log a moment earlier.
+	}
 	content, err := s.fetchTile(ctx, tile, digest)
 	if err != nil && !errors.Is(err, remote.ErrBucketDamaged) {
 		if !errors.Is(ctx.Err(), context.Canceled) {

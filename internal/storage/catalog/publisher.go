@@ -45,16 +45,14 @@ type pageWrite struct {
 
 // Publisher keeps one node's records equal to its inventories.
 type Publisher struct {
-	etcd   clientv3.KV
-	name   topology.NodeName
-	logIDs []ct.LogID
-	disk   Disk
+	etcd clientv3.KV
+	name topology.NodeName
+	disk Disk
 
-	// mutex serializes Publish.
-	mutex sync.Mutex
-	// isLoaded is set once the records of the previous boot were given to disk.
-	isLoaded bool
-	// records has the pages that this node last read or wrote.
+	// mutex serializes Publish, and guards logIDs and records.
+	mutex  sync.Mutex
+	logIDs []ct.LogID
+	// records has the pages that this node last read or wrote. It has a log once its records of the previous boot were given to disk.
 	records map[ct.LogID]record
 	// published is what the last successful Publish left in etcd; nil before it.
 	published atomic.Pointer[map[ct.LogID]Inventory]
@@ -65,9 +63,27 @@ func NewPublisher(etcd clientv3.KV, name topology.NodeName, logIDs []ct.LogID, d
 	return &Publisher{etcd: etcd, name: name, logIDs: logIDs, disk: disk, records: map[ct.LogID]record{}}
 }
 
-// HasPublished reports whether Publish has succeeded. Until then the node does
+// AddLog makes the next Publish treat the log as the first one treats all. The disk must have the log.
+func (p *Publisher) AddLog(logID ct.LogID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.logIDs = append(slices.Clip(p.logIDs), logID)
+}
+
+// RemoveLog leaves the log's records as they are. It must precede the log's removal from the disk.
+func (p *Publisher) RemoveLog(logID ct.LogID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.logIDs = slices.DeleteFunc(slices.Clone(p.logIDs), func(other ct.LogID) bool { return other == logID })
+	delete(p.records, logID)
+}
+
+// HasPublished reports whether Publish has succeeded for the log. Until then the node does
 // not know what it lost.
-func (p *Publisher) HasPublished() bool { return p.published.Load() != nil }
+func (p *Publisher) HasPublished(logID ct.LogID) bool {
+	published := p.published.Load()
+	return published != nil && (*published)[logID] != Inventory{}
+}
 
 // IsCataloged reports whether the node's record lists segment id as held.
 func (p *Publisher) IsCataloged(id segment.ID) bool {
@@ -90,7 +106,7 @@ func (p *Publisher) Publish(ctx context.Context) error {
 
 	// Values are read only at the start, and after somebody else has changed a key.
 	isCurrent := false
-	if p.isLoaded {
+	if len(p.records) == len(p.logIDs) {
 		stored, err := p.readPages(ctx, clientv3.WithKeysOnly())
 		if err != nil {
 			return err
@@ -162,11 +178,11 @@ func (p *Publisher) loadRecords(ctx context.Context) error {
 				recorded.merge(inventory)
 			}
 		}
-		if p.records[logID] = pages; !p.isLoaded {
+		if p.records[logID] == nil {
 			p.disk.MarkMissingAsLost(logID, recorded)
 		}
+		p.records[logID] = pages
 	}
-	p.isLoaded = true
 	return nil
 }
 

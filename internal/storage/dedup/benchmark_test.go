@@ -71,7 +71,7 @@ func BenchmarkRebuild(b *testing.B) {
 	require.NoError(b, err)
 	store, err := keystore.Open(keystore.Options{Directory: b.TempDir(), FS: vfs.Default})
 	require.NoError(b, err)
-	r, started := newReplica(index, testLog), time.Now()
+	r, started := newReplica(index, testLog, index.logs.Get(testLog.Name)), time.Now()
 	r.updateState(func(state *replicaState) { state.held, state.sealedSize = partitions, size })
 	go func() { _ = r.maintainPartitions(b.Context(), store) }()
 	for store.Watermarks().Min(partitions) < size && store.Health().Err() == nil {

@@ -42,7 +42,7 @@ func TestBulkBuildReadsEachSegmentOnceAndResumesAfterARestart(t *testing.T) {
 		require.NoError(t, err)
 		store, err := keystore.Open(keystore.Options{Directory: "store", FS: pebblefs.Adapt(filesystem)})
 		require.NoError(t, err)
-		r := newReplica(index, testLog)
+		r := newReplica(index, testLog, index.logs.Get(testLog.Name))
 		r.store.Store(store)
 		r.updateState(func(state *replicaState) { state.held, state.sealedSize = partitions, size })
 		ctx, cancel := context.WithCancel(t.Context())

@@ -203,7 +203,7 @@ func (c *testCluster) updateTable(change func(i int, node *topology.Node)) {
 	c.changed = make(chan struct{})
 }
 
-func (n *testNode) getReplica() *replica { return n.replicas[testLog.ID] }
+func (n *testNode) getReplica() *replica { return n.replicas.Get(testLog.ID) }
 
 // waitUntilIndexed waits until the nodes' assigned partitions cover the whole log.
 func (c *testCluster) waitUntilIndexed(nodes ...*testNode) {

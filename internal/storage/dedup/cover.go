@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"slices"
 	"sync"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -8,22 +9,22 @@ import (
 	"navarretrust.example/tilelog/internal/storage/dedup/keystore"
 )
 
-// cachedCover is valid while firstShard is the current assignment of the first log.
+// cachedCover is valid while shards are the current assignments of all logs.
 type cachedCover struct {
-	mutex      sync.Mutex
-	firstShard *assignment.Shard
-	nodes      assignment.Cover
+	mutex  sync.Mutex
+	shards []*assignment.Shard
+	nodes  assignment.Cover
 }
 
 func (x *Index) getCover() assignment.Cover {
 	x.cover.mutex.Lock()
 	defer x.cover.mutex.Unlock()
-	if x.cover.firstShard != x.assignments.Get(x.options.Logs[0].ID) {
-		var shards []*assignment.Shard
-		for _, log := range x.options.Logs {
-			shards = append(shards, x.assignments.Get(log.ID))
-		}
-		x.cover.firstShard, x.cover.nodes = shards[0], assignment.ComputeCover(shards, topology.Node{Name: x.options.Name, Zone: x.options.Zone}, x.cover.nodes)
+	var shards []*assignment.Shard
+	for _, log := range x.logs.List() {
+		shards = append(shards, x.assignments.Get(log.id))
+	}
+	if !slices.Equal(shards, x.cover.shards) {
+		x.cover.shards, x.cover.nodes = shards, assignment.ComputeCover(shards, topology.Node{Name: x.options.Name, Zone: x.options.Zone}, x.cover.nodes)
 	}
 	return x.cover.nodes
 }

@@ -19,12 +19,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -104,7 +104,7 @@ type Options struct {
 // Index is a node's access to the deduplication index. It is safe for concurrent use.
 type Index struct {
 	options     Options
-	logs        map[ct.ShardName]*logState
+	logs        table.Table[ct.ShardName, *logState]
 	assignments *assignment.Cache
 	cover       cachedCover
 	flusher     linkFlusher
@@ -117,7 +117,7 @@ type Index struct {
 	sources      map[sourceID]*source
 
 	// replicas has one element for each log on a storage node, and none elsewhere.
-	replicas map[ct.LogID]*replica
+	replicas table.Table[ct.LogID, *replica]
 	// buildSlots limits the memory and CPU of bulk builds, over all shards.
 	buildSlots *semaphore.Weighted
 	readers    *semaphore.Weighted
@@ -144,11 +144,9 @@ func New(options Options) (*Index, error) {
 	replicaCount := max(2*options.GetRequiredCopies()-1, topology.CopyCount)
 	x := &Index{
 		options:     options,
-		logs:        map[ct.ShardName]*logState{},
 		assignments: assignment.NewCache(options.Registry, replicaCount),
 		metrics:     newMetrics(options.Registerer),
 		sources:     map[sourceID]*source{},
-		replicas:    map[ct.LogID]*replica{},
 		buildSlots:  semaphore.NewWeighted(maxBulkBuilds),
 		scrubSlot:   semaphore.NewWeighted(1),
 		verifySlot:  semaphore.NewWeighted(1),
@@ -156,7 +154,7 @@ func New(options Options) (*Index, error) {
 		fileCache:   keystore.NewFileCache(int(min(max(minCachedFiles, descriptors.GetLimit()/cachedFileDivisor), maxCachedFiles))),
 	}
 	for _, log := range options.Logs {
-		x.logs[log.Name] = &logState{id: log.ID}
+		x.AddShard(log, false)
 	}
 	if options.Directory == "" {
 		return x, nil
@@ -164,45 +162,64 @@ func New(options Options) (*Index, error) {
 	if err := prepareDirectory(options.Directory); err != nil {
 		return nil, err
 	}
-	for _, log := range options.Logs {
-		x.replicas[log.ID] = newReplica(x, log)
-		x.replicas[log.ID].localSource = x.getSource(log.ID, options.Name)
-		registerReplicaMetrics(options.Registerer, x.replicas[log.ID])
-	}
+	x.registerReplicaMetrics()
 	s := &server{index: x, diskLookups: semaphore.NewWeighted(maxDiskLookups)}
 	deduppb.RegisterIndexServer(options.Server, s)
 	options.Server.RegisterLink(lookupLink, s.handleLookup)
 	return x, nil
 }
 
-// Run maintains this node's replicas until ctx ends.
-func (x *Index) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for _, r := range x.replicas {
-		group.Go(func() error { return r.runStores(ctx) })
-		group.Go(func() error { r.followAssignment(ctx); return nil })
+// AddShard adds to Options.Logs. The node's row in Options.Registry must list the log. If the node is
+// serving, the shard's partitions only keep it from being ready, until the shard is known to be created.
+func (x *Index) AddShard(log *ct.Log, isServing bool) {
+	state := &logState{id: log.ID}
+	if x.options.Directory != "" {
+		r := newReplica(x, log, state)
+		r.wasServing, r.localSource = isServing, x.addLocalSource(r)
+		x.replicas.Add(log.ID, r)
 	}
-	<-ctx.Done()
-	return group.Wait()
+	x.logs.Add(log.Name, state)
+}
+
+// RemoveShard returns once the shard's store is closed. It keeps the files.
+func (x *Index) RemoveShard(log *ct.Log) {
+	x.logs.Remove(log.Name)
+	x.replicas.Remove(log.ID)
+}
+
+// Run maintains this node's replicas until ctx ends, or one of them fails.
+func (x *Index) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstErr error
+	var recordErr sync.Once
+	x.replicas.Run(ctx, func(ctx context.Context, r *replica) {
+		var assignments sync.WaitGroup
+		defer assignments.Wait()
+		assignments.Go(func() { r.followAssignment(ctx) })
+		if err := r.runStores(ctx); err != nil {
+			recordErr.Do(func() { firstErr = err })
+			cancel()
+		}
+	})
+	return firstErr
 }
 
 // Waiting lists the shards with partitions that this node may have lost, and
 // that are neither current here nor current on f+1 other hosts.
 func (x *Index) Waiting() (reasons []string) {
-	for _, log := range x.options.Logs {
-		if r := x.replicas[log.ID]; r != nil {
-			if unrecovered := r.updateUnrecovered(0); unrecovered != 0 {
-				reasons = append(reasons, fmt.Sprintf("%d deduplication partitions of shard %s to catch up (indexed: %d entries, published: at least %d)",
-					unrecovered.Len(), log.Name, r.getWatermarks().Min(unrecovered), r.getKnownSize()))
-			}
+	for _, r := range x.replicas.List() {
+		if unrecovered := r.updateUnrecovered(0); unrecovered != 0 && !r.isPresumedNew() {
+			reasons = append(reasons, fmt.Sprintf("%d deduplication partitions of shard %s to catch up (indexed: %d entries, published: at least %d)",
+				unrecovered.Len(), r.log.Name, r.getWatermarks().Min(unrecovered), r.getKnownSize()))
 		}
 	}
 	return reasons
 }
 
 func (x *Index) findLogID(shard ct.ShardName) (ct.LogID, error) {
-	log, found := x.logs[shard]
-	if !found {
+	log := x.logs.Find(shard)
+	if log == nil {
 		return ct.LogID{}, fmt.Errorf("shard %q is not configured", shard)
 	}
 	return log.id, nil

@@ -47,7 +47,7 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 	if results := x.LookupInMemory(shard, keys); results != nil {
 		return results, nil
 	}
-	log := x.logs[shard]
+	log := x.logs.Get(shard)
 	l := &lookup{
 		index: x, log: log, route: x.getRoute(log), keys: keys, results: make([]Result, len(keys)),
 		knownSize: x.options.WriteSet.LatestCheckpoint(shard).Size, progress: make(chan struct{}, 1),
@@ -92,11 +92,14 @@ func (x *Index) Lookup(ctx context.Context, shard ct.ShardName, keys []ct.DedupK
 // LookupInMemory returns nil unless the local replica is current and can answer
 // without waiting for its disk. Such a lookup needs no hedge, and so no goroutine or timer.
 func (x *Index) LookupInMemory(shard ct.ShardName, keys []ct.DedupKey) []Result {
-	log := x.logs[shard]
-	if log == nil || x.replicas[log.id] == nil {
+	log := x.logs.Get(shard)
+	if log == nil {
 		return nil
 	}
-	r := x.replicas[log.id]
+	r := x.replicas.Find(log.id)
+	if r == nil {
+		return nil
+	}
 	local, store := r.localSource, r.store.Load()
 	state, _ := r.getState()
 	isElsewhere := func(partitions keystore.PartitionSet) bool {

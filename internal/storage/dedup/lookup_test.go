@@ -79,7 +79,7 @@ func TestStaleMissIsRetriedOnAnotherReplica(t *testing.T) {
 	c := newCluster(t, 3)
 	c.startNodes(c.nodes...)
 	index, key := c.nodes[0].Index, makeEntry(0).Key
-	l := lookup{index: index, log: index.logs[testShard], route: index.getRoute(index.logs[testShard])}
+	l := lookup{index: index, log: index.logs.Get(testShard), route: index.getRoute(index.logs.Get(testShard))}
 	first := l.chooseSource(keystore.PartitionOf(key))
 	if first.local == nil {
 		t.Fatalf("first choice is node %s, expected the local replica", first.name)

@@ -3,6 +3,9 @@ package dedup
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"navarretrust.example/tilelog/internal/base/shardmetrics"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 type metrics struct {
@@ -28,18 +31,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func registerReplicaMetrics(registerer prometheus.Registerer, r *replica) {
-	newGauge := func(name, help string, read func(replicaState) float64) {
-		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"shard": string(r.log.Name)}}
-		promauto.With(registerer).NewGaugeFunc(options, func() float64 {
+func (x *Index) registerReplicaMetrics() {
+	newGauge := func(name, help string, read func(*replica, replicaState) float64) {
+		shardmetrics.RegisterGauge(x.options.Registerer, name, help, x.replicas.List, func(r *replica) (ct.ShardName, float64) {
 			state, _ := r.getState()
-			return read(state)
+			return r.log.Name, read(r, state)
 		})
 	}
-	newGauge("tilelog_dedup_held_partitions", "Partitions that this node holds or is building.", func(state replicaState) float64 {
+	newGauge("tilelog_dedup_held_partitions", "Partitions that this node holds or is building.", func(_ *replica, state replicaState) float64 {
 		return float64(state.held.Len())
 	})
-	newGauge("tilelog_dedup_lag_entries", "Distance from this node's lowest watermark to the tree size.", func(state replicaState) float64 {
+	newGauge("tilelog_dedup_lag_entries", "Distance from this node's lowest watermark to the tree size.", func(r *replica, state replicaState) float64 {
 		size := r.getKnownSize()
 		return float64(size - min(size, r.getWatermarks().Min(state.assigned)))
 	})

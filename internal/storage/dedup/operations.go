@@ -97,13 +97,13 @@ func (x *Index) ReadRedundancy(ctx context.Context, shard ct.ShardName) (redunda
 // shards, would have without it. A drain is complete when the result is the zero
 // topology.Redundancy. A node that does not answer is presumed to hold its usual partitions.
 func (x *Index) InspectNode(ctx context.Context, name topology.NodeName) (redundancy topology.Redundancy) {
-	for _, log := range x.options.Logs {
-		own, hasAnswered := x.readStatuses(ctx, log.ID, partitionsByNode{name: 0})[name]
+	for _, log := range x.logs.List() {
+		own, hasAnswered := x.readStatuses(ctx, log.id, partitionsByNode{name: 0})[name]
 		held := keystore.PartitionSet(own.GetHeldPartitions())
 		if !hasAnswered {
-			held = x.assignments.Get(log.ID).ListUsualPartitions(name)
+			held = x.assignments.Get(log.id).ListUsualPartitions(name)
 		}
-		x.addRedundancy(ctx, &redundancy, log.ID, held, name)
+		x.addRedundancy(ctx, &redundancy, log.id, held, name)
 	}
 	return redundancy
 }

@@ -31,6 +31,8 @@ type replica struct {
 	writeSet    WriteSet
 	logger      *slog.Logger
 	localSource *source
+	// wasServing is the argument of Index.AddShard.
+	wasServing bool
 	// store is nil while the node holds no partition.
 	store atomic.Pointer[keystore.Store]
 	// isVerified is set once no unread file from before this boot remains.
@@ -71,9 +73,9 @@ type replicaState struct {
 	trustedSizes keystore.Watermarks
 }
 
-func newReplica(index *Index, log *ct.Log) *replica {
+func newReplica(index *Index, log *ct.Log, state *logState) *replica {
 	r := &replica{
-		index: index, log: log, logState: index.logs[log.Name], writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
+		index: index, log: log, logState: state, writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
 		state: replicaState{unrecovered: keystore.AllPartitions}, formerHolders: map[topology.NodeName]formerHolder{},
 		readRequested: make(chan struct{}, 1),
 	}
@@ -86,6 +88,11 @@ func (r *replica) getState() (replicaState, context.Context) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.state, r.changed
+}
+
+func (r *replica) isPresumedNew() bool {
+	state, _ := r.getState()
+	return r.wasServing && !state.isCreated
 }
 
 func (r *replica) updateState(update func(*replicaState)) replicaState {

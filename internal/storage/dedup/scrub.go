@@ -22,9 +22,11 @@ const (
 // Unverified lists the shards whose runs this boot has yet to read. The
 // partitions of a damaged store are in Waiting before its shard leaves this list.
 func (x *Index) Unverified() (reasons []string) {
-	for _, log := range x.options.Logs {
-		if r := x.replicas[log.ID]; r != nil && !r.isVerified.Load() {
-			reasons = append(reasons, fmt.Sprintf("the checksums of its deduplication index of shard %s", log.Name))
+	for _, r := range x.replicas.List() {
+		if !r.isVerified.Load() {
+			reasons = append(reasons, fmt.Sprintf("the checksums of its deduplication index of shard %s", r.log.Name))
+		} else if r.isPresumedNew() && r.updateUnrecovered(0) != 0 {
+			reasons = append(reasons, fmt.Sprintf("its deduplication partitions of shard %s", r.log.Name))
 		}
 	}
 	return reasons

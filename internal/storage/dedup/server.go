@@ -26,8 +26,10 @@ type server struct {
 }
 
 func (s *server) findReplica(logID []byte) (*replica, error) {
-	if len(logID) == len(ct.LogID{}) && s.index.replicas[ct.LogID(logID)] != nil {
-		return s.index.replicas[ct.LogID(logID)], nil
+	if len(logID) == len(ct.LogID{}) {
+		if r := s.index.replicas.Find(ct.LogID(logID)); r != nil {
+			return r, nil
+		}
 	}
 	return nil, status.Errorf(codes.NotFound, "log %.32x is not configured", logID)
 }
@@ -105,7 +107,7 @@ func (s *server) DeleteLog(ctx context.Context, request *deduppb.DeleteLogReques
 		return nil, status.Errorf(codes.InvalidArgument, "log_id has %d bytes, expected %d", len(request.GetLogId()), len(ct.LogID{}))
 	}
 	logID := ct.LogID(request.GetLogId())
-	if r := s.index.replicas[logID]; r != nil {
+	if r := s.index.replicas.Find(logID); r != nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "shard %s is still in the node's configuration", r.log.Name)
 	}
 	return &deduppb.Empty{}, deleteStore(getStorePath(s.index.options.Directory, logID))

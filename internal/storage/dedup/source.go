@@ -49,11 +49,15 @@ func (x *Index) getSource(logID ct.LogID, name topology.NodeName) *source {
 	s := x.sources[id]
 	if s == nil {
 		s = &source{sourceID: id, pool: x.options.Pool, monitor: x.options.Monitor}
-		if name == x.options.Name {
-			s.local = x.replicas[logID]
-		}
 		x.sources[id] = s
 	}
+	return s
+}
+
+// addLocalSource precedes every call of getSource for the replica's log.
+func (x *Index) addLocalSource(r *replica) *source {
+	s := x.getSource(r.log.ID, x.options.Name)
+	s.local = r
 	return s
 }
 

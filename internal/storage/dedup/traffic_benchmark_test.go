@@ -86,7 +86,7 @@ func writeUnmergedRuns(b *testing.B, directory string, ends []ct.TreeSize) {
 func startEndlessBuild(b *testing.B, index *Index) (stop func()) {
 	store, err := keystore.Open(keystore.Options{Directory: b.TempDir(), FS: vfs.Default})
 	require.NoError(b, err)
-	r := newReplica(index, testLog)
+	r := newReplica(index, testLog, index.logs.Get(testLog.Name))
 	r.updateState(func(state *replicaState) { state.held, state.sealedSize = keystore.AllPartitions, ct.MaxTreeSize })
 	ctx, cancel := context.WithCancel(b.Context())
 	var worker sync.WaitGroup

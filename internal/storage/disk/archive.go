@@ -46,9 +46,10 @@ type ArchiveChecks struct {
 
 // ListArchived returns the held segments whose copies are archived, among those that this process has opened.
 func (d *Disk) ListArchived(logID ct.LogID) *roaring.Bitmap {
+	held := d.GetInventory(logID).Held
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return roaring.And(d.archived[logID], d.inventories[logID].Held)
+	return roaring.And(d.archived[logID], held)
 }
 
 // recordOpenedForm records the form of an opened copy, unless that file has been replaced.

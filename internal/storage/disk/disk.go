@@ -67,8 +67,6 @@ type Options struct {
 type Disk struct {
 	options Options
 	changed chan struct{}
-	// lossFound has a channel for each configured log.
-	lossFound map[ct.LogID]chan struct{}
 
 	// transientCopies maps a segment.ID to the *segment.Reader of BuildTransient.
 	transientCopies sync.Map
@@ -80,6 +78,8 @@ type Disk struct {
 	mutex sync.Mutex
 	// inventories has one entry per configured log, replaced at each change.
 	inventories map[ct.LogID]catalog.Inventory
+	// lossFound and archived keep their entries for a removed log.
+	lossFound   map[ct.LogID]chan struct{}
 	damageCount uint64
 	// archived has one entry per configured log. It may include segments that are no longer held.
 	archived map[ct.LogID]*roaring.Bitmap
@@ -94,29 +94,45 @@ func Open(options Options) (*Disk, error) {
 		inventories: make(map[ct.LogID]catalog.Inventory), openCopies: make(map[copyKey]*segment.Reader),
 		archived: make(map[ct.LogID]*roaring.Bitmap),
 	}
-	for _, logID := range options.LogIDs {
-		d.archived[logID] = roaring.New()
-	}
-	if options.IsReadOnly {
-		for _, logID := range options.LogIDs {
-			held, _ := readSegmentNames(d.getLogPath(logID)) // A segment that is not listed is read from other nodes.
-			d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
-		}
-		return d, nil
-	}
-	temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
-	if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {
-		return nil, err
-	}
-	for _, logID := range options.LogIDs {
-		held, err := listSegments(d.getLogPath(logID))
-		if err != nil {
+	if !options.IsReadOnly {
+		temporaryPath := filepath.Join(options.Directory, temporaryDirectory)
+		if err := errors.Join(os.RemoveAll(temporaryPath), os.MkdirAll(temporaryPath, 0o700)); err != nil {
 			return nil, err
 		}
-		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
-		d.lossFound[logID] = make(chan struct{}, 1)
+		if err := durable.SyncDirectory(vfs.Default, filepath.Dir(options.Directory)); err != nil {
+			return nil, err
+		}
 	}
-	return d, errors.Join(durable.SyncDirectory(vfs.Default, options.Directory), durable.SyncDirectory(vfs.Default, filepath.Dir(options.Directory)))
+	return d, d.AddLogs(options.LogIDs...)
+}
+
+// AddLogs adds to Options.LogIDs, and lists their segment files.
+func (d *Disk) AddLogs(logIDs ...ct.LogID) (err error) {
+	for _, logID := range logIDs {
+		var held *roaring.Bitmap
+		if d.options.IsReadOnly {
+			held, _ = readSegmentNames(d.getLogPath(logID)) // A segment that is not listed is read from other nodes.
+		} else if held, err = listSegments(d.getLogPath(logID)); err != nil {
+			return err
+		}
+		d.mutex.Lock()
+		d.inventories[logID] = catalog.Inventory{Held: held, Lost: roaring.New()}
+		d.archived[logID], d.lossFound[logID] = roaring.New(), make(chan struct{}, 1)
+		d.mutex.Unlock()
+	}
+	if d.options.IsReadOnly {
+		return nil
+	}
+	return durable.SyncDirectory(vfs.Default, d.options.Directory)
+}
+
+// RemoveLog makes a log unconfigured, and keeps its files.
+func (d *Disk) RemoveLog(logID ct.LogID) {
+	d.nameMutex.Lock()
+	defer d.nameMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.inventories, logID)
 }
 
 func listSegments(path string) (*roaring.Bitmap, error) {
@@ -160,7 +176,11 @@ func readSegmentNames(path string) (*roaring.Bitmap, error) {
 func (d *Disk) Changed() <-chan struct{} { return d.changed }
 
 // LossFound receives a value after a segment of the log becomes lost. It is for one receiver.
-func (d *Disk) LossFound(logID ct.LogID) <-chan struct{} { return d.lossFound[logID] }
+func (d *Disk) LossFound(logID ct.LogID) <-chan struct{} {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lossFound[logID]
+}
 
 // GetInventory returns a snapshot, which is empty for a log that is not configured.
 func (d *Disk) GetInventory(logID ct.LogID) catalog.Inventory {
@@ -223,7 +243,7 @@ func (d *Disk) Remove(id segment.ID) error {
 // DeleteLog deletes every file of a log, which must not be configured.
 func (d *Disk) DeleteLog(logID ct.LogID) error {
 	if d.isConfigured(logID) {
-		return fmt.Errorf("log %x is still in the node's configuration; remove its shard and restart the node first", logID[:])
+		return fmt.Errorf("log %x is still in the node's configuration; remove its shard first", logID[:])
 	}
 	return errors.Join(os.RemoveAll(d.getLogPath(logID)), os.RemoveAll(d.getLogPath(logID)+verifiedSuffix))
 }

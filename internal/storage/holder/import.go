@@ -72,7 +72,7 @@ func (s *Server) Import(stream importStream) error {
 	} else if err != nil {
 		return convertError(err)
 	}
-	s.publishInventory(ctx)
+	s.publishInventory(ctx, id.Log)
 	return nil
 }
 

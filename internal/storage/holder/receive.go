@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
@@ -92,13 +93,13 @@ func (s *Server) installCopy(ctx context.Context, id segment.ID, receive func(io
 // announceCopy adds a new copy to the catalog and confirms it. If the lock is
 // down the report says so, and the periodic publication adds the copy later.
 func (s *Server) announceCopy(ctx context.Context, id segment.ID) (*storagepb.CopyStatus, error) {
-	s.publishInventory(ctx)
+	s.publishInventory(ctx, id.Log)
 	report, err := s.confirmCopy(id, func(*segment.Reader) error { return nil })
 	return report, convertError(err)
 }
 
-func (s *Server) publishInventory(ctx context.Context) {
-	if s.options.Publisher.HasPublished() {
+func (s *Server) publishInventory(ctx context.Context, logID ct.LogID) {
+	if s.options.Publisher.HasPublished(logID) {
 		_ = s.options.Publisher.Publish(ctx)
 	}
 }

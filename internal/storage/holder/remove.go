@@ -50,7 +50,7 @@ func (s *Server) Remove(ctx context.Context, request *storagepb.RemoveRequest) (
 	if err := s.options.Disk.Remove(id); err != nil {
 		return nil, err
 	}
-	s.publishInventory(ctx)
+	s.publishInventory(ctx, id.Log)
 	return &storagepb.Empty{}, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -65,7 +66,7 @@ type Options struct {
 // Recovery keeps one node's disk, catalog records and readiness consistent.
 type Recovery struct {
 	options Options
-	shards  []*shard
+	shards  table.Table[ct.LogID, *shard]
 	// restoreSlots is granted in order of arrival, so the shards alternate.
 	restoreSlots *semaphore.Weighted
 	// scanSlot admits one call of VerifyChecksums at a time.
@@ -79,6 +80,8 @@ type Recovery struct {
 type shard struct {
 	*Recovery
 	log *ct.Log
+	// wasServing is the argument of AddShard.
+	wasServing bool
 	// presumedLost has the losses without a record. It is replaced once, by the assessment.
 	presumedLost atomic.Pointer[roaring.Bitmap]
 	// redundant has the lost segments whose entries f+1 hosts reported at the last check.
@@ -112,22 +115,31 @@ func (f *lastFailure) annotateReason(reason string) string {
 func New(options Options) *Recovery {
 	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency), scanSlot: semaphore.NewWeighted(1)}
 	for _, log := range options.Logs {
-		s := &shard{Recovery: r, log: log, heldAtStart: options.Disk.GetInventory(log.ID).Held, restoreStarted: make(chan struct{}, 1)}
-		s.unreadCount.Store(s.heldAtStart.GetCardinality())
-		s.presumedLost.Store(roaring.New())
-		s.redundant.Store(roaring.New())
-		r.shards = append(r.shards, s)
+		r.AddShard(log, false)
 	}
 	return r
 }
+
+// AddShard adds to Options.Logs. Options.Disk and Options.Publisher must have the log. If the node
+// is serving, the assessment of the shard only keeps it from being ready, until that finds a loss.
+func (r *Recovery) AddShard(log *ct.Log, isServing bool) {
+	s := &shard{Recovery: r, log: log, wasServing: isServing, heldAtStart: r.options.Disk.GetInventory(log.ID).Held, restoreStarted: make(chan struct{}, 1)}
+	s.unreadCount.Store(s.heldAtStart.GetCardinality())
+	s.presumedLost.Store(roaring.New())
+	s.redundant.Store(roaring.New())
+	r.shards.Add(log.ID, s)
+}
+
+// RemoveShard returns once the shard's tasks have ended.
+func (r *Recovery) RemoveShard(log *ct.Log) { r.shards.Remove(log.ID) }
 
 // Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
 func (r *Recovery) Waiting() (reasons []string) {
 	if !r.isStarted.Load() {
 		return []string{r.startFailure.annotateReason("the segment catalog, to find out which segments this node has lost")}
 	}
-	for _, s := range r.shards {
-		if !s.isAssessed.Load() {
+	for _, s := range r.shards.List() {
+		if !s.isAssessed.Load() && !s.wasServing {
 			reason := fmt.Sprintf("a survey of shard %s, to find out which segments this node has lost", s.log.Name)
 			reasons = append(reasons, s.assessmentFailure.annotateReason(reason))
 		}
@@ -151,13 +163,21 @@ func (r *Recovery) Run(ctx context.Context) {
 	group.Go(func() { r.runPublisher(ctx) })
 	group.Go(func() { r.runScrubber(ctx) })
 	headerLimiter := rate.NewLimiter(headersPerSecond, 1)
-	for _, s := range r.shards {
-		group.Go(func() { s.runAssessment(ctx) })
-		group.Go(func() { s.verifyChecksums(ctx) })
-		group.Go(func() { s.runHeaderScrubber(ctx, headerLimiter) })
-		group.Go(func() { s.runRestorer(ctx) })
-		group.Go(func() { s.runRedundancyMonitor(ctx) })
+	r.shards.Run(ctx, func(ctx context.Context, s *shard) { s.run(ctx, headerLimiter) })
+}
+
+func (s *shard) run(ctx context.Context, headerLimiter *rate.Limiter) {
+	publisher := s.options.Publisher
+	if !publisher.HasPublished(s.log.ID) && !s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error { return publisher.Publish(ctx) }) {
+		return
 	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.runAssessment(ctx) })
+	group.Go(func() { s.verifyChecksums(ctx) })
+	group.Go(func() { s.runHeaderScrubber(ctx, headerLimiter) })
+	group.Go(func() { s.runRestorer(ctx) })
+	group.Go(func() { s.runRedundancyMonitor(ctx) })
 }
 
 // retryUntilSuccess calls operation, once the node is registered, until it succeeds.

@@ -68,13 +68,13 @@ func (r *Recovery) runScrubber(ctx context.Context) {
 	output := storagepb.ChunkWriter(func(chunk []byte) error { return limiter.WaitN(ctx, len(chunk)) })
 	for nextPass := time.Now().Add(scrubInterval); wait.Sleep(ctx, time.Until(nextPass)); {
 		nextPass = time.Now().Add(scrubInterval)
-		for _, log := range r.options.Logs {
-			for index := range roaring.Values(r.options.Disk.GetInventory(log.ID).Held) {
+		for _, s := range r.shards.List() {
+			for index := range roaring.Values(r.options.Disk.GetInventory(s.log.ID).Held) {
 				if ctx.Err() != nil {
 					return
 				}
 				// The disk logs damage, and marks the segment as lost.
-				id := segment.ID{Log: log.ID, Index: ct.SegmentIndex(index)}
+				id := segment.ID{Log: s.log.ID, Index: ct.SegmentIndex(index)}
 				_, _ = r.options.Holder.VerifyCopy(ctx, id, scheduler.Verification, output)
 				r.options.Disk.EvictPages(id)
 			}

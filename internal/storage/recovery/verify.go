@@ -14,7 +14,7 @@ import (
 // checksums and its root, or is no longer held, and each lost segment is restored. Later copies are
 // verified when they are installed.
 func (r *Recovery) Unverified() (reasons []string) {
-	for _, s := range r.shards {
+	for _, s := range r.shards.List() {
 		if unreadCount := s.unreadCount.Load(); unreadCount > 0 {
 			reason := fmt.Sprintf("the checksums of %d of its %d segments of shard %s", unreadCount, s.heldAtStart.GetCardinality(), s.log.Name)
 			reasons = append(reasons, s.checksumFailure.annotateReason(reason))

@@ -10,7 +10,6 @@ package repair
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/catalog"
@@ -48,27 +48,35 @@ type Options struct {
 // Coordinator service.
 type Service struct {
 	storagepb.UnimplementedCoordinatorServer
-	coordinators map[ct.LogID]*coordinator
-	surveyors    map[ct.LogID]*surveyor
+	options      Options
+	coordinators table.Table[ct.LogID, *coordinator]
+	surveyors    table.Table[ct.LogID, *surveyor]
 }
 
 // NewService returns a service, which the caller registers.
 func NewService(options Options) *Service {
-	service := &Service{coordinators: make(map[ct.LogID]*coordinator), surveyors: make(map[ct.LogID]*surveyor)}
+	service := &Service{options: options}
 	for _, log := range options.Logs {
-		service.coordinators[log.ID] = newCoordinator(options, log)
-		service.surveyors[log.ID] = &surveyor{options: options, log: log}
+		service.AddShard(log)
 	}
 	return service
 }
 
+// AddShard adds to Options.Logs.
+func (s *Service) AddShard(log *ct.Log) {
+	s.surveyors.Add(log.ID, &surveyor{options: s.options, log: log})
+	s.coordinators.Add(log.ID, newCoordinator(s.options, log))
+}
+
+// RemoveShard returns once the log's coordinator has stopped.
+func (s *Service) RemoveShard(log *ct.Log) {
+	s.coordinators.Remove(log.ID)
+	s.surveyors.Remove(log.ID)
+}
+
 // Run coordinates until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	var group sync.WaitGroup
-	for _, coordinator := range s.coordinators {
-		group.Go(func() { coordinator.run(ctx) })
-	}
-	group.Wait()
+	s.coordinators.Run(ctx, func(ctx context.Context, c *coordinator) { c.run(ctx) })
 }
 
 // GetRedundancy returns a log's latest figures, if this node coordinates it.
@@ -86,8 +94,8 @@ func newMissingLogError(logID ct.LogID) error {
 }
 
 func (s *Service) getSnapshot(logID ct.LogID) (*snapshot, error) {
-	coordinator, found := s.coordinators[logID]
-	if !found {
+	coordinator := s.coordinators.Find(logID)
+	if coordinator == nil {
 		return nil, newMissingLogError(logID)
 	}
 	if latest := coordinator.latest.Load(); latest != nil {

@@ -48,7 +48,7 @@ func (s *Service) Survey(ctx context.Context, request *storagepb.LogRequest) (*s
 	if err != nil {
 		return nil, err
 	}
-	target, calledAt := s.surveyors[logID], time.Now()
+	target, calledAt := s.surveyors.Find(logID), time.Now()
 	if target == nil {
 		return nil, newMissingLogError(logID)
 	}

@@ -9,13 +9,13 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -68,17 +68,35 @@ type Options struct {
 // Sealer seals the logs of one node.
 type Sealer struct {
 	options    Options
+	shards     table.Table[ct.LogID, *shard]
 	buildSlots *semaphore.Weighted
 	// sealing has a key for each segment.ID that this node is building or distributing.
 	sealing sync.Map
+}
+
+type shard struct {
+	log     *ct.Log
+	replica Replica
 }
 
 // New returns a sealer.
 func New(options Options) *Sealer {
 	// A build takes a core and about 10 MB.
 	const minBuilds, maxBuilds = 2, 8
-	return &Sealer{options: options, buildSlots: semaphore.NewWeighted(int64(min(max(minBuilds, runtime.GOMAXPROCS(0)/2), maxBuilds)))}
+	s := &Sealer{options: options, buildSlots: semaphore.NewWeighted(int64(min(max(minBuilds, runtime.GOMAXPROCS(0)/2), maxBuilds)))}
+	for _, log := range options.Logs {
+		s.AddShard(log)
+	}
+	return s
 }
+
+// AddShard adds to Options.Logs.
+func (s *Sealer) AddShard(log *ct.Log) {
+	s.shards.Add(log.ID, &shard{log, s.options.GetReplica(log.Name)})
+}
+
+// RemoveShard returns once the shard's jobs have ended.
+func (s *Sealer) RemoveShard(log *ct.Log) { s.shards.Remove(log.ID) }
 
 // IsSealing reports whether this node is building or distributing segment id.
 func (s *Sealer) IsSealing(id segment.ID) bool {
@@ -88,11 +106,11 @@ func (s *Sealer) IsSealing(id segment.ID) bool {
 
 // ReadWALRoot returns the root of segment id, or nil unless the local WAL has all of its entries.
 func (s *Sealer) ReadWALRoot(id segment.ID) []byte {
-	logIndex := slices.IndexFunc(s.options.Logs, func(log *ct.Log) bool { return log.ID == id.Log })
-	if logIndex < 0 {
+	state := s.shards.Find(id.Log)
+	if state == nil {
 		return nil
 	}
-	replica := s.options.GetReplica(s.options.Logs[logIndex].Name)
+	replica := state.replica
 	if first, limit := getPendingRange(replica); id.Index < first || id.Index >= limit {
 		return nil
 	}
@@ -103,11 +121,19 @@ func (s *Sealer) ReadWALRoot(id segment.ID) []byte {
 	return root[:]
 }
 
+// GetSealedRoot calls the method of the log's Replica, if the log is configured.
+func (s *Sealer) GetSealedRoot(id segment.ID) (root ct.Hash, isKnown bool) {
+	if state := s.shards.Find(id.Log); state != nil {
+		return state.replica.GetSealedRoot(id.Index)
+	}
+	return root, false
+}
+
 // CountPending returns the number of complete segments in the local WALs.
 func (s *Sealer) CountPending() int {
 	count := 0
-	for _, log := range s.options.Logs {
-		first, limit := getPendingRange(s.options.GetReplica(log.Name))
+	for _, state := range s.shards.List() {
+		first, limit := getPendingRange(state.replica)
 		count += int(limit - first)
 	}
 	return count
@@ -120,23 +146,22 @@ func getPendingRange(replica Replica) (first, limit ct.SegmentIndex) {
 }
 
 // Run keeps a job running for each log's oldest pending segments until ctx ends.
-func (s *Sealer) Run(ctx context.Context) {
+func (s *Sealer) Run(ctx context.Context) { s.shards.Run(ctx, s.runShard) }
+
+func (s *Sealer) runShard(ctx context.Context, state *shard) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	var running sync.Map
-	trimmers := make([]trimmer, len(s.options.Logs))
+	var trimmer trimmer
 	for wait.SleepPeriod(ctx, scanInterval) {
-		for i, log := range s.options.Logs {
-			replica := s.options.GetReplica(log.Name)
-			first, limit := getPendingRange(replica)
-			for index := first; index < min(limit, first+maxJobsPerLog); index++ {
-				id := segment.ID{Log: log.ID, Index: index}
-				if _, isRunning := running.LoadOrStore(id, struct{}{}); !isRunning {
-					jobs.Go(func() {
-						defer running.Delete(id)
-						(&job{Sealer: s, shard: log.Name, id: id, replica: replica, trimmer: &trimmers[i], startedAt: time.Now()}).run(ctx)
-					})
-				}
+		first, limit := getPendingRange(state.replica)
+		for index := first; index < min(limit, first+maxJobsPerLog); index++ {
+			id := segment.ID{Log: state.log.ID, Index: index}
+			if _, isRunning := running.LoadOrStore(id, struct{}{}); !isRunning {
+				jobs.Go(func() {
+					defer running.Delete(id)
+					(&job{Sealer: s, shard: state.log.Name, id: id, replica: state.replica, trimmer: &trimmer, startedAt: time.Now()}).run(ctx)
+				})
 			}
 		}
 	}
