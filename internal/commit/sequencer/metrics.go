@@ -35,13 +35,17 @@ func newMetrics(options Options) metrics {
 	if options.Registerer != nil {
 		options.Registerer.MustRegister(m.phases)
 	}
-	// A counter that first appears with the value 1 shows no increase.
 	for _, signer := range options.Signers {
-		for _, cause := range []machine.Cause{machine.CauseMissingHeartbeat, machine.CauseHandover, machine.CauseNewMemberBoot} {
-			m.takeovers.WithLabelValues(string(signer.Name), string(cause))
-		}
+		m.addShard(signer.Name)
 	}
 	return m
+}
+
+// addShard exports zeros, because a counter that first appears with the value 1 shows no increase.
+func (m metrics) addShard(shard ct.ShardName) {
+	for _, cause := range []machine.Cause{machine.CauseMissingHeartbeat, machine.CauseHandover, machine.CauseNewMemberBoot} {
+		m.takeovers.WithLabelValues(string(shard), string(cause))
+	}
 }
 
 func (m metrics) countTakeover(shard ct.ShardName, cause machine.Cause) {

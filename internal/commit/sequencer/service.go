@@ -95,6 +95,22 @@ func NewService(options Options) *Service {
 	return s
 }
 
+// SetSettings replaces Options.Settings. Like AddShard and RemoveShard, it needs Run to have started.
+func (s *Service) SetSettings(settings map[ct.ShardName]protocol.Settings) {
+	s.runEvent(func() { s.machine.Settings = settings })
+}
+
+// AddShard adds to Options.Signers. The settings must include the shard.
+func (s *Service) AddShard(signer *ct.Signer) {
+	s.metrics.addShard(signer.Name)
+	s.runEvent(func() { s.machine.AddShard(signer) })
+}
+
+// RemoveShard returns once the service signs nothing more for the shard.
+func (s *Service) RemoveShard(name ct.ShardName) {
+	s.runEvent(func() { s.machine.RemoveShard(name) })
+}
+
 func (s *Service) reportTakeover(name ct.ShardName, cause machine.Cause) {
 	s.metrics.countTakeover(name, cause)
 	if s.options.NotifyTakeover != nil {

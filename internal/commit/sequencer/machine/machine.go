@@ -63,7 +63,7 @@ var DefaultLimits = Limits{
 // Options configures a Machine.
 type Options struct {
 	Name topology.NodeName
-	// Signers lists the shards, in the same order on every node.
+	// Signers lists the first shards, in the same order on every node.
 	Signers []*ct.Signer
 	// Settings are those of this node's file. They apply to a shard only until its head has some.
 	Settings map[ct.ShardName]protocol.Settings
@@ -101,14 +101,29 @@ type Machine struct {
 func New(options Options) *Machine {
 	m := &Machine{Options: options, statusExchange: newStatusExchange(options.Environment.Now()), peers: map[topology.NodeName]*peer{}}
 	for _, signer := range options.Signers {
-		m.shards = append(m.shards, &shard{
-			machine: m, env: options.Environment, signer: signer,
-			logger: options.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
-			memberSuspensions: map[topology.NodeName]time.Time{},
-		})
+		m.AddShard(signer)
 	}
 	m.Environment.After(0, m.tick)
 	return m
+}
+
+// AddShard makes the machine a standby for a shard of which it knows nothing, as after a start.
+func (m *Machine) AddShard(signer *ct.Signer) {
+	m.shards = append(m.shards, &shard{
+		machine: m, env: m.Environment, signer: signer,
+		logger: m.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
+		memberSuspensions: map[topology.NodeName]time.Time{},
+	})
+}
+
+// RemoveShard ends the shard's term without a handover. Its pending callbacks start no other.
+func (m *Machine) RemoveShard(name ct.ShardName) {
+	if s, err := m.findShard(name); err == nil {
+		// A suspended takeover may be iterating over the previous slice.
+		m.shards = slices.DeleteFunc(slices.Clone(m.shards), func(other *shard) bool { return other == s })
+		s.isRemoved = true
+		s.advance()
+	}
 }
 
 func (m *Machine) readPreciseClock() time.Time {

@@ -18,6 +18,8 @@ type shard struct {
 	signer  *ct.Signer
 	logger  *slog.Logger
 
+	// isRemoved is set once the shard has left Machine.shards.
+	isRemoved bool
 	// term is nil while the node stands by.
 	term *term
 	// successor is set during a handover.
@@ -77,6 +79,8 @@ type shard struct {
 // advance does all that the current state allows. Every event ends with it.
 func (s *shard) advance() {
 	switch err := s.checkForFork(); {
+	case s.isRemoved:
+		s.endTerm(errors.New("the shard has left this node's configuration"))
 	case err != nil:
 		s.endTerm(err)
 		s.setProblem(err)
