@@ -24,7 +24,7 @@ func (n *node) followRevision(ctx context.Context, replicas *replica.Set) error 
 		return maps.Equal(buildSettings(installed, n.config.Revision), n.listSettings())
 	})
 	for wait.SleepPeriod(ctx, time.Second) {
-		replicas.ProposeRevision(protocol.Revision(readRevision()))
+		replicas.ProposeSettings(buildSettings(n.config, readRevision()))
 	}
 	return nil
 }

@@ -33,6 +33,9 @@ func (r *Replica) getQueuedState() state {
 // queueChange adds record and entries to the journal, and applies next once they are
 // durable. locate, if not nil, receives the position of entries. The caller holds writeMutex.
 func (r *Replica) queueChange(next *change, record *protocolpb.WALRecord, entries []byte, locate func(wal.Position)) (err error) {
+	if r.isRemoved.Load() {
+		return errRemoved
+	}
 	metadata, err := proto.Marshal(record)
 	if err != nil {
 		return err

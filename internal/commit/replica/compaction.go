@@ -51,8 +51,8 @@ func (s *Set) compactFiles() error {
 		return s.snapshotErr
 	}
 	current, journalUsage := s.journal.GetDurableEnd().File, fileUsage{}
-	usages := make([]fileUsage, len(s.ordered))
-	for i, r := range s.ordered {
+	usages := make([]fileUsage, len(s.replicas.List()))
+	for i, r := range s.replicas.List() {
 		usages[i] = fileUsage{}.addEntries(r.getState().tail, 0)
 		for number, length := range usages[i] {
 			if number.IsJournal() {
@@ -67,7 +67,7 @@ func (s *Set) compactFiles() error {
 	if s.hasSparseFiles = len(s.selectSparseFiles(journalUsage, current, journalAmplification)) > 0; s.hasSparseFiles {
 		s.scheduleCompaction()
 	}
-	for i, r := range s.ordered {
+	for i, r := range s.replicas.List() {
 		plan := s.selectSparseFiles(usages[i], r.wal.End().File, shardAmplification)
 		for number := range journalPlan {
 			if usages[i][number] > 0 {
@@ -75,7 +75,7 @@ func (s *Set) compactFiles() error {
 			}
 		}
 		if err := r.writeSnapshot(plan); err != nil {
-			s.snapshotErr = r.reportDiskFault(err)
+			s.snapshotErr = r.reportSnapshotFault(err)
 			return s.snapshotErr
 		}
 	}
@@ -100,7 +100,7 @@ func (s *Set) selectSparseFiles(usage fileUsage, limit wal.FileNumber, amplifica
 func (s *Set) removeJournalFiles(snapshotFile wal.FileNumber) error {
 	s.snapshotFile.Store(uint64(snapshotFile))
 	return s.journal.Log.RemoveFiles(func(number wal.FileNumber) bool {
-		return number >= snapshotFile || slices.ContainsFunc(s.ordered, func(r *Replica) bool { return r.referencedFiles[number] > 0 })
+		return number >= snapshotFile || slices.ContainsFunc(s.replicas.List(), func(r *Replica) bool { return r.referencedFiles[number] > 0 })
 	})
 }
 

@@ -40,7 +40,8 @@ func Open(options Options) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{options: options, replicas: map[ct.ShardName]*Replica{}, storedLogs: map[ct.ShardName]ct.LogID{}, compactionRequests: make(chan struct{}, 1)}
+	s := &Set{options: options, compactionRequests: make(chan struct{}, 1)}
+	s.ProposeSettings(options.Settings)
 	s.journal = wal.NewJournal(files, wal.JournalOptions{
 		MaxFileBytes: options.MaxFileBytes, Clock: options.MonotonicClock, StartTask: options.StartTask, OnRotation: s.requestCompaction,
 		Fail: func(err error) { options.Fail(fmt.Errorf("WAL: %w", err)) },
@@ -61,24 +62,18 @@ func (s *Set) openReplicas() error {
 	})
 	for _, r := range opened {
 		if r != nil {
-			s.ordered, s.replicas[r.log.Name] = append(s.ordered, r), r
+			s.replicas.Add(r.log.Name, r)
 		}
 	}
 	return err
 }
 
 // detachFormerShards makes the directory of each shard that is no longer configured
-// independent of the journal, so that nothing is lost if the shard returns. It also fills s.storedLogs.
+// independent of the journal, so that nothing is lost if the shard returns. It also fills s.storedShards.
 func (s *Set) detachFormerShards() error {
-	attached, err := s.journal.ListShards()
-	isListLost := isUnreadable(err)
-	if err != nil && !isListLost {
-		return err
-	}
 	names, err := s.listShardDirectories()
-	names = append(names, attached...)
 	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
+	for _, name := range names {
 		if s.Get(name) != nil {
 			continue
 		}
@@ -86,11 +81,9 @@ func (s *Set) detachFormerShards() error {
 		if err != nil {
 			return err
 		}
-		if r.state.head.Exists() || r.state.committedHead.Exists() || r.state.promised.Counter != 0 {
-			s.storedLogs[name] = r.log.ID
-		}
+		s.recordStoredShard(r)
 		// A snapshot also makes the suspect flag durable.
-		if isListLost || slices.Contains(attached, name) || r.state.suspect {
+		if r.state.journalPosition.File.IsJournal() || r.state.suspect {
 			err = r.detachFromJournal()
 		}
 		if err := errors.Join(err, r.closeFiles()); err != nil {
@@ -98,6 +91,12 @@ func (s *Set) detachFormerShards() error {
 		}
 	}
 	return err
+}
+
+func (s *Set) recordStoredShard(r *Replica) {
+	if current := r.getState(); current.head.Exists() || current.committedHead.Exists() || current.promised.Counter != 0 {
+		s.storedShards.Add(r.log.Name, true)
+	}
 }
 
 // listShardDirectories returns the shards that have a directory, configured or not. No shard name has a dot.
@@ -115,6 +114,7 @@ func (s *Set) listShardDirectories() (shards []ct.ShardName, _ error) {
 	return shards, err
 }
 
+// detachFromJournal needs a replica that has queued its last record, and whose records are all applied.
 func (r *Replica) detachFromJournal() error {
 	if err := r.writeSnapshot(r.unsynced); err != nil {
 		return err
@@ -127,21 +127,20 @@ func (r *Replica) detachFromJournal() error {
 			return err
 		}
 	}
-	r.state.journalPosition = wal.Position{}
+	r.isDetached = true
 	return r.writeSnapshot(nil)
 }
 
 // startJournal starts a journal file and a file of each shard, which discards torn appends.
 func (s *Set) startJournal() error {
-	var names []ct.ShardName
 	var lastReferenced wal.FileNumber
-	for _, r := range s.ordered {
-		names, lastReferenced = append(names, r.log.Name), max(lastReferenced, r.state.journalPosition.File)
+	for _, r := range s.replicas.List() {
+		lastReferenced = max(lastReferenced, r.state.journalPosition.File)
 	}
-	if err := s.journal.Start(names, lastReferenced); err != nil {
+	if err := s.journal.Start(lastReferenced); err != nil {
 		return err
 	}
-	err := parallel.Visit(context.Background(), maxConcurrentReplays, s.ordered, func(_ context.Context, r *Replica) error { return r.writeSnapshot(r.unsynced) })
+	err := parallel.Visit(context.Background(), maxConcurrentReplays, s.replicas.List(), func(_ context.Context, r *Replica) error { return r.writeSnapshot(r.unsynced) })
 	if err != nil {
 		return err
 	}
@@ -154,7 +153,7 @@ func (s *Set) Close() (err error) {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	s.snapshotErr = errors.New("replica is closed")
-	for _, r := range s.ordered {
+	for _, r := range s.replicas.List() {
 		r.filesMutex.Lock()
 		r.writeMutex.Lock()
 		r.updateState(func(s *state) { s.tail, s.published, s.recovered = &tail{}, 0, false })

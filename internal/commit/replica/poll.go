@@ -23,16 +23,13 @@ type suspicion struct {
 func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	suspensions := s.DetectSuspension()
 	for _, shard := range poll.Shards {
-		current, suspicionCount, settings := state{}, 0, s.options.Settings[ct.ShardName(shard.Name)]
+		current, suspicionCount, settings := state{}, 0, protocol.Settings{}
 		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
 			if shard.Heartbeat != nil {
 				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
 			}
 			suspicionCount = replica.recordSuspicion(suspicion{topology.NodeName(poll.Caller), protocol.ParseEpoch(shard.Unreachable)})
-			current = replica.getState()
-			if revision := replica.proposedRevision.Load(); revision != nil {
-				settings.Revision = *revision
-			}
+			current, settings = replica.getState(), (*s.proposals.Load())[replica.log.Name]
 		} else {
 			current.tail = &tail{}
 		}
@@ -46,11 +43,9 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	return reports
 }
 
-// ProposeRevision replaces the revision of Options.Settings by that of another file with the same settings.
-func (s *Set) ProposeRevision(revision protocol.Revision) {
-	for _, replica := range s.ordered {
-		replica.proposedRevision.Store(&revision)
-	}
+// ProposeSettings replaces Options.Settings.
+func (s *Set) ProposeSettings(settings map[ct.ShardName]protocol.Settings) {
+	s.proposals.Store(&settings)
 }
 
 func (r *Replica) recordHeartbeat(epoch protocol.Epoch) {

@@ -14,8 +14,8 @@ func (s *Set) WaitForPromises(ctx context.Context, known *protocolpb.Promises) *
 	isEqual := func(x, y *protocolpb.Epoch) bool { return protocol.ParseEpoch(x) == protocol.ParseEpoch(y) }
 	for {
 		changed, epochs := s.promiseChanges.GetChannel(), map[string]*protocolpb.Epoch{}
-		for name, r := range s.replicas {
-			epochs[string(name)] = r.getState().promised.Encode()
+		for _, r := range s.replicas.List() {
+			epochs[string(r.log.Name)] = r.getState().promised.Encode()
 		}
 		if !maps.EqualFunc(epochs, known.GetEpochs(), isEqual) || !wait.Receive(ctx, changed) {
 			return &protocolpb.Promises{Epochs: epochs}

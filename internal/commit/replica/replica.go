@@ -36,8 +36,8 @@ type Replica struct {
 	log      *ct.Log
 	issuers  *issuerstore.Store
 	rootFile rootFile
-	// proposedRevision, if not nil, overrides the revision in options.Settings.
-	proposedRevision atomic.Pointer[protocol.Revision]
+	// isRemoved is set under writeMutex. The replica then queues nothing, and its files may be closed.
+	isRemoved atomic.Bool
 	// latestPull is the only one that may stage further chunks.
 	latestPull atomic.Pointer[pull]
 	readPlan   readPlan
@@ -52,6 +52,8 @@ type Replica struct {
 	// unsynced covers the last records that were replayed. After a failed fsync they are
 	// readable but not durable, so the first snapshot writes their entries again.
 	unsynced relocationPlan
+	// isDetached makes the snapshots independent of the journal.
+	isDetached bool
 
 	// writeMutex orders the journal records, and guards staged and issuerCursor.
 	writeMutex sync.Mutex
@@ -150,7 +152,7 @@ func (s *state) getCommittedSize() ct.TreeSize {
 func (r *Replica) fence(request *protocolpb.Fence) (*protocolpb.CopyProgress, error) {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if err := r.set.journal.CheckCapacity(); err != nil {
+	if err := r.checkWritable(); err != nil {
 		return nil, err
 	}
 	epoch, next := protocol.ParseEpoch(request.Epoch), &change{storedState: r.getQueuedState().storedState}
@@ -188,7 +190,7 @@ func (r *Replica) mergeBindings(bindings protocol.Bindings) {
 func (r *Replica) append(request *protocolpb.Append) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if err := r.set.journal.CheckCapacity(); err != nil {
+	if err := r.checkWritable(); err != nil {
 		return err
 	}
 	current := r.getQueuedState()

@@ -9,7 +9,7 @@ import (
 func (r *Replica) storeRestriction(encoded []byte) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if err := r.set.journal.CheckCapacity(); err != nil {
+	if err := r.checkWritable(); err != nil {
 		return err
 	}
 	next := &change{storedState: r.getQueuedState().storedState}

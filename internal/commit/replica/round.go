@@ -81,7 +81,7 @@ func (s *Set) applyRound(requests []*protocolpb.Request) round {
 		applied.results[i].Response = response
 		isFence := request.GetFence() != nil
 		if (isFence || request.GetAppend() != nil || request.GetStoreRestriction() != nil) && response.Refusal != protocolpb.Refusal_REFUSAL_BOOT_ID {
-			applied.writes = append(applied.writes, write{&applied.results[i], s.Get(ct.ShardName(request.Shard)), isFence})
+			applied.writes = append(applied.writes, write{&applied.results[i], s.replicas.Get(ct.ShardName(request.Shard)), isFence})
 		}
 	}
 	applied.endTime = s.options.MonotonicClock()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -20,7 +21,7 @@ import (
 type Options struct {
 	Name topology.NodeName
 	Logs []*ct.Log
-	// Settings are what this node proposes for each shard.
+	// Settings are what this node proposes for each shard, until ProposeSettings.
 	Settings map[ct.ShardName]protocol.Settings
 	FS       vfs.FS
 	// Directory receives JournalDirectory and one subdirectory per shard.
@@ -51,13 +52,14 @@ type Options struct {
 // Set holds a node's replica of every configured shard. A replica is empty until
 // the node joins that shard's write set.
 type Set struct {
-	options  Options
-	replicas map[ct.ShardName]*Replica
-	ordered  []*Replica
-	// storedLogs has the ID of each shard that is not configured, but has a head or a promise on this disk.
-	storedLogs map[ct.ShardName]ct.LogID
-	journal    *wal.Journal
-	isVerified atomic.Bool
+	options Options
+	// replicas changes only under snapshotMutex, once Open has returned.
+	replicas table.Table[ct.ShardName, *Replica]
+	// storedShards has each shard that is not configured, but has a head or a promise on this disk.
+	storedShards table.Table[ct.ShardName, bool]
+	proposals    atomic.Pointer[map[ct.ShardName]protocol.Settings]
+	journal      *wal.Journal
+	isVerified   atomic.Bool
 	// discardCount is the number of times that Open has discarded damaged records.
 	discardCount atomic.Uint64
 	// promiseChanges announces a new promised epoch of any shard.
@@ -80,7 +82,7 @@ type Set struct {
 func (s *Set) Name() topology.NodeName { return s.options.Name }
 
 // Get returns the shard's replica, or nil if the shard is not configured.
-func (s *Set) Get(shard ct.ShardName) *Replica { return s.replicas[shard] }
+func (s *Set) Get(shard ct.ShardName) *Replica { return s.replicas.Find(shard) }
 
 // dispatchRequest leaves the report of a fence or append to finishRound.
 func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.Response) (err error) {
@@ -93,7 +95,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		return nil
 	}
 	replica := s.Get(ct.ShardName(request.Shard))
-	if _, isStored := s.storedLogs[ct.ShardName(request.Shard)]; replica == nil && !isStored && request.GetQuery() != nil {
+	if replica == nil && !s.storedShards.Find(ct.ShardName(request.Shard)) && request.GetQuery() != nil {
 		response.Reports = []*protocolpb.Report{{}} // The first node to be configured with a shard asks whether it exists.
 		return nil
 	} else if replica == nil {

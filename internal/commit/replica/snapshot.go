@@ -48,7 +48,9 @@ func (r *Replica) captureState() (captured storedState, unchangedSize ct.TreeSiz
 		}
 	}
 	captured, unchangedSize, r.unchangedSize = r.state.storedState, r.unchangedSize, r.state.tail.end.Size()
-	if captured.journalPosition.Compare(durableEnd) < 0 {
+	if r.isDetached {
+		captured.journalPosition = wal.Position{}
+	} else if captured.journalPosition.Compare(durableEnd) < 0 {
 		captured.journalPosition = durableEnd
 	}
 	return captured, unchangedSize, usage

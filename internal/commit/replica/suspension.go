@@ -22,7 +22,7 @@ func (s *Set) DetectSuspension() protocol.SuspensionDetector {
 	s.suspensionMutex.Lock()
 	defer s.suspensionMutex.Unlock()
 	if s.suspensions.ObserveClocks(protocol.NewClockReading(s.options.MonotonicClock(), s.options.WallClock())) {
-		for _, r := range s.ordered {
+		for _, r := range s.replicas.List() {
 			r.updateState(func(current *state) { current.maxSuspendedHeadTime = current.head.GetMaxSuspendedHeadTime() })
 		}
 	}

@@ -36,9 +36,11 @@ func (s *Set) Run(ctx context.Context) error {
 // after a reboot the disk's latency is the limit.
 func (s *Set) verifyReplicas(ctx context.Context) {
 	const workerCount = 8
-	err := parallel.Visit(ctx, workerCount, s.ordered, func(ctx context.Context, r *Replica) error {
+	err := parallel.Visit(ctx, workerCount, s.replicas.List(), func(ctx context.Context, r *Replica) error {
 		err := r.verifyFiles(ctx)
-		if err != nil && ctx.Err() == nil {
+		if r.isRemoved.Load() {
+			return nil
+		} else if err != nil && ctx.Err() == nil {
 			return r.reportDiskFault(err)
 		}
 		return err
@@ -81,7 +83,7 @@ func (r *Replica) verifyFiles(ctx context.Context) error {
 // CountDamage returns how often this boot has discarded a part of a WAL or rebuilt an issuer index.
 func (s *Set) CountDamage() uint64 {
 	count := s.discardCount.Load()
-	for _, r := range s.ordered {
+	for _, r := range s.replicas.List() {
 		count += r.issuers.CountRebuilds()
 	}
 	return count
@@ -101,6 +103,14 @@ func (r *Replica) isVerificationRequested() bool {
 
 // reportDiskFault restarts the node, which then replaces what is damaged from its peers.
 func (r *Replica) reportDiskFault(err error) error {
+	if r.isRemoved.Load() {
+		return errRemoved // Its files may be closed.
+	}
+	return r.reportSnapshotFault(err)
+}
+
+// reportSnapshotFault is reportDiskFault under Set.snapshotMutex, which keeps the files open.
+func (r *Replica) reportSnapshotFault(err error) error {
 	if errors.Is(err, wal.ErrCorrupt) || isUnreadable(err) {
 		r.requestVerification()
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +23,9 @@ const (
 	// callbackBytes estimates what a waiting callback retains.
 	callbackBytes = 2 << 10
 )
+
+// journalHeader is the first record of each file. It has no payload, and so no record of a shard.
+var journalHeader = Record{Metadata: []byte("journal")}
 
 // ErrBacklog refuses work while the disk is behind.
 var ErrBacklog = errors.New("the WAL's write queue is full")
@@ -48,10 +50,8 @@ type JournalOptions struct {
 // single record of the Log, so it is atomic. A Journal is safe for concurrent use.
 type Journal struct {
 	// Log may be used to read and remove files.
-	Log     *Log
-	options JournalOptions
-	// header starts each file, and lists the shards.
-	header       Record
+	Log          *Log
+	options      JournalOptions
 	headerLength int64
 
 	// mutex guards the remaining fields, and is never held during I/O.
@@ -82,21 +82,6 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 // NewJournal returns a journal that can be replayed, and written after Start.
 func NewJournal(log *Log, options JournalOptions) *Journal {
 	return &Journal{Log: log, options: options}
-}
-
-// ListShards returns the argument of the last Start, or nothing if the newest file is damaged.
-func (j *Journal) ListShards() (shards []ct.ShardName, err error) {
-	errDone := errors.New("header was read")
-	_, err = j.Log.Replay(func(header Record) error {
-		for name := range strings.FieldsSeq(string(header.Metadata)) {
-			shards = append(shards, ct.ShardName(name))
-		}
-		return errDone
-	})
-	if errors.Is(err, errDone) {
-		return shards, nil
-	}
-	return nil, err
 }
 
 // Replay is like Log.Replay for the shard's records whose position is after start.
@@ -136,14 +121,10 @@ func scanBatch(stored Record, shard ct.ShardName, visit func(Record) error) erro
 	return nil
 }
 
-// Start begins a new file for the records of shards. Its number exceeds lastReferenced,
-// so that a lost file stays missing.
-func (j *Journal) Start(shards []ct.ShardName, lastReferenced FileNumber) error {
-	for _, shard := range shards {
-		j.header.Metadata = fmt.Appendln(j.header.Metadata, shard)
-	}
+// Start begins a new file. Its number exceeds lastReferenced, so that a lost file stays missing.
+func (j *Journal) Start(lastReferenced FileNumber) error {
 	j.Log.end.File = max(j.Log.end.File, lastReferenced, firstJournalFile)
-	_, err := j.Log.StartFile(j.header)
+	_, err := j.Log.StartFile(journalHeader)
 	j.queuedEnd, j.durableEnd, j.headerLength = j.Log.end, j.Log.end, j.Log.end.Offset
 	return err
 }
@@ -266,7 +247,7 @@ func (j *Journal) writeFirstBatch() {
 	startsFile := b.start.File != j.Log.end.File
 	if err == nil {
 		if startsFile {
-			_, err = j.Log.StartFile(j.header)
+			_, err = j.Log.StartFile(journalHeader)
 		}
 		if completeFrame(b.content, 0); err == nil {
 			err = j.Log.writeBytes(b.content)
