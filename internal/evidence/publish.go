@@ -56,7 +56,10 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 // Run publishes each shard while this node is its sequencer, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
+	var keepAlive sync.WaitGroup
+	keepAlive.Go(func() { s.keepRingConnectionsOpen(ctx) })
 	s.shards.Run(ctx, s.runShard)
+	keepAlive.Wait()
 	return nil
 }
 

@@ -226,6 +226,7 @@ func (n *node) openWriteSets(c *components) error {
 			FetchEvidence:   c.fetchEvidence,
 			ClaimGeneration: c.claimGeneration,
 			GetMirroredSize: c.getMirroredSize,
+			OpenRing:        c.openRing,
 			CheckMirror:     c.checkMirrorWrites,
 			NotifyTakeover:  c.notifyTakeover,
 			Registerer:      n.metrics,

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/evidence"
@@ -85,6 +86,14 @@ func (c *components) getMirroredSize(shard ct.ShardName) ct.TreeSize {
 		return 0
 	}
 	return c.evidence.GetMirroredSize(shard)
+}
+
+// openRing may be called only once the node runs, because c.evidence is opened after the sequencer.
+func (c *components) openRing(shard ct.ShardName) (_ ring.BlockingStore, location string) {
+	if c.evidence == nil {
+		return nil, ""
+	}
+	return c.evidence.OpenRing(shard)
 }
 
 func (c *components) checkMirrorWrites(ctx context.Context, shard ct.ShardName) error {

@@ -1,7 +1,7 @@
 // Package ring stores a shard's commits in a fixed set of keys of an object store, each written by compare-and-swap.
 // It is a log by itself: every object extends its parent, and a claim fences all earlier writers.
 //
-// Like the sequencer's machine, it has no goroutine, clock or socket. The rules R1 to R7 are those of
+// Like the sequencer's machine, a Ring has no goroutine, clock or socket. The rules R1 to R7 are those of
 // journal/mirror-commits.md, and docs/ring.md has the format.
 package ring
 

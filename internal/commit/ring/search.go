@@ -13,14 +13,18 @@ const (
 	maxReadAttempts = 4
 	// maxWindowCount is the number of round trips that follow a hint before every key is read.
 	maxWindowCount = 2
+	// hedgedCopyCount requests are sent at once for each read on a failover's critical path. The first answer counts.
+	hedgedCopyCount = 2
+	// FindRequestCount is the number of requests with which Find starts, given a hint and the default options.
+	FindRequestCount = hedgedCopyCount * (1 + 2*defaultMaxInFlight)
 )
 
 // Find yields the end of the chain (R2), and the tags that a claim needs (R4). If hint is the number of a recently
 // confirmed object, that takes one round trip. With 0 or a bad hint, or at any sign of a restore, it reads every header.
 func (r *Ring) Find(hint uint64, callback func(State, error)) {
-	s := &search{ring: r, callback: callback, reads: make([]slotRead, r.options.SlotCount), isExhaustive: hint == 0, copyCount: 2}
+	s := &search{ring: r, callback: callback, reads: make([]slotRead, r.options.SlotCount), isExhaustive: hint == 0}
 	r.watchAnswers(&s.lastAnswerTime, func() { s.finish(State{}, newTimeoutError(s.lastError)) })
-	sendHedged(s, s.copyCount, func(callback func(map[int]Version, error)) { r.options.Store.ListSlots(AnswerTimeout, callback) },
+	sendHedged(s, hedgedCopyCount, func(callback func(map[int]Version, error)) { r.options.Store.ListSlots(AnswerTimeout, callback) },
 		func(listing map[int]Version) {
 			s.listing, s.isListed = listing, true
 			s.advance()
@@ -55,8 +59,6 @@ type search struct {
 	// step counts the starts and ends of reads.
 	step, activeCount, windowCount int
 	isExhaustive                   bool
-	// copyCount requests are sent at once for each read on a failover's critical path. The first answer counts.
-	copyCount int
 
 	lastAnswerTime time.Time
 	lastError      error
@@ -127,7 +129,7 @@ func (s *search) readWindow(first uint64) {
 	s.windowCount++
 	for i := range uint64(2 * s.ring.options.MaxInFlight) {
 		if slot := s.ring.getSlot(first + i); !s.reads[slot].isStarted() {
-			s.readSlot(slot, typicalHeaderBytes, s.copyCount)
+			s.readSlot(slot, typicalHeaderBytes, hedgedCopyCount)
 		}
 	}
 }

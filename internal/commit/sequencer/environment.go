@@ -10,6 +10,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -122,4 +123,15 @@ func (e environment) ClaimGeneration(shard ct.ShardName, generation protocol.Gen
 		}
 		return struct{}{}, e.options.ClaimGeneration(ctx, shard, generation)
 	})
+}
+
+func (e environment) OpenRing(shard ct.ShardName) (_ ring.Store, location string) {
+	if e.options.OpenRing == nil {
+		return nil, ""
+	}
+	store, location := e.options.OpenRing(shard)
+	if store == nil {
+		return nil, ""
+	}
+	return ring.AdaptStore(e.lifetime, store, func(callback func()) { e.runEvent(callback) }), location
 }

@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -52,6 +53,8 @@ type Options struct {
 	FetchMirrorEvidence func(context.Context, ct.ShardName) (machine.MirrorEvidence, error)
 	// GetMirroredSize, if not nil, implements the method of machine.Environment.
 	GetMirroredSize func(ct.ShardName) ct.TreeSize
+	// OpenRing, if not nil, returns the keys of a shard's ring, which are nil without a mirror, and their location.
+	OpenRing func(ct.ShardName) (_ ring.BlockingStore, location string)
 	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
 	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.

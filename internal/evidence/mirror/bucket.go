@@ -50,6 +50,7 @@ type Bucket struct {
 	Scheduler *scheduler.Scheduler
 
 	client, unquotingClient *minio.Client
+	ringClients             *ringClients
 	name, prefix            string
 	tileMemory              *semaphore.Weighted
 	uploads                 *uploadLimiter
@@ -85,6 +86,9 @@ func OpenBucket(options config.Mirror) (*Bucket, error) {
 	b := &Bucket{name: options.Bucket, prefix: strings.Trim(options.Prefix, "/"), tileMemory: semaphore.NewWeighted(tileMemoryBytes), uploads: newUploadLimiter()}
 	if b.client, err = newClient(transport); err != nil {
 		return nil, fmt.Errorf("S3 endpoint %q: %w", options.Endpoint, err)
+	}
+	if b.ringClients, err = newRingClients(endpoint.Host, minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: options.Region}, transport); err != nil {
+		return nil, err
 	}
 	b.unquotingClient, err = newClient(unquotingTransport{transport, keys, options.Region})
 	return b, err

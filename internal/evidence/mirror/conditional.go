@@ -26,12 +26,16 @@ func isConflict(err error) bool {
 // writeIfMatch writes a mutable object only if it has the expected tag.
 func (b *Bucket) writeIfMatch(ctx context.Context, client *minio.Client, key string, expected entityTag, content []byte) (entityTag, error) {
 	options := mutableHeaders
+	setPrecondition(&options, expected)
+	return b.putObject(ctx, client, key, content, options)
+}
+
+func setPrecondition(options *minio.PutObjectOptions, expected entityTag) {
 	if expected == "" {
 		options.SetMatchETagExcept("*")
 	} else {
 		options.SetMatchETag(string(expected))
 	}
-	return b.putObject(ctx, client, key, content, options)
 }
 
 // selectConditionalClient returns the client whose conditional writes the service
@@ -78,7 +82,7 @@ func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio
 	}
 	for _, wrongTag := range []entityTag{"", entityTag(strings.Repeat("0", 32))} {
 		if err := writeConditionally(client, wrongTag); err == nil {
-			return nil, errors.New("the S3 service ignores If-Match or If-None-Match on PUT, so the checkpoint could move back")
+			return nil, errors.New("the S3 service ignores If-Match or If-None-Match on PUT, as Google Cloud Storage does, so it cannot be the mirror")
 		} else if !isConflict(err) {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -28,6 +29,9 @@ type mirror struct {
 	areTilesBlocked bool
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
+	// getRingBucket and getRingNetwork create these.
+	ringBuckets map[ct.ShardName]*ringtest.Bucket
+	ringNetwork *ringtest.Network
 }
 
 // delayClaims makes the mirror execute each claim after a random delay of up to limit.

@@ -27,8 +27,9 @@ type Network struct {
 }
 
 // Connect returns a process's view of bucket. after is that process's timer, which delivers the results.
-func (n *Network) Connect(bucket *Bucket, after func(delay time.Duration, callback func())) ring.Store {
-	return &store{n, bucket, after}
+// A request is lost if isUnreachable, which may be nil, is true when it arrives.
+func (n *Network) Connect(bucket *Bucket, after func(delay time.Duration, callback func()), isUnreachable func() bool) ring.Store {
+	return &store{n, bucket, after, isUnreachable}
 }
 
 func (n *Network) drawChance(probability float64) bool {
@@ -46,8 +47,9 @@ func (n *Network) drawLatency() time.Duration {
 
 type store struct {
 	*Network
-	bucket *Bucket
-	after  func(time.Duration, func())
+	bucket        *Bucket
+	after         func(time.Duration, func())
+	isUnreachable func() bool
 }
 
 func (s *store) ListSlots(timeout time.Duration, callback func(map[int]ring.Version, error)) {
@@ -101,7 +103,7 @@ func sendRequest[Value any](s *store, timeout time.Duration, callback func(Value
 	}
 	s.Schedule(oneWayLatency, func() {
 		switch {
-		case s.drawChance(s.LossChance):
+		case s.isUnreachable != nil && s.isUnreachable(), s.drawChance(s.LossChance):
 			fail()
 		case intercept != nil:
 			intercept(execute, fail)

@@ -6,6 +6,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -40,6 +41,8 @@ type Environment interface {
 	// GetMirroredSize returns the size of a tree of which this process knows the bucket to hold every tile and issuer, or 0.
 	// A full tile may stand for a partial one. It is 0 shortly after a takeover, and falls once a restore is noticed.
 	GetMirroredSize(shard ct.ShardName) ct.TreeSize
+	// OpenRing returns the keys of the shard's ring, or nil without a mirror, and the bucket's name and prefix. It sends no request.
+	OpenRing(shard ct.ShardName) (store ring.Store, location string)
 	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,
 	// and atomic with Generation.CheckSucceeds, whose error it yields.
 	ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error))

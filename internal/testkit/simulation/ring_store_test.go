@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/ring"
+	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// getRingBucket returns the keys of a shard's ring. It requires a mirror.
+func (w *world) getRingBucket(shard ct.ShardName) *ringtest.Bucket {
+	m := w.mirror
+	if m.ringBuckets == nil {
+		m.ringBuckets = map[ct.ShardName]*ringtest.Bucket{}
+	}
+	if m.ringBuckets[shard] == nil {
+		m.ringBuckets[shard] = ringtest.NewBucket(w.now)
+	}
+	return m.ringBuckets[shard]
+}
+
+// getRingNetwork returns the path to the rings, which at first has no faults. It requires a mirror.
+func (w *world) getRingNetwork() *ringtest.Network {
+	m := w.mirror
+	if m.ringNetwork == nil {
+		m.ringNetwork = &ringtest.Network{Random: w.random, Schedule: w.schedule, MedianLatency: 2 * time.Millisecond}
+	}
+	return m.ringNetwork
+}
+
+func (p *process) OpenRing(shard ct.ShardName) (_ ring.Store, location string) {
+	w := p.world
+	m := w.mirror
+	if m == nil || p.lacksMirror {
+		return nil, ""
+	}
+	isUnreachable := func() bool { return m.isDown || p.isMirrorBlocked }
+	return w.getRingNetwork().Connect(w.getRingBucket(shard), p.After, isUnreachable), "bucket/prefix"
+}
