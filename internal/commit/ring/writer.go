@@ -183,7 +183,8 @@ func (w *Writer) confirmObjects() {
 		return
 	}
 	for len(w.pending) > 0 && w.pending[0].isAcknowledged {
-		w.confirmed, w.pending = w.pending[0].header, slices.Delete(w.pending, 0, 1)
+		w.confirmed = w.pending[0].header
+		w.pending = slices.Delete(w.pending, 0, 1)
 	}
 	w.lastError = nil
 	if w.confirmed.number > w.claimNumber {
