@@ -11,7 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/archive"
 )
 
-// buildArchiveSettings gives a storage node any mirror that it has, since a restored disk may have archived copies.
+// buildArchiveSettings gives a storage node its mirror, which is the last source of every sealed segment.
 func (n *node) buildArchiveSettings(c *components) (archive.Settings, error) {
 	old := n.config.OldDataTiles
 	if !n.config.OutsideEvidence.HasMirror() || !n.config.HasRole(topology.RoleStorage) {

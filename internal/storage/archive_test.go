@@ -2,11 +2,9 @@ package storage_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,29 +20,6 @@ import (
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
-
-// fakeBucket has the tiles of testContent below size.
-type fakeBucket struct {
-	size   atomic.Uint64
-	isDown atomic.Bool
-	// missingTiles has a key for each absent ct.Tile.
-	missingTiles sync.Map
-}
-
-func (b *fakeBucket) ReadDataTile(_ context.Context, _ ct.ShardName, tile ct.Tile, _ int64) ([]byte, error) {
-	if b.isDown.Load() {
-		return nil, errors.New("the bucket is down")
-	}
-	if _, isMissing := b.missingTiles.Load(tile); isMissing {
-		return nil, archive.ErrNoTile
-	}
-	content, err := testContent.ReadTile(tile)
-	return segment.CompressTile(content), err
-}
-
-func (b *fakeBucket) ReadSize(context.Context, *ct.Log) (ct.TreeSize, error) {
-	return ct.TreeSize(b.size.Load()), nil
-}
 
 // startArchivingCluster starts nodes of which the first three hold segmentCount segments, and archive all but the last.
 func startArchivingCluster(t *testing.T, nodeCount int, segmentCount ct.SegmentIndex, bucket *fakeBucket, checkAgreement func() error) *testCluster {
@@ -76,7 +51,7 @@ func TestArchivingNeedsAgreementAndEveryTile(t *testing.T) {
 	t.Parallel()
 	bucket, lastTile := &fakeBucket{}, getID(0).GetDataTile(255)
 	bucket.size.Store(2 * ct.SegmentSize)
-	bucket.missingTiles.Store(lastTile, nil)
+	bucket.deleteObject(lastTile.Path())
 	var isAgreed atomic.Bool
 	c := startArchivingCluster(t, 3, 2, bucket, func() error {
 		if !isAgreed.Load() {
@@ -91,7 +66,7 @@ func TestArchivingNeedsAgreementAndEveryTile(t *testing.T) {
 	}
 	require.Len(t, c.listHolders(0), 3)
 
-	bucket.missingTiles.Clear()
+	bucket.objects.Clear()
 	for _, node := range c.nodes {
 		node.waitForArchivedCount(1)
 	}
@@ -120,14 +95,14 @@ func TestScrubFindsAMissingTileThatNobodyReads(t *testing.T) {
 	for _, node := range c.nodes {
 		node.waitForArchivedCount(1)
 	}
-	bucket.missingTiles.Store(tile, nil)
+	bucket.deleteObject(tile.Path())
 	c.nodes[0].stop()
 	c.nodes[0].start()
 	isReported := func() bool {
 		return strings.Contains(strings.Join(c.nodes[0].store.GetArchiveStatus().Damage, ""), tile.Path())
 	}
 	testutil.WaitUntil(t, waitTimeout, "the scrub reports the tile", isReported)
-	bucket.missingTiles.Clear()
+	bucket.objects.Clear()
 	testutil.WaitUntil(t, waitTimeout, "the report ends", func() bool { return !isReported() })
 }
 

@@ -138,7 +138,7 @@ func (s *Store) waitForSealing(ctx context.Context, id segment.ID) {
 	const pollInterval = 250 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, remote.TransferTimeout)
 	defer cancel()
-	isSealing := func(reply remote.Copy) bool { return reply.Value.GetIsSealing() }
+	isSealing := func(reply remote.Copy) bool { return reply.Value.GetIsSealing() || reply.Value.GetIsRebuilding() }
 	for slices.ContainsFunc(s.client.FindCopies(ctx, id, finalStatTimeout, s.client.GetTable().Names()...), isSealing) {
 		if !wait.Sleep(ctx, pollInterval) {
 			return

@@ -9,7 +9,7 @@
 //	remote     finds, reads and replicates the copies of all nodes
 //	recovery   restores what this node lost, and scrubs
 //	repair     replaces the copies of other nodes, and rebalances
-//	archive    keeps old data tiles only in the bucket
+//	archive    uploads to and reads from the mirror's bucket, the last source of every segment
 package storage
 
 import (
@@ -168,8 +168,12 @@ func Open(options Options) (*Store, error) {
 		s.archive = archive.New(archive.Options{
 			Settings: options.Archive, Logs: options.Logs, Disk: s.disk, GetClient: func() *remote.Client { return s.client },
 			ReadRoot: s.readRoot, ReadBounds: options.WriteSet.ReadBounds, Scheduler: options.Scheduler, Registerer: options.Registerer, Logger: logger,
+			Name: options.Name, ReportRead: func(id segment.ID) { s.recovery.ReportBucketRead(id) },
 		})
 		clientOptions.ReadArchivedTile = s.archive.ReadTile
+		if options.Archive.Bucket != nil {
+			clientOptions.Bucket = s.archive
+		}
 	}
 	if s.client = remote.NewClient(clientOptions); options.IsReadOnly {
 		return s, nil
@@ -179,15 +183,17 @@ func Open(options Options) (*Store, error) {
 		Name: options.Name, Logs: options.Logs, GetReplica: options.GetReplica, ReadWriteSet: options.ReadWriteSet,
 		GetRequiredCopies: s.GetRequiredCopies, Disk: s.disk, Client: s.client, Scheduler: options.Scheduler, Logger: logger,
 		FirstTransferTimeout: cmp.Or(options.FirstTransferTimeout, defaultFirstTransferTimeout),
+		ReportSkip:           func(logID ct.LogID, first ct.SegmentIndex) { s.recovery.RequestAssessment(logID, first) },
 	})
 	server := holder.NewServer(holder.Options{
 		Disk: s.disk, Publisher: s.publisher, Client: s.client, ReadRoot: s.readRoot, IsSealing: s.sealer.IsSealing, ReadWALRoot: s.sealer.ReadWALRoot,
-		ReadIssuer: s.readIssuer, ReadArchivedTile: s.archive.ReadTile,
-		Scheduler: options.Scheduler,
+		ReadIssuer: s.readIssuer, ReadArchivedTile: s.archive.ReadTile, Bucket: clientOptions.Bucket,
+		IsRebuilding: func(id segment.ID) bool { return s.recovery.IsRebuilding(id) }, Scheduler: options.Scheduler,
 	})
 	s.recovery = recovery.New(recovery.Options{
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
 		ReadRoot: s.readRoot, Disk: s.disk, Publisher: s.publisher, Holder: server, Client: s.client, Logger: logger,
+		ReadBounds: s.readBounds, Archive: s.archive, Scheduler: options.Scheduler,
 		IsExistenceKnown:  options.WriteSet.IsExistenceKnown,
 		ReadWriteSet:      options.ReadWriteSet,
 		SilentPeerTimeout: cmp.Or(options.SilentPeerTimeout, defaultSilentPeerTimeout),
@@ -250,7 +256,7 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
+// Waiting is empty while f+1 hosts or the bucket have the entries of every segment that the node lost.
 func (s *Store) Waiting() []string {
 	if s.recovery == nil {
 		return nil

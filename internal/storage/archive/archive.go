@@ -1,5 +1,10 @@
-// Package archive keeps old data tiles only in the mirror's bucket.
+// Package archive makes the mirror's bucket a holder of every sealed segment.
 //
+// The bucket has the tiles, and a segment object with their digests and the keys (segment_object.go), which the
+// holders upload (upload.go). Any storage node reads from it what no copy supplies (bucket_tile.go). See
+// journal/restore-from-the-bucket.md.
+//
+// By a policy, the nodes keep old data tiles only there (convert.go, read.go, scrub.go).
 // An archived copy of a segment has the hashes and the keys, and a digest instead of each data tile. It is
 // placed, cataloged and repaired like a complete one. Each holder converts its own copy, in either direction, by
 // one rename. See journal/old-tiles-in-the-bucket.md.
@@ -7,6 +12,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -17,11 +23,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/shardmetrics"
 	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/remote"
@@ -35,14 +44,6 @@ const (
 	// workerCount segments are converted at once. With 50 ms for each request, that is 40,000 entries/s.
 	workerCount = 8
 )
-
-// Bucket is the read access to the mirror.
-type Bucket interface {
-	// ReadDataTile returns unverified bytes. Its error wraps ErrNoTile if the object is absent or exceeds maxBytes.
-	ReadDataTile(ctx context.Context, shard ct.ShardName, tile ct.Tile, maxBytes int64) ([]byte, error)
-	// ReadSize returns the size of the bucket's checkpoint, after it has verified the signature.
-	ReadSize(context.Context, *ct.Log) (ct.TreeSize, error)
-}
 
 // Policy selects the segments that are archived: those whose every entry meets both minimums.
 type Policy struct {
@@ -70,6 +71,9 @@ type Options struct {
 	// ReadRoot returns the published root of a segment.
 	ReadRoot   func(context.Context, segment.ID) (ct.Hash, error)
 	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	// ReportRead is called after the bucket was read in place of a segment's copies. It must not block.
+	ReportRead func(segment.ID)
+	Name       topology.NodeName
 	Scheduler  *scheduler.Scheduler
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -79,9 +83,14 @@ type Options struct {
 type Archive struct {
 	options Options
 	shards  table.Table[ct.LogID, *shard]
-	// conversionSlots and readMemory are shared by all shards.
-	conversionSlots, readMemory *semaphore.Weighted
-	failedReads                 prometheus.Counter
+	// The semaphores and caches are shared by all shards.
+	conversionSlots, derivationSlots, uploadSlots, readMemory *semaphore.Weighted
+	objects                                                   *cache.Cache[segment.ID, segmentObject]
+	level1Tiles                                               *cache.Cache[segment.ID, []byte]
+	largeTiles                                                *cache.Cache[tileKey, pageDigests]
+	sizes                                                     *cache.Cache[ct.LogID, observedSize]
+
+	failedReads, lastResortReads, uploads prometheus.Counter
 }
 
 type shard struct {
@@ -89,6 +98,9 @@ type shard struct {
 	log *ct.Log
 	// conversionFailure is the error of the last pass, and readFailure that of the last request for an archived tile.
 	conversionFailure, readFailure atomic.Pointer[error]
+	// uploadFailure is the error of the last check of a segment object, unless the bucket could not be read.
+	uploadFailure atomic.Pointer[error]
+	warnings      rate.Sometimes
 
 	// The next fields belong to convertCopies.
 	failures map[uint32]failure
@@ -106,6 +118,17 @@ func New(options Options) *Archive {
 	a := &Archive{
 		options:         options,
 		conversionSlots: semaphore.NewWeighted(workerCount), readMemory: semaphore.NewWeighted(readMemoryBytes),
+		derivationSlots: semaphore.NewWeighted(derivationSlotCount), uploadSlots: semaphore.NewWeighted(uploadSlotCount),
+		objects:     cache.New[segment.ID](objectCacheBytes, func(object segmentObject) int { return cap(object.prefix) }),
+		level1Tiles: cache.NewBytes[segment.ID](hashCacheBytes),
+		largeTiles:  cache.New[tileKey](hashCacheBytes, func(digests pageDigests) int { return cap(digests.pages) * sha256.Size }),
+		sizes:       cache.New[ct.LogID](hashCacheBytes, func(observedSize) int { return 0 }),
+		lastResortReads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tilelog_segment_bucket_reads_total", Help: "Reads of a tile or of keys that the bucket supplied, because no copy of the segment did.",
+		}),
+		uploads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tilelog_segment_objects_uploaded_total", Help: "Segment objects that this node has written to the bucket.",
+		}),
 		failedReads: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tilelog_archive_failed_reads_total", Help: "Requests for an archived data tile that the bucket refused or did not answer.",
 		}),
@@ -122,21 +145,31 @@ func New(options Options) *Archive {
 
 // AddShard adds to Options.Logs.
 func (a *Archive) AddShard(log *ct.Log) {
-	a.shards.Add(log.ID, &shard{Archive: a, log: log, failures: map[uint32]failure{}, oversized: roaring.New(), damagedTiles: roaring.New()})
+	a.shards.Add(log.ID, &shard{
+		Archive: a, log: log, failures: map[uint32]failure{}, oversized: roaring.New(), damagedTiles: roaring.New(), warnings: rate.Sometimes{Interval: time.Minute},
+	})
+}
+
+func (a *Archive) findShard(logID ct.LogID) (*shard, error) {
+	if s := a.shards.Find(logID); s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("log %x is not in the node's configuration", logID[:])
 }
 
 // RemoveShard returns once the shard's tasks have ended.
 func (a *Archive) RemoveShard(log *ct.Log) { a.shards.Remove(log.ID) }
 
-// Run converts and scrubs until ctx ends.
+// Run uploads, converts and scrubs until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
-	limiter := newScrubLimiter()
+	limiter, objectLimiter := newScrubLimiter(), newScrubLimiter()
 	a.shards.Run(ctx, func(ctx context.Context, s *shard) {
 		var group sync.WaitGroup
 		defer group.Wait()
 		if a.options.Bucket != nil {
 			group.Go(func() { s.runScrubber(ctx, limiter) })
 			group.Go(func() { s.runDamageMonitor(ctx) })
+			group.Go(func() { newUploader(s, objectLimiter).run(ctx) })
 		}
 		for startTime := time.Now(); wait.Sleep(ctx, min(pollInterval+time.Since(startTime)/20, maxPassInterval)); {
 			storeFailure(&s.conversionFailure, s.convertCopies(ctx))
@@ -186,8 +219,10 @@ func (a *Archive) GetStatus() (status Status) {
 			status.Damage = append(status.Damage, fmt.Sprintf("%d data tiles of shard %s, of which the first is %s",
 				damaged.GetCardinality(), s.log.Name, getDataTile(damaged.Minimum()).Path()))
 		}
-		if err := s.conversionFailure.Load(); err != nil {
-			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", s.log.Name, *err))
+		for _, err := range []*error{s.conversionFailure.Load(), s.uploadFailure.Load()} {
+			if err != nil {
+				status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", s.log.Name, *err))
+			}
 		}
 		if err := s.readFailure.Load(); err != nil && !archived.IsEmpty() {
 			status.Problems = append(status.Problems, fmt.Sprintf("shard %s: %v", s.log.Name, *err))

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"sort"
 	"sync"
@@ -26,7 +28,10 @@ const (
 	maxFailures = 4 * workerCount
 )
 
-var errOversized = errors.New("a data tile has several pages")
+var (
+	errOversized = errors.New("a data tile has several pages")
+	errRecent    = errors.New("an entry is younger than the minimum age")
+)
 
 // convertCopies makes one pass, in which it restores the archived copies that the policy does not select, and archives the others.
 func (s *shard) convertCopies(ctx context.Context) error {
@@ -66,17 +71,12 @@ func (s *shard) convertCopies(ctx context.Context) error {
 
 // countOldSegments returns the index below which the policy selects the held segments.
 func (s *shard) countOldSegments(ctx context.Context, held *roaring.Bitmap) (uint64, error) {
-	sealed, published, err := s.options.ReadBounds(ctx, s.log.Name)
-	if err != nil {
-		return 0, err
-	}
-	policy := s.options.Policy
-	count := uint64(min(sealed, published-min(published, policy.MinNewerEntries)) / ct.SegmentSize)
-	if policy.MinAge == 0 || count == 0 {
-		return count, nil
+	count, err := s.countDistantSegments(ctx)
+	if s.options.Policy.MinAge == 0 || count == 0 {
+		return count, err
 	}
 	// Timestamps rise with the index, so a binary search finds the first recent segment.
-	limit, candidateCount := ct.NewTimestamp(time.Now().Add(-policy.MinAge)), int(held.Rank(uint32(count-1)))
+	limit, candidateCount := s.getAgeLimit(), int(held.Rank(uint32(count-1)))
 	getCandidate := func(rank int) uint32 {
 		index, _ := held.Select(uint32(rank)) // The rank is valid.
 		return index
@@ -90,6 +90,19 @@ func (s *shard) countOldSegments(ctx context.Context, held *roaring.Bitmap) (uin
 		count = uint64(getCandidate(firstRecent))
 	}
 	return count, err
+}
+
+// countDistantSegments returns the number of sealed segments that have Policy.MinNewerEntries after them.
+func (s *shard) countDistantSegments(ctx context.Context) (uint64, error) {
+	sealed, published, err := s.options.ReadBounds(ctx, s.log.Name)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(min(sealed, published-min(published, s.options.Policy.MinNewerEntries)) / ct.SegmentSize), nil
+}
+
+func (s *shard) getAgeLimit() ct.Timestamp {
+	return ct.NewTimestamp(time.Now().Add(-s.options.Policy.MinAge))
 }
 
 // isOlder reports whether no entry of segment id has a timestamp above limit.
@@ -196,4 +209,37 @@ func (s *shard) restoreCopy(ctx context.Context, id segment.ID) error {
 		return fmt.Errorf("the data tiles of segment %d cannot be restored: %w", id.Index, err)
 	}
 	return nil
+}
+
+// InstallArchivedCopy installs the segment object as the node's copy, if the policy selects the segment. The
+// disks may have no space for the data tiles of all segments. After false, the caller rebuilds a complete copy.
+func (a *Archive) InstallArchivedCopy(ctx context.Context, id segment.ID, root ct.Hash) (isInstalled bool, _ error) {
+	policy := a.options.Policy
+	s, err := a.findShard(id.Log)
+	if err != nil || !policy.IsEnabled {
+		return false, err
+	}
+	if count, err := s.countDistantSegments(ctx); uint64(id.Index) >= count {
+		return false, err
+	}
+	if err := a.options.Scheduler.WaitForTurn(ctx, scheduler.Repair, scheduler.ConvertBytes(segment.MaxArchivedBytes)); err != nil {
+		return false, err
+	}
+	content, err := s.fetchWholeObject(ctx, id, root)
+	if err == nil {
+		write := func(file io.WriterAt) error {
+			_, err := file.WriteAt(content, 0)
+			return err
+		}
+		err = a.options.Disk.Install(id, write, func(reader *segment.Reader) error {
+			if isOld, err := reader.IsOlder(s.getAgeLimit()); policy.MinAge > 0 && !isOld {
+				return cmp.Or(err, errRecent)
+			}
+			return reader.VerifyEntries(nil)
+		})
+	}
+	if isDamage(err) || errors.Is(err, errRecent) {
+		return false, nil
+	}
+	return err == nil, err
 }

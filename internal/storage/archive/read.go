@@ -12,20 +12,10 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-const (
-	// readMemoryBytes bounds the objects that are being read, to about 150 ordinary tiles.
-	readMemoryBytes = 32 << 20
-	// An object may have twice the length of the tile that was stored locally, plus slackBytes.
-	slackBytes = 4 << 10
-)
+// An object may have twice the length of the tile that was stored locally, plus slackBytes.
+const slackBytes = 4 << 10
 
-var (
-	// ErrNoTile reports an object that cannot be the requested data tile.
-	ErrNoTile = errors.New("no such tile")
-
-	errNoBucket   = errors.New("the node's configuration has no mirror")
-	errUnreadable = errors.New("the data tile is only in the bucket, which cannot be read")
-)
+var errUnreadable = errors.New("the content is only in the bucket, which cannot be read")
 
 // ReadTile returns the gzip bytes of a data tile of which this node has an archived copy. It reads them from the
 // bucket, and verifies them against the local digest. Its errors reach the public, so they omit the bucket's location.
@@ -66,26 +56,12 @@ func (a *Archive) ReadTile(ctx context.Context, id segment.ID, tile ct.Tile) ([]
 
 // fetchTile returns only content that matches digest. Its error never wraps one that would quarantine the local copy.
 func (s *shard) fetchTile(ctx context.Context, tile ct.Tile, digest segment.TileDigest) ([]byte, error) {
-	if s.options.Bucket == nil {
-		return nil, errNoBucket
-	}
-	maxBytes := int64(2*digest.Length + slackBytes)
-	if err := s.readMemory.Acquire(ctx, maxBytes); err != nil {
-		return nil, err
-	}
-	defer s.readMemory.Release(maxBytes)
-	content, err := s.options.Bucket.ReadDataTile(ctx, s.log.Name, tile, maxBytes)
-	if err == nil {
-		content, err = digest.VerifyTile(content)
-	}
-	switch {
-	case err == nil:
-		return content, nil
-	case errors.Is(err, ErrNoTile), errors.Is(err, segment.ErrWrongTile):
-		return nil, fmt.Errorf("%w: %s: %s", remote.ErrBucketDamaged, tile.Path(), err.Error())
-	default:
-		return nil, fmt.Errorf("cannot read %s from the bucket: %s", tile.Path(), err.Error())
-	}
+	var content []byte
+	err := s.readRange(ctx, tile.Path(), 0, int64(2*digest.Length+slackBytes), func(stored []byte) (err error) {
+		content, err = digest.VerifyTile(stored)
+		return err
+	})
+	return content, classifyError(tile.Path(), err)
 }
 
 // recordDamage takes a nil cause for an intact tile.

@@ -29,6 +29,9 @@ import (
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
+// errNoBucket has the code with which an earlier release answers a request for the bucket.
+var errNoBucket = status.Error(codes.NotFound, "the node's configuration has no mirror")
+
 // Options configures a Server.
 type Options struct {
 	Disk      *disk.Disk
@@ -38,13 +41,17 @@ type Options struct {
 	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
 	// IsSealing reports whether this node is building or distributing a segment.
 	IsSealing func(segment.ID) bool
+	// IsRebuilding reports whether this node is rebuilding a segment that had no copy.
+	IsRebuilding func(segment.ID) bool
 	// ReadWALRoot returns the root of a segment, or nil unless this node's WAL has all of its entries.
 	ReadWALRoot func(segment.ID) []byte
 	// ReadIssuer returns an issuer of a created shard.
 	ReadIssuer func(context.Context, ct.LogID, ct.Fingerprint) ([]byte, error)
 	// ReadArchivedTile is that of remote.Options.
 	ReadArchivedTile func(context.Context, segment.ID, ct.Tile) ([]byte, error)
-	Scheduler        *scheduler.Scheduler
+	// Bucket is that of remote.Options.
+	Bucket    remote.Bucket
+	Scheduler *scheduler.Scheduler
 }
 
 // Server implements the Segments service.
@@ -90,10 +97,17 @@ func (s *Server) ReadKeys(ctx context.Context, request *storagepb.ReadKeysReques
 		return nil, status.Errorf(codes.InvalidArgument, "key prefix range %d to %d exceeds 16 bits", first, last)
 	}
 	var keys []segment.IndexedKey
-	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
-		keys, err = s.options.Disk.ReadKeys(ctx, id, reader, segment.KeyRange{First: uint16(first), Last: uint16(last)})
-		return err
-	})
+	switch keyRange := (segment.KeyRange{First: uint16(first), Last: uint16(last)}); {
+	case !request.GetFromBucket():
+		err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
+			keys, err = s.options.Disk.ReadKeys(ctx, id, reader, keyRange)
+			return err
+		})
+	case s.options.Bucket == nil:
+		err = errNoBucket
+	default:
+		keys, err = s.options.Bucket.ReadKeys(ctx, id, keyRange)
+	}
 	return storagepb.EncodeKeys(keys), convertError(err)
 }
 
@@ -136,7 +150,7 @@ func convertError(err error) error {
 		return status.Error(codes.NotFound, err.Error())
 	case errors.Is(err, disk.ErrFull):
 		return status.Error(codes.ResourceExhausted, err.Error())
-	case errors.Is(err, segment.ErrCorrupt):
+	case errors.Is(err, segment.ErrCorrupt), errors.Is(err, remote.ErrBucketDamaged):
 		return status.Error(codes.DataLoss, err.Error())
 	default:
 		return err

@@ -27,10 +27,17 @@ func (s *Server) ReadTilePage(ctx context.Context, request *storagepb.ReadTileRe
 		return nil, err
 	}
 	var page segment.Page
-	err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
-		page, err = s.pages.ReadPage(reader, parseTile(request), int(request.GetPageIndex()))
-		return err
-	})
+	switch tile, pageIndex := parseTile(request), int(request.GetPageIndex()); {
+	case !request.GetFromBucket():
+		err = s.options.Disk.Read(ctx, id, func(reader *segment.Reader) error {
+			page, err = s.pages.ReadPage(reader, tile, pageIndex)
+			return err
+		})
+	case s.options.Bucket == nil:
+		err = errNoBucket
+	default:
+		page, err = s.options.Bucket.ReadPage(ctx, id, tile, pageIndex)
+	}
 	if errors.Is(err, segment.ErrArchived) && request.GetAcceptsArchived() {
 		return &storagepb.TilePage{IsArchived: true}, nil
 	}
@@ -66,7 +73,7 @@ func (s *Server) HandleTileLink(encoded []byte, responder peer.Responder) {
 	s.linkReads.StartRead(responder, linkReadTimeout, func(ctx context.Context) {
 		page, err := s.ReadTilePage(ctx, request)
 		if err != nil {
-			page = &storagepb.TilePage{Error: []byte(err.Error())}
+			page = &storagepb.TilePage{Error: []byte(err.Error()), HasBucket: s.options.Bucket != nil}
 		}
 		sendPage(responder, page)
 	})

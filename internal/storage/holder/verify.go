@@ -21,14 +21,14 @@ func (s *Server) Stat(_ context.Context, request *storagepb.SegmentID) (*storage
 	if err != nil {
 		return nil, err
 	}
-	isSealing := s.options.IsSealing(id)
+	isSealing, isRebuilding := s.options.IsSealing(id), s.options.IsRebuilding(id)
 	report, err := s.confirmCopy(id, func(*segment.Reader) error { return nil })
 	if errors.Is(err, disk.ErrNotHeld) {
 		report = &storagepb.CopyStatus{}
 	} else if err != nil {
 		return nil, convertError(err)
 	}
-	report.IsSealing, report.WalRoot = isSealing, s.options.ReadWALRoot(id)
+	report.IsSealing, report.IsRebuilding, report.WalRoot = isSealing, isRebuilding, s.options.ReadWALRoot(id)
 	return report, nil
 }
 

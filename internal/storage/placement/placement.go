@@ -96,8 +96,7 @@ func (t Table) Rank(id segment.ID) []topology.NodeName {
 	}
 	ranked := make([]rankedNode, len(t))
 	for i, node := range t {
-		uniform := (float64(hashNode(id, node.Name)>>11) + 0.5) / (1 << 53)
-		ranked[i] = rankedNode{node.Name, -math.Log(uniform) / float64(max(node.FreeBytes, 1))}
+		ranked[i] = rankedNode{node.Name, computeCost(id, &node)}
 	}
 	slices.SortFunc(ranked, func(a, b rankedNode) int { return cmp.Compare(a.cost, b.cost) })
 	names := make([]topology.NodeName, len(ranked))
@@ -105,6 +104,22 @@ func (t Table) Rank(id segment.ID) []topology.NodeName {
 		names[i] = ranked[i].name
 	}
 	return names
+}
+
+// FindFirst returns the first element of Rank, or "" if t is empty.
+func (t Table) FindFirst(id segment.ID) (first topology.NodeName) {
+	lowestCost := math.Inf(1)
+	for i := range t {
+		if cost := computeCost(id, &t[i]); cost < lowestCost {
+			first, lowestCost = t[i].Name, cost
+		}
+	}
+	return first
+}
+
+func computeCost(id segment.ID, node *topology.Node) float64 {
+	uniform := (float64(hashNode(id, node.Name)>>11) + 0.5) / (1 << 53)
+	return -math.Log(uniform) / float64(max(node.FreeBytes, 1))
 }
 
 // Choose returns up to CopyCount nodes on distinct hosts, in as many zones as

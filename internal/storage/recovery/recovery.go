@@ -7,10 +7,10 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,10 +19,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/storage/archive"
 	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/disk"
 	"navarretrust.example/tilelog/internal/storage/holder"
@@ -55,12 +57,16 @@ type Options struct {
 	// ReadWriteSet returns the members of a shard's write set, and its sequencer.
 	ReadWriteSet func(context.Context, ct.ShardName) (members []topology.NodeName, sequencer topology.NodeName, err error)
 	// ReadRoot returns the published root of a segment, or writeset.ErrNotCreated.
-	ReadRoot  func(context.Context, segment.ID) (ct.Hash, error)
-	Disk      *disk.Disk
-	Publisher *catalog.Publisher
-	Holder    *holder.Server
-	Client    *remote.Client
-	Logger    *slog.Logger
+	ReadRoot func(context.Context, segment.ID) (ct.Hash, error)
+	// ReadBounds returns a shard's sealed and published sizes, or zeros if it is not created.
+	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
+	Archive    *archive.Archive
+	Scheduler  *scheduler.Scheduler
+	Disk       *disk.Disk
+	Publisher  *catalog.Publisher
+	Holder     *holder.Server
+	Client     *remote.Client
+	Logger     *slog.Logger
 }
 
 // Recovery keeps one node's disk, catalog records and readiness consistent.
@@ -69,6 +75,10 @@ type Recovery struct {
 	shards  table.Table[ct.LogID, *shard]
 	// restoreSlots is granted in order of arrival, so the shards alternate.
 	restoreSlots *semaphore.Weighted
+	// rebuildSlots leaves half of the processors to the index, for which submissions wait.
+	rebuildSlots *semaphore.Weighted
+	// rebuilding has a key for each segment.ID that had no copy, and that this node is rebuilding or distributing.
+	rebuilding sync.Map
 	// scanSlot admits one call of VerifyChecksums at a time.
 	scanSlot *semaphore.Weighted
 	// isStarted is set once the catalog records were read.
@@ -82,8 +92,15 @@ type shard struct {
 	log *ct.Log
 	// wasServing is the argument of AddShard.
 	wasServing bool
-	// presumedLost has the losses without a record. It is replaced once, by the assessment.
+	// presumedLost has the losses without a record. Only the assessments replace it.
 	presumedLost atomic.Pointer[roaring.Bitmap]
+	// suspectedLimit is the segment below which the next assessment must find every segment sealed, or 0 if none is requested.
+	suspectedLimit      atomic.Uint64
+	assessmentRequested chan struct{}
+	// unmirrored has a key for each lost ct.SegmentIndex whose last rebuild found a tile missing or damaged in the bucket.
+	unmirrored sync.Map
+	// restoredAt is the time of the last restore of a segment, or of the first loss after it.
+	restoredAt atomic.Pointer[time.Time]
 	// redundant has the lost segments whose entries f+1 hosts reported at the last check.
 	redundant atomic.Pointer[roaring.Bitmap]
 	// restoreStarted receives a value at each attempt to restore a segment.
@@ -114,6 +131,7 @@ func (f *lastFailure) annotateReason(reason string) string {
 // New returns a Recovery that is waiting until it has run.
 func New(options Options) *Recovery {
 	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency), scanSlot: semaphore.NewWeighted(1)}
+	r.rebuildSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
 	for _, log := range options.Logs {
 		r.AddShard(log, false)
 	}
@@ -124,6 +142,7 @@ func New(options Options) *Recovery {
 // is serving, the assessment of the shard only keeps it from being ready, until that finds a loss.
 func (r *Recovery) AddShard(log *ct.Log, isServing bool) {
 	s := &shard{Recovery: r, log: log, wasServing: isServing, heldAtStart: r.options.Disk.GetInventory(log.ID).Held, restoreStarted: make(chan struct{}, 1)}
+	s.assessmentRequested = make(chan struct{}, 1)
 	s.unreadCount.Store(s.heldAtStart.GetCardinality())
 	s.presumedLost.Store(roaring.New())
 	s.redundant.Store(roaring.New())
@@ -133,7 +152,7 @@ func (r *Recovery) AddShard(log *ct.Log, isServing bool) {
 // RemoveShard returns once the shard's tasks have ended.
 func (r *Recovery) RemoveShard(log *ct.Log) { r.shards.Remove(log.ID) }
 
-// Waiting is empty while f+1 hosts have the entries of every segment that the node lost.
+// Waiting is empty while f+1 hosts or the bucket have the entries of every segment that the node lost.
 func (r *Recovery) Waiting() (reasons []string) {
 	if !r.isStarted.Load() {
 		return []string{r.startFailure.annotateReason("the segment catalog, to find out which segments this node has lost")}
@@ -195,42 +214,6 @@ func (r *Recovery) retryUntilSuccess(ctx context.Context, failure *lastFailure, 
 		failure.Store(&err)
 	}
 	return false
-}
-
-func (s *shard) runAssessment(ctx context.Context) {
-	silentPeerDeadline := time.Now().Add(s.options.SilentPeerTimeout)
-	s.isAssessmentFinal.Store(s.retryUntilSuccess(ctx, &s.assessmentFailure, func() error {
-		// A shard that the lock has lost may seem to have no segments.
-		isExistenceKnown := s.options.IsExistenceKnown(s.log.Name)
-		if isExistenceKnown || !s.isAssessed.Load() {
-			if err := s.markUnrecordedLosses(ctx, silentPeerDeadline); err != nil {
-				return err
-			}
-			s.isAssessed.Store(true)
-		}
-		if !isExistenceKnown {
-			return errors.New("it is unknown whether the shard exists")
-		}
-		return nil
-	}))
-}
-
-// markUnrecordedLosses covers a catalog that was emptied or rolled back together
-// with this disk. A segment that fewer than f+1 hosts account for has lost a copy,
-// and this node must assume that the copy was its own.
-func (s *shard) markUnrecordedLosses(ctx context.Context, silentPeerDeadline time.Time) error {
-	deficient, silentNodes, err := s.options.Client.Survey(ctx, s.log.ID)
-	if err != nil {
-		return err
-	}
-	own := s.options.Disk.GetInventory(s.log.ID)
-	deficient.AndNot(roaring.Or(own.Held, own.Lost))
-	if len(silentNodes) > 0 && !deficient.IsEmpty() && time.Now().Before(silentPeerDeadline) {
-		return fmt.Errorf("nodes %v have not reported their segments", silentNodes)
-	}
-	s.presumedLost.Store(deficient)
-	s.options.Disk.MarkMissingAsLost(s.log.ID, catalog.Inventory{Held: roaring.New(), Lost: deficient})
-	return nil
 }
 
 // runPublisher publishes each change of the inventory, and periodically repairs

@@ -30,6 +30,13 @@ func (s *shard) runRedundancyMonitor(ctx context.Context) {
 		for ctx.Err() == nil {
 			lost := s.options.Disk.GetInventory(s.log.ID).Lost
 			redundant, err := s.findRedundant(ctx, lost, confirmed)
+			if err != nil {
+				mirrored := s.listMirrored(ctx, lost)
+				if !mirrored.IsEmpty() {
+					redundant, err = s.findRedundant(ctx, roaring.AndNot(lost, mirrored), confirmed)
+				}
+				redundant.Or(mirrored)
+			}
 			s.redundant.Store(redundant)
 			if lost.IsEmpty() {
 				break
@@ -41,6 +48,16 @@ func (s *shard) runRedundancyMonitor(ctx context.Context) {
 			wait.Sleep(ctx, interval)
 		}
 	}
+}
+
+// listMirrored returns the segments of lost that the bucket's checkpoint covers, unless a rebuild has found damage there.
+func (s *shard) listMirrored(ctx context.Context, lost *roaring.Bitmap) *roaring.Bitmap {
+	mirrored := lost.Clone()
+	mirrored.RemoveRange(uint64(s.options.Archive.CountMirroredSegments(ctx, s.log)), segment.MaxCount)
+	for index := range s.unmirrored.Range {
+		mirrored.Remove(uint32(index.(ct.SegmentIndex)))
+	}
+	return mirrored
 }
 
 // findRedundant returns the segments of lost whose entries f+1 hosts report now. It stops with an

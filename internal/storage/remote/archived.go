@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -18,7 +19,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/storagepb"
 )
 
-// ErrBucketDamaged reports that the bucket lacks an archived data tile, or has other content.
+// ErrBucketDamaged reports that the bucket lacks a tile that no node has, or has other content.
 var ErrBucketDamaged = errors.New("the bucket's data tile is missing or damaged")
 
 // readPageFromBucket has one holder after another read an archived tile, since one may have a wrong configuration.
@@ -71,9 +72,18 @@ func (c *Client) IsChosenHolder(ctx context.Context, id segment.ID) bool {
 	return !slices.Contains(live, c.options.Name) || live[int(id.Index)%len(live)] == c.options.Name
 }
 
+// HasReadableCopy reports whether any node supplies the level 1 tile of segment id, even from a damaged copy.
+func (c *Client) HasReadableCopy(ctx context.Context, id segment.ID) bool {
+	_, err := c.readPageFromCopies(ctx, &pageRequest{id: id, tile: ct.Tile{Level: 1, Index: uint64(id.Index), Width: ct.TileWidth}})
+	return err == nil
+}
+
 // RebuildCopy installs a complete local copy of segment id from its data tiles, wherever each is
-// intact. It calls visitTile before each.
+// intact, the bucket included. It calls visitTile before each.
 func (c *Client) RebuildCopy(ctx context.Context, id segment.ID, root ct.Hash, policy disk.ReservePolicy, visitTile func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	openTile := id.PrefetchDataTiles(ctx, func(tile ct.Tile) paged.Reader { return c.OpenTile(id.Log, tile) })
 	var decoder *segment.EntryDecoder
 	isTileComplete := true
 	readEntries := func(tile ct.Tile) (entries []byte, err error) {
@@ -81,7 +91,7 @@ func (c *Client) RebuildCopy(ctx context.Context, id segment.ID, root ct.Hash, p
 			if err := visitTile(); err != nil {
 				return nil, err
 			}
-			decoder = segment.NewEntryDecoder(c.OpenTile(id.Log, tile))
+			decoder = segment.NewEntryDecoder(openTile(tile))
 		}
 		entries, isTileComplete, err = decoder.ReadEntries(ctx, 0, tile.Width)
 		return entries, err

@@ -52,6 +52,8 @@ type Options struct {
 	Disk *disk.Disk
 	// ReadArchivedTile, unless nil, reads a data tile from the bucket, and verifies it against the copy in Disk.
 	ReadArchivedTile func(context.Context, segment.ID, ct.Tile) ([]byte, error)
+	// Bucket is nil unless the node can read the mirror's bucket itself.
+	Bucket Bucket
 }
 
 // Client calls storage nodes. It never uses the lock, and is safe for
@@ -61,6 +63,8 @@ type Client struct {
 	locations    *lru.Cache[segment.ID, location]
 	pages        segment.PageReader
 	hedgeLimiter *rate.Limiter
+	// hasBucket maps a topology.NodeName to TilePage.has_bucket of its last failed read on a link.
+	hasBucket sync.Map
 
 	mutex sync.Mutex
 	// table is derived from nodes, the last snapshot of the registry.

@@ -27,19 +27,37 @@ const (
 	readTimeout     = 10 * time.Second
 )
 
-// ReadKeys returns the segment's keys within keyRange, sorted by key and index.
+// ReadKeys returns the segment's keys within keyRange, sorted by key and index. The bucket is the last source.
 func (c *Client) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
+	keys, err := c.readKeysFromCopies(ctx, id, keyRange)
+	if err == nil || ctx.Err() != nil {
+		return keys, err
+	}
+	keys, bucketErr := c.readKeysWithoutCopy(ctx, id, keyRange)
+	if bucketErr == nil {
+		return keys, nil
+	} else if errors.Is(bucketErr, errNoPage) {
+		return nil, err
+	}
+	return nil, errors.Join(err, bucketErr)
+}
+
+func (c *Client) readRemoteKeys(ctx context.Context, name topology.NodeName, id segment.ID, keyRange segment.KeyRange, fromBucket bool) ([]segment.IndexedKey, error) {
+	response, err := c.connect(name, peer.Read).ReadKeys(ctx, &storagepb.ReadKeysRequest{
+		Segment: storagepb.EncodeID(id), FirstPrefix: uint32(keyRange.First), LastPrefix: uint32(keyRange.Last), FromBucket: fromBucket,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return storagepb.ParseKeys(response)
+}
+
+func (c *Client) readKeysFromCopies(ctx context.Context, id segment.ID, keyRange segment.KeyRange) ([]segment.IndexedKey, error) {
 	readLocal := func(ctx context.Context, reader *segment.Reader) ([]segment.IndexedKey, error) {
 		return c.options.Disk.ReadKeys(ctx, id, reader, keyRange)
 	}
 	return readHedged(ctx, c, id, readLocal, func(ctx context.Context, name topology.NodeName) ([]segment.IndexedKey, error) {
-		response, err := c.connect(name, peer.Read).ReadKeys(ctx, &storagepb.ReadKeysRequest{
-			Segment: storagepb.EncodeID(id), FirstPrefix: uint32(keyRange.First), LastPrefix: uint32(keyRange.Last),
-		})
-		if err != nil {
-			return nil, err
-		}
-		return storagepb.ParseKeys(response)
+		return c.readRemoteKeys(ctx, name, id, keyRange, false)
 	})
 }
 

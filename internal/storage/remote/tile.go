@@ -36,6 +36,7 @@ type pageSource func(*Client, context.Context, *pageRequest) (segment.Page, erro
 // pageSources are tried in order, the cheapest first.
 var pageSources = []pageSource{
 	(*Client).readCachedPage, (*Client).readPageFromCopies, (*Client).readPageFromBucket, (*Client).readPageFromCompleteCopies,
+	(*Client).readPageWithoutCopy,
 }
 
 var errNoPage = errors.New("the source does not have the page")
@@ -110,6 +111,7 @@ func (c *Client) readPageFromCopies(ctx context.Context, request *pageRequest) (
 		page, err := c.readRemotePage(ctx, name, fixed.encode())
 		if err == nil && len(page.GetError()) > 0 {
 			err = errors.New(string(page.GetError()))
+			c.hasBucket.Store(name, page.GetHasBucket())
 		}
 		if page.GetIsArchived() {
 			return answer{archivedHolder: name}, err

@@ -57,6 +57,9 @@ type Options struct {
 	ReadWriteSet func(context.Context, ct.ShardName) (members []topology.NodeName, sequencer topology.NodeName, err error)
 	// GetRequiredCopies returns f+1.
 	GetRequiredCopies func() int
+	// ReportSkip is called when a WAL begins at segment first, and this node has not confirmed the copies of
+	// the segments before it. A WAL that was copied from the bucket follows segments that were never sealed.
+	ReportSkip func(logID ct.LogID, first ct.SegmentIndex)
 	// FirstTransferTimeout replaces a slow target. It grows with the segment's size, and doubles with each failure.
 	FirstTransferTimeout time.Duration
 	Disk                 *disk.Disk
@@ -154,6 +157,9 @@ func (s *Sealer) runShard(ctx context.Context, state *shard) {
 	var running sync.Map
 	var trimmer trimmer
 	for wait.SleepPeriod(ctx, scanInterval) {
+		if first := trimmer.takeSkip(state.replica); first > 0 {
+			s.options.ReportSkip(state.log.ID, first)
+		}
 		first, limit := getPendingRange(state.replica)
 		for index := first; index < min(limit, first+maxJobsPerLog); index++ {
 			id := segment.ID{Log: state.log.ID, Index: index}

@@ -15,6 +15,22 @@ const confirmationLifetime = 2 * maxPollInterval
 type trimmer struct {
 	mutex             sync.Mutex
 	confirmationTimes map[ct.SegmentIndex]time.Time
+	// accountedLimit is the segment below which this process has trimmed the WAL, or reported a skip.
+	accountedLimit ct.SegmentIndex
+}
+
+// takeSkip returns the WAL's first segment if the WAL has dropped earlier ones by itself since the last call, and otherwise 0.
+func (t *trimmer) takeSkip(replica Replica) ct.SegmentIndex {
+	if !t.mutex.TryLock() { // A trim may be waiting for the disk.
+		return 0
+	}
+	defer t.mutex.Unlock()
+	first, _ := getPendingRange(replica)
+	if first <= t.accountedLimit {
+		return 0
+	}
+	t.accountedLimit = first
+	return first
 }
 
 // recordDurability notes whether f+1 hosts have just confirmed a segment, and trims the confirmed prefix of the WAL.
@@ -39,6 +55,9 @@ func (t *trimmer) recordDurability(replica Replica, index ct.SegmentIndex, isDur
 	}
 	if end == first {
 		return nil
+	}
+	if t.accountedLimit >= first {
+		t.accountedLimit = end
 	}
 	return replica.Trim(ct.TreeSize(end.Start()))
 }

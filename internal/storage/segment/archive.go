@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -13,7 +14,13 @@ import (
 	"navarretrust.example/tilelog/internal/format/tree"
 )
 
-const tileDigestSize = 4 + 2*sha256.Size
+const (
+	tileDigestSize = 4 + 2*sha256.Size
+	// ArchivedPrefixBytes is the length of an archived file's header and digests.
+	ArchivedPrefixBytes = headerSize + tileCount*tileDigestSize
+	// MaxArchivedBytes bounds an archived file.
+	MaxArchivedBytes = ArchivedPrefixBytes + (ct.SegmentSize+tileCount)*ct.HashSize + ct.SegmentSize*(timestampOffset+8)
+)
 
 var (
 	// ErrArchived reports a request for a data tile from a file that has only its digest.
@@ -40,25 +47,34 @@ func (d TileDigest) VerifyTile(compressed []byte) ([]byte, error) {
 	// Only the entries are verified, so no byte of the other encoding is served.
 	var compressor PageCompressor
 	var recompressed []byte
-	actual, err := hashEntries(compressed, func(page []byte) { recompressed = compressor.AppendPage(recompressed, page, false) })
+	actual, err := ComputeTileDigest(bytes.NewReader(compressed), func(page []byte) error {
+		recompressed = compressor.AppendPage(recompressed, page, false)
+		return nil
+	})
 	recompressed = compressor.AppendPage(recompressed, nil, true)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrWrongTile, err)
 	}
-	if actual != d.Entries {
-		return nil, fmt.Errorf("%w: the entries have SHA-256 %x, expected %x", ErrWrongTile, actual, d.Entries)
+	if actual.Entries != d.Entries {
+		return nil, fmt.Errorf("%w: the entries have SHA-256 %x, expected %x", ErrWrongTile, actual.Entries, d.Entries)
 	}
 	return recompressed, nil
 }
 
-func hashEntries(compressed []byte, visitPage func([]byte)) ([sha256.Size]byte, error) {
-	hash := sha256.New()
-	err := ScanTile(bytes.NewReader(compressed), func(page []byte) error {
-		hash.Write(page)
-		visitPage(page)
-		return nil
+// ComputeTileDigest passes a gzip data tile to visitPage like ScanTile, and returns its digest.
+func ComputeTileDigest(compressed io.Reader, visitPage func([]byte) error) (TileDigest, error) {
+	input, compressedHash, entriesHash := &io.LimitedReader{R: compressed, N: MaxTileBytes}, sha256.New(), sha256.New()
+	err := ScanTile(io.TeeReader(input, compressedHash), func(page []byte) error {
+		entriesHash.Write(page)
+		return visitPage(page)
 	})
-	return [sha256.Size]byte(hash.Sum(nil)), err
+	return TileDigest{
+		Length: int(MaxTileBytes - input.N), Compressed: [sha256.Size]byte(compressedHash.Sum(nil)), Entries: [sha256.Size]byte(entriesHash.Sum(nil)),
+	}, err
+}
+
+func (d TileDigest) encode() []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(d.Length)), d.Compressed[:], d.Entries[:])
 }
 
 // IsArchived reports whether the file has a TileDigest instead of each data tile.
@@ -95,22 +111,23 @@ func (r *Reader) findTileBlock(tile ct.Tile) (int, error) {
 	return r.id.findBlock(tile)
 }
 
-// ReadTileDigest returns the digest of a data tile. A complete file computes it, and must satisfy CanArchive.
+// ReadTileDigest returns the digest of a data tile. A complete file computes it.
 func (r *Reader) ReadTileDigest(tile ct.Tile) (digest TileDigest, err error) {
 	block, err := r.id.findBlock(tile)
 	if err != nil {
 		return digest, err
 	}
+	if !r.IsArchived() {
+		input := &blockReader{source: r, block: block}
+		digest, err = ComputeTileDigest(input, func([]byte) error { return nil })
+		return digest, cmp.Or(input.err, err)
+	}
+	if length := r.getBlockLength(block); length != tileDigestSize {
+		return digest, r.id.newCorruptionError("block %d has %d bytes, and a digest has %d", block, length, tileDigestSize)
+	}
 	content, err := r.readBlock(block, nil)
-	switch {
-	case err != nil:
+	if err != nil {
 		return digest, err
-	case !r.IsArchived():
-		digest.Length, digest.Compressed = len(content), sha256.Sum256(content)
-		digest.Entries, err = hashEntries(content, func([]byte) {})
-		return digest, err
-	case len(content) != tileDigestSize || binary.BigEndian.Uint32(content) > PageBytes:
-		return digest, r.id.newCorruptionError("block %d is no digest of a tile of one page", block)
 	}
 	digest.Length = int(binary.BigEndian.Uint32(content))
 	digest.Compressed, digest.Entries = [sha256.Size]byte(content[4:]), [sha256.Size]byte(content[4+sha256.Size:])
@@ -119,46 +136,75 @@ func (r *Reader) ReadTileDigest(tile ct.Tile) (digest TileDigest, err error) {
 
 // WriteArchived writes the archived form of a file that satisfies CanArchive. It
 // passes the digest of each data tile to confirmTile, whose error ends the write.
-func (r *Reader) WriteArchived(output io.WriterAt, confirmTile func(ct.Tile, TileDigest) error) (err error) {
+func (r *Reader) WriteArchived(output io.WriterAt, confirmTile func(ct.Tile, TileDigest) error) error {
 	if !r.CanArchive() {
 		return fmt.Errorf("%s is already archived, or has a data tile of over %d bytes", r.id, PageBytes)
 	}
-	result := r.header
-	result.version = archivedVersion
-	var content []byte
-	for block := range blockCount {
-		if block < tileCount {
-			content, err = r.encodeConfirmedDigest(r.id.GetDataTile(block), confirmTile)
-		} else {
-			content, err = r.readBlock(block, content)
-		}
-		if err != nil {
-			return err
-		}
-		result.offsets[block+1], result.checksums[block] = result.offsets[block]+int64(len(content)), computeChecksum(content)
-		if _, err := output.WriteAt(content, result.offsets[block]); err != nil {
-			return err
-		}
+	content, err := r.EncodeArchived(confirmTile)
+	if err == nil {
+		_, err = output.WriteAt(content, 0)
 	}
-	_, err = output.WriteAt(result.encode(), 0)
 	return err
 }
 
-func (r *Reader) encodeConfirmedDigest(tile ct.Tile, confirmTile func(ct.Tile, TileDigest) error) ([]byte, error) {
-	digest, err := r.ReadTileDigest(tile)
+// EncodeArchived is like WriteArchived for any file. VerifyEntries rejects the result if a data tile has several pages.
+func (r *Reader) EncodeArchived(confirmTile func(ct.Tile, TileDigest) error) (_ []byte, err error) {
+	blocks := make([][]byte, blockCount)
+	for position := range tileCount {
+		tile := r.id.GetDataTile(position)
+		digest, err := r.ReadTileDigest(tile)
+		if err == nil {
+			err = confirmTile(tile, digest)
+		}
+		if err != nil {
+			return nil, err
+		}
+		blocks[position] = digest.encode()
+	}
+	for block := firstLevel0Block; block < blockCount && err == nil; block++ {
+		blocks[block], err = r.readBlock(block, nil)
+	}
 	if err != nil {
 		return nil, err
 	}
-	encoded := binary.BigEndian.AppendUint32(nil, uint32(digest.Length))
-	return append(append(encoded, digest.Compressed[:]...), digest.Entries[:]...), confirmTile(tile, digest)
+	return r.encodeArchivedFile(blocks), nil
+}
+
+// BuildArchived is like Build, and returns an archived file. openTile returns the gzip bytes of each data tile in order.
+func BuildArchived(id ID, openTile func(ct.Tile) io.Reader) (content []byte, root ct.Hash, _ error) {
+	entries, digests := newSummary(id), make([][]byte, tileCount)
+	for position := range tileCount {
+		tile := id.GetDataTile(position)
+		digest, err := ComputeTileDigest(openTile(tile), entries.addEntries)
+		if err == nil {
+			err = entries.finishTile()
+		}
+		if err != nil {
+			return nil, ct.Hash{}, fmt.Errorf("%s: %w", tile.Path(), err)
+		}
+		digests[position] = digest.encode()
+	}
+	derivedBlocks, root, timestamps := entries.finish()
+	return header{id: id, root: root, timestamps: timestamps}.encodeArchivedFile(slices.Concat(digests, derivedBlocks)), root, nil
+}
+
+// encodeArchivedFile takes only the identity and the timestamp encoding from h.
+func (h header) encodeArchivedFile(blocks [][]byte) []byte {
+	h.version = archivedVersion
+	for block, content := range blocks {
+		h.offsets[block+1], h.checksums[block] = h.offsets[block]+int64(len(content)), computeChecksum(content)
+	}
+	return slices.Concat(append([][]byte{h.encode()}, blocks...)...)
 }
 
 // verifyArchived is VerifyEntries for an archived file. It verifies every checksum, and that the hash tiles give Root.
 func (r *Reader) verifyArchived() error {
 	var tileRoots []ct.Hash
 	for position := range tileCount {
-		if _, err := r.ReadTileDigest(r.id.GetDataTile(position)); err != nil {
+		if digest, err := r.ReadTileDigest(r.id.GetDataTile(position)); err != nil {
 			return err
+		} else if digest.Length > PageBytes {
+			return r.id.newCorruptionError("data tile %d has %d bytes, and a page has %d", position, digest.Length, PageBytes)
 		}
 		content, err := r.readBlock(firstLevel0Block+position, nil)
 		if err != nil {

@@ -15,6 +15,7 @@
 //	256 blocks key records, one block per first key byte; see keys.go
 //
 // An archived file has version 2, and a TileDigest instead of each data tile; see archive.go.
+// The mirror's bucket has such a file for every segment.
 package segment
 
 import (

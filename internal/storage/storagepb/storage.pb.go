@@ -258,8 +258,10 @@ type ReadTileRequest struct {
 	PageIndex uint32                 `protobuf:"varint,5,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	// The caller knows TilePage.is_archived. Otherwise a data tile of an archived copy is an error.
 	AcceptsArchived bool `protobuf:"varint,30,opt,name=accepts_archived,json=acceptsArchived,proto3" json:"accepts_archived,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node reads the bucket instead of its disk, and verifies the tile against the tree. No link carries such a request.
+	FromBucket    bool `protobuf:"varint,31,opt,name=from_bucket,json=fromBucket,proto3" json:"from_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadTileRequest) Reset() {
@@ -334,6 +336,13 @@ func (x *ReadTileRequest) GetAcceptsArchived() bool {
 	return false
 }
 
+func (x *ReadTileRequest) GetFromBucket() bool {
+	if x != nil {
+		return x.FromBucket
+	}
+	return false
+}
+
 // TilePage is a segment.Page.
 type TilePage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +352,9 @@ type TilePage struct {
 	// On a link, the read failed. gRPC has its own errors.
 	Error []byte `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The node has only the tile's digest, and all other fields are empty.
-	IsArchived    bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	IsArchived bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// With error: the node has a mirror, so ReadTileRequest.from_bucket may succeed.
+	HasBucket     bool `protobuf:"varint,31,opt,name=has_bucket,json=hasBucket,proto3" json:"has_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,11 +424,20 @@ func (x *TilePage) GetIsArchived() bool {
 	return false
 }
 
+func (x *TilePage) GetHasBucket() bool {
+	if x != nil {
+		return x.HasBucket
+	}
+	return false
+}
+
 type ReadKeysRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	FirstPrefix   uint32                 `protobuf:"varint,2,opt,name=first_prefix,json=firstPrefix,proto3" json:"first_prefix,omitempty"`
-	LastPrefix    uint32                 `protobuf:"varint,3,opt,name=last_prefix,json=lastPrefix,proto3" json:"last_prefix,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Segment     *SegmentID             `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	FirstPrefix uint32                 `protobuf:"varint,2,opt,name=first_prefix,json=firstPrefix,proto3" json:"first_prefix,omitempty"`
+	LastPrefix  uint32                 `protobuf:"varint,3,opt,name=last_prefix,json=lastPrefix,proto3" json:"last_prefix,omitempty"`
+	// The node reads the bucket instead of its disk.
+	FromBucket    bool `protobuf:"varint,4,opt,name=from_bucket,json=fromBucket,proto3" json:"from_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +491,13 @@ func (x *ReadKeysRequest) GetLastPrefix() uint32 {
 		return x.LastPrefix
 	}
 	return 0
+}
+
+func (x *ReadKeysRequest) GetFromBucket() bool {
+	if x != nil {
+		return x.FromBucket
+	}
+	return false
 }
 
 type TransferRequest struct {
@@ -811,7 +838,9 @@ type CopyStatus struct {
 	// From Verify with verify_entries, if every precertificate matches its logged TBSCertificate.
 	Summary *EntrySummary `protobuf:"bytes,20,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The copy has no data tiles.
-	IsArchived    bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	IsArchived bool `protobuf:"varint,30,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
+	// The node is rebuilding a segment that had no copy, or distributing the result. Only Stat sets it.
+	IsRebuilding  bool `protobuf:"varint,31,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +934,13 @@ func (x *CopyStatus) GetSummary() *EntrySummary {
 func (x *CopyStatus) GetIsArchived() bool {
 	if x != nil {
 		return x.IsArchived
+	}
+	return false
+}
+
+func (x *CopyStatus) GetIsRebuilding() bool {
+	if x != nil {
+		return x.IsRebuilding
 	}
 	return false
 }
@@ -1252,7 +1288,7 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"LogRequest\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\fR\x05logId\"!\n" +
 	"\x05Chunk\x12\x18\n" +
-	"\acontent\x18\x01 \x01(\fR\acontent\"\xd9\x01\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\"\xfa\x01\n" +
 	"\x0fReadTileRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12\x17\n" +
 	"\ais_data\x18\x02 \x01(\bR\x06isData\x12\x14\n" +
@@ -1260,19 +1296,25 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x05 \x01(\rR\tpageIndex\x12)\n" +
-	"\x10accepts_archived\x18\x1e \x01(\bR\x0facceptsArchived\"\x99\x01\n" +
+	"\x10accepts_archived\x18\x1e \x01(\bR\x0facceptsArchived\x12\x1f\n" +
+	"\vfrom_bucket\x18\x1f \x01(\bR\n" +
+	"fromBucket\"\xb8\x01\n" +
 	"\bTilePage\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12#\n" +
 	"\rtile_checksum\x18\x03 \x01(\aR\ftileChecksum\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\fR\x05error\x12\x1f\n" +
 	"\vis_archived\x18\x1e \x01(\bR\n" +
-	"isArchived\"\x8e\x01\n" +
+	"isArchived\x12\x1d\n" +
+	"\n" +
+	"has_bucket\x18\x1f \x01(\bR\thasBucket\"\xaf\x01\n" +
 	"\x0fReadKeysRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12!\n" +
 	"\ffirst_prefix\x18\x02 \x01(\rR\vfirstPrefix\x12\x1f\n" +
 	"\vlast_prefix\x18\x03 \x01(\rR\n" +
-	"lastPrefix\"\xd6\x01\n" +
+	"lastPrefix\x12\x1f\n" +
+	"\vfrom_bucket\x18\x04 \x01(\bR\n" +
+	"fromBucket\"\xd6\x01\n" +
 	"\x0fTransferRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x128\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1c.tilelog.storage.v1.PriorityR\bpriority\x12\x18\n" +
@@ -1294,7 +1336,7 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"\ffingerprints\x18\x02 \x01(\fR\ffingerprints\"s\n" +
 	"\rRemoveRequest\x127\n" +
 	"\asegment\x18\x01 \x01(\v2\x1d.tilelog.storage.v1.SegmentIDR\asegment\x12)\n" +
-	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xc1\x02\n" +
+	"\x10retained_holders\x18\x02 \x03(\tR\x0fretainedHolders\"\xe6\x02\n" +
 	"\n" +
 	"CopyStatus\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x12\n" +
@@ -1308,7 +1350,8 @@ const file_internal_storage_storagepb_storage_proto_rawDesc = "" +
 	"headerHash\x12:\n" +
 	"\asummary\x18\x14 \x01(\v2 .tilelog.storage.v1.EntrySummaryR\asummary\x12\x1f\n" +
 	"\vis_archived\x18\x1e \x01(\bR\n" +
-	"isArchived\"\xb6\x01\n" +
+	"isArchived\x12#\n" +
+	"\ris_rebuilding\x18\x1f \x01(\bR\fisRebuilding\"\xb6\x01\n" +
 	"\fEntrySummary\x12!\n" +
 	"\fcontent_hash\x18\x01 \x01(\x06R\vcontentHash\x12\x1f\n" +
 	"\ventry_bytes\x18\x02 \x01(\x03R\n" +
