@@ -20,6 +20,14 @@ groups:
           summary: "Writes have stopped, because the mirror cannot rule out a restore or a copy of the cluster. If there was none, run `tilelog recover`."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tileloghistoryunverified
 
+      - alert: TilelogMirrorUnavailable
+        expr: count(max by (shard) (tilelog_shard_awaits_mirror) == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes have stopped, because the mirror's bucket fails. Repair it or its credentials."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogmirrorunavailable
+
   - name: tilelog
     rules:
       - alert: TilelogShardUnavailable
@@ -34,7 +42,10 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardunavailable
 
       - alert: TilelogShardStalled
-        expr: min by (shard) (tilelog_shard_checkpoint_age_seconds) > 10
+        # An idle synchronous shard signs every 12 s.
+        expr: |
+          min by (shard) (tilelog_shard_checkpoint_age_seconds) > 10
+            unless on (shard) (tilelog_shard_checkpoint_age_seconds <= 21 and tilelog_shard_synchronous == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -43,7 +54,7 @@ groups:
 
       - alert: TilelogSubmissionsRefused
         expr: |
-          sum(rate(tilelog_http_refusals_total{endpoint=~"add-chain|add-pre-chain", code="503"}[2m]))
+          sum(rate(tilelog_http_refusals_total{endpoint=~"add-chain|add-pre-chain", code="503", cause!="shard_suspended"}[2m]))
             > 0.01 * sum(rate(tilelog_receipt_duration_seconds_count[2m]))
         for: 3m
         labels: {severity: critical}
@@ -147,6 +158,14 @@ groups:
           summary: "Shard {{ $labels.shard }} awaits `tilelog shard create` or `tilelog import cutover`."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardnotcreated
 
+      - alert: TilelogShardSuspended
+        expr: max by (shard) (tilelog_shard_suspended) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} refuses new entries until `tilelog shard resume`."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogshardsuspended
+
       - alert: TilelogSubmissionsRejected
         expr: |
           sum by (cause) (rate(tilelog_http_refusals_total{endpoint=~"add-chain|add-pre-chain", code=~"4..", cause!="shard_frozen"}[5m]))
@@ -220,11 +239,13 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogfrequentfailovers
 
       - alert: TilelogReceiptsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(tilelog_receipt_duration_seconds_bucket{kind="precertificate"}[5m]))) > 0.25
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(tilelog_receipt_duration_seconds_bucket{kind="precertificate"}[5m])))
+            > 0.25 + 0.5 * scalar(max(tilelog_shard_synchronous) or vector(0))
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The p99 latency of precertificates exceeds 250 ms."
+          summary: "The p99 latency of precertificates exceeds 250 ms, or 750 ms if commits wait for the mirror."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogreceiptsslow
 
       - alert: TilelogDiskSlow

@@ -23,6 +23,50 @@ tests:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogShardStalled"}', value: 1}]}
 
+  - name: an idle synchronous shard is not stalled, even if each scrape precedes its next checkpoint
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_synchronous{instance="n1",shard="a"}', values: '1x10'}
+      - {series: 'tilelog_shard_checkpoint_age_seconds{instance="n1",shard="a"}', values: '11.9x5 60+60x5'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogShardStalled"}', value: 1}]}
+
+  - name: the bucket of a synchronous shard fails
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_awaits_mirror{instance="n1",shard="a"}', values: '0 1x5'}
+      - {series: 'tilelog_shard_awaits_mirror{instance="n2",shard="a"}', values: '0x6'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 0m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="TilelogMirrorUnavailable"}', value: 1}]}
+
+  - name: a suspended shard raises only its own alert
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_suspended{shard="a"}', values: '1x20'}
+      - {series: 'tilelog_receipt_duration_seconds_count', values: '0x20'}
+      - {series: 'tilelog_http_refusals_total{endpoint="add-chain",code="503",cause="shard_suspended"}', values: '0+5000x20'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 10m, exp_samples: []}
+      - {expr: *firing, eval_time: 16m, exp_samples: [{labels: '{alertname="TilelogShardSuspended"}', value: 1}]}
+
+  - name: receipts of a synchronous shard may take 750 ms
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'tilelog_shard_synchronous{shard="a"}', values: '1x41'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="0.25"}', values: '0+50x41'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="0.75"}', values: '0+100x20 2095+95x20'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="1"}', values: '0+100x41'}
+      - {series: 'tilelog_receipt_duration_seconds_bucket{kind="precertificate",le="+Inf"}', values: '0+100x41'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="TilelogReceiptsSlow"}', value: 1}]}
+
   - name: invalid chains and one burst of refusals do not count
     interval: 30s
     input_series:

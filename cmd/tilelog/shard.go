@@ -15,8 +15,9 @@ import (
 )
 
 func newShardCommand() *cobra.Command {
-	return newCommandGroup("shard", "Create, list, move, freeze and retire shards",
-		newShardCreateCommand(), newShardListCommand(), newShardMoveCommand(), newShardFreezeCommand(), newShardRetireCommand())
+	return newCommandGroup("shard", "Create, list, move, suspend, freeze and retire shards",
+		newShardCreateCommand(), newShardListCommand(), newShardMoveCommand(),
+		newShardSuspendCommand(), newShardResumeCommand(), newShardFreezeCommand(), newShardRetireCommand())
 }
 
 func newShardCreateCommand() *cobra.Command {
@@ -70,6 +71,34 @@ func newShardMoveCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Node %s is the sequencer of shard %s.\n", arguments[1], log.Name)
 		return err
+	})
+}
+
+func newShardSuspendCommand() *cobra.Command {
+	return runSuspension(&cobra.Command{
+		Use:   "suspend SHARD...",
+		Short: "Refuse new entries with status 503, until \"tilelog shard resume\"",
+		Long: `Refuse new entries with status 503, until "tilelog shard resume". Reads continue, and
+logged certificates still get their receipts. The suspension outlasts restarts.`,
+	}, true, "Shard %s is suspended with %d entries.\n")
+}
+
+func newShardResumeCommand() *cobra.Command {
+	return runSuspension(&cobra.Command{Use: "resume SHARD...", Short: "Accept new entries again"}, false, "Shard %s accepts submissions, and has %d entries.\n")
+}
+
+func runSuspension(command *cobra.Command, isSuspended bool, resultFormat string) *cobra.Command {
+	command.Args = cobra.MinimumNArgs(1)
+	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
+		logs, errs := findLogs(connection, arguments)
+		for _, log := range logs {
+			if checkpoint, err := connection.SuspendShard(command.Context(), command.ErrOrStderr(), log, isSuspended); err != nil {
+				errs = errors.Join(errs, fmt.Errorf("%s shard %s: %w", command.Name(), log.Name, err))
+			} else {
+				fmt.Fprintf(command.OutOrStdout(), resultFormat, log.Name, checkpoint.Size)
+			}
+		}
+		return errs
 	})
 }
 

@@ -98,7 +98,7 @@ func (n *node) newCluster(now time.Time, status admin.Status, activities []admin
 		shard := &shards[i]
 		shard.Name, shard.LogID, shard.IsNotCreated, shard.WriteSet = queried.Name, n.keys.Logs[i].ID[:], queried.NotCreated, queried.WriteSet
 		if queried.Error == "" {
-			shard.CheckpointTime = queried.Timestamp.Time()
+			shard.CheckpointTime, shard.MirrorMode, shard.IsSuspended = queried.Timestamp.Time(), queried.MirrorMode, queried.Suspended
 		}
 	}
 	return cluster

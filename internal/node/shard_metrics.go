@@ -35,7 +35,7 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		labels := prometheus.Labels{"shard": string(shard.Name)}
 		setGauge("tilelog_shard_available", "1 if a majority of the write set returns the checkpoint to this node.", labels, convertFlag(shard.Error == ""))
 		setGauge("tilelog_shard_not_created", "1 if the shard awaits its creation or the cutover of its import.", labels, convertFlag(shard.NotCreated))
-		hasStalledShard = hasStalledShard || !shard.NotCreated && (shard.Error != "" || diagnosis.IsStalled(shard.Timestamp.Time(), now))
+		hasStalledShard = hasStalledShard || !shard.NotCreated && (shard.Error != "" || diagnosis.IsStalled(shard.Timestamp.Time(), shard.MirrorMode, now))
 		if shard.Error != "" {
 			continue
 		}
@@ -44,6 +44,8 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		}
 		setGauge("tilelog_shard_sequencer", "1 if this node is the shard's sequencer.", labels, convertFlag(ownShards[shard.Name]))
 		setGauge("tilelog_shard_frozen", "1 if the shard accepts no new entries.", labels, convertFlag(shard.Frozen))
+		setGauge("tilelog_shard_suspended", "1 if an operator has suspended the shard's submissions.", labels, convertFlag(shard.Suspended))
+		setGauge("tilelog_shard_synchronous", "1 if the shard's commits wait for the mirror.", labels, convertFlag(shard.MirrorMode.NeedsPut()))
 		setGauge("tilelog_shard_tree_size", "Entries in the checkpoint.", labels, float64(shard.TreeSize))
 		setGauge("tilelog_shard_checkpoint_age_seconds", "Age of the checkpoint by this node's clock.", labels,
 			n.options.Now().Sub(shard.Timestamp.Time()).Seconds())
@@ -66,6 +68,8 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	for _, shard := range n.describeShards(c) {
 		setGauge("tilelog_shard_lacks_clock_agreement", "1 if this node sequences the shard although fewer than f+1 members' clocks agree.",
 			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.LacksClockAgreement))
+		setGauge("tilelog_shard_awaits_mirror", "1 if this node does not resume the shard, because the mirror's bucket fails.",
+			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.TakeoverReason == verdict.ReasonMirrorUnavailable))
 		setGauge("tilelog_shard_history_unverified", "1 if this node does not resume the shard, because the mirror cannot rule out a restore or a copy.",
 			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.TakeoverReason == verdict.ReasonHistoryUnverified))
 	}

@@ -129,6 +129,8 @@ func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) adm
 		WriteSet:   description.WriteSet,
 		Epoch:      uint64(description.Epoch),
 		Frozen:     description.Frozen,
+		Suspended:  description.Head.SuspendsSubmissions && !description.Frozen,
+		MirrorMode: description.Head.Mirror.Mode,
 		NotCreated: errors.Is(err, writeset.ErrNotCreated),
 	}
 	if err != nil {

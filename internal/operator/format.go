@@ -102,10 +102,10 @@ func (s Status) String() string {
 	}
 	for _, shard := range s.Shards {
 		shardRows = append(shardRows, []string{string(shard.Name), string(shard.State), shard.formatTreeSize(), shard.formatSegmentCount(),
-			string(shard.Sequencer), joinNames(shard.WriteSet), formatTime(shard.CheckpointTime, time.RFC3339)})
+			string(shard.Sequencer), joinNames(shard.WriteSet), formatTime(shard.CheckpointTime, time.RFC3339), shard.formatMirrorMode()})
 	}
 	return formatReport(s.Report) + "\n" + formatTable("NODE\tSTATE\tHOST\tZONE\tROLES\tFREE\tCERTIFICATE EXPIRY\tVERSION", nodeRows) + "\n" +
-		strings.TrimSuffix(formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT", shardRows), "\n")
+		strings.TrimSuffix(formatTable("SHARD\tSTATE\tENTRIES\tSEGMENTS\tSEQUENCER\tWRITE SET\tCHECKPOINT\tCOMMITS", shardRows), "\n")
 }
 
 // String returns a table of the shards' identities.
@@ -124,6 +124,14 @@ func (s ShardStatus) formatTreeSize() string {
 		return ""
 	}
 	return fmt.Sprint(s.TreeSize)
+}
+
+// formatMirrorMode returns "" if the mode is unknown.
+func (s ShardStatus) formatMirrorMode() string {
+	if s.CheckpointTime.IsZero() {
+		return ""
+	}
+	return s.MirrorMode.String()
 }
 
 // formatSegmentCount returns "" if the count is unknown.

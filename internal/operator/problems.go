@@ -33,6 +33,7 @@ func (c *Connection) newCluster(nodes []NodeStatus, shards []ShardStatus, now ti
 	for _, shard := range shards {
 		cluster.Shards = append(cluster.Shards, diagnosis.Shard{
 			Name: shard.Name, LogID: shard.LogID, IsNotCreated: shard.State == ShardNotCreated, CheckpointTime: shard.CheckpointTime,
+			IsSuspended: shard.State == ShardSuspended, MirrorMode: shard.MirrorMode,
 			WriteSet: shard.WriteSet, Segments: shard.Segments, Partitions: shard.Partitions, HasSegmentCounts: shard.hasSegmentCounts,
 		})
 	}

@@ -105,6 +105,21 @@ func (c *Connection) FreezeShard(ctx context.Context, progress io.Writer, log *c
 	return description.Checkpoint, err
 }
 
+// SuspendShard makes the shard refuse new entries, or accept them again. It returns a checkpoint from after the change.
+func (c *Connection) SuspendShard(ctx context.Context, progress io.Writer, log *ct.Log, isSuspended bool) (ct.Checkpoint, error) {
+	description, err := c.describeShard(ctx, progress, log)
+	if err != nil {
+		return ct.Checkpoint{}, err
+	} else if description.Frozen {
+		return ct.Checkpoint{}, errors.New("it is frozen, which is permanent")
+	}
+	if err := retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.SuspendSubmissions(ctx, log.Name, isSuspended) }); err != nil {
+		return ct.Checkpoint{}, err
+	}
+	description, err = c.describeShard(ctx, progress, log)
+	return description.Checkpoint, err
+}
+
 // RetireShard makes a frozen shard's lock record a tombstone, which DeleteShard requires.
 func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *ct.Log, isMirrorAbandoned bool) (config.Retirement, error) {
 	description, err := c.describeShard(ctx, progress, log)

@@ -47,6 +47,7 @@ type ShardState string
 const (
 	ShardNotCreated ShardState = "not-created"
 	ShardActive     ShardState = "active"
+	ShardSuspended  ShardState = "suspended"
 	ShardFrozen     ShardState = "frozen"
 	ShardRetired    ShardState = "retired"
 	// ShardUnavailable means that no majority of the write set answers.
@@ -67,6 +68,8 @@ type ShardStatus struct {
 	WriteSet       protocol.WriteSet `json:"write_set,omitempty"`
 	TreeSize       ct.TreeSize       `json:"tree_size"`
 	CheckpointTime time.Time         `json:"checkpoint_time,omitzero"`
+	// MirrorMode is the mode in force, if CheckpointTime is set. A shard without a mirror is asynchronous.
+	MirrorMode protocol.MirrorMode `json:"mirror_mode"`
 	// Element i of Segments and of Partitions counts those with i copies. Only ReadStatus sets them.
 	Segments   topology.Redundancy `json:"segments_by_copy_count,omitzero"`
 	Partitions topology.Redundancy `json:"index_partitions_by_copy_count,omitzero"`
@@ -128,11 +131,15 @@ func (c *Connection) describeShards(ctx context.Context) []ShardStatus {
 			status.State, status.Error = ShardUnavailable, err.Error()
 		default:
 			status.State, status.Sequencer = ShardActive, description.Sequencer
-			if description.Retired {
+			switch {
+			case description.Retired:
 				status.State = ShardRetired
-			} else if description.Frozen {
+			case description.Frozen:
 				status.State = ShardFrozen
+			case description.Head.SuspendsSubmissions:
+				status.State = ShardSuspended
 			}
+			status.MirrorMode = description.Head.Mirror.Mode
 			status.TreeSize, status.CheckpointTime = description.Checkpoint.Size, convertTimestamp(description.GetCommitTimestamp())
 		}
 		return status

@@ -49,6 +49,8 @@ type Head struct {
 	IsGenerationInterrupted bool
 	MirrorRequirement       MirrorRequirement
 	Mirror                  MirrorState
+	// SuspendsSubmissions refuses new entries, from this head's batch on, until an operator resumes them.
+	SuspendsSubmissions bool
 	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
 	// it signs none. The tree was imported without proof that the log had ended there.
 	PinnedCheckpoint ct.Checkpoint
@@ -97,6 +99,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		Mirror:             parseMirrorState(message.Mirror),
 		Encoded:            encoded,
 
+		SuspendsSubmissions:     message.SuspendsSubmissions,
 		IsGenerationInterrupted: message.IsGenerationInterrupted,
 		MirrorRequirement:       MirrorRequirement{MinTimestamp: ct.Timestamp(message.MirrorMinTimestamp), StartTimestamp: ct.Timestamp(message.MirrorStartTimestamp)},
 	}, nil
@@ -108,16 +111,24 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 	if h.IsPinned() {
 		pinned = EncodeCheckpoint(h.PinnedCheckpoint)
 	}
-	h.Encoded = encodeVersionedEnvelope(signer, headDomain, h.Mirror.getEnvelopeVersion(), &protocolpb.Head{
+	h.Encoded = encodeVersionedEnvelope(signer, headDomain, h.getEnvelopeVersion(), &protocolpb.Head{
 		Epoch: h.Epoch.Encode(), Size: uint64(h.Size), Root: h.Root[:], Timestamp: uint64(h.Timestamp),
 		Checksum: uint32(h.Checksum), CommittedSize: uint64(h.CommittedSize), Lifecycle: uint32(h.Lifecycle),
 		WriteSet: convertStrings[string](h.Membership.Current), NextWriteSet: convertStrings[string](h.Membership.Next),
 		JoiningMembers: convertStrings[string](h.JoiningMembers), CommittedLifecycle: uint32(h.CommittedLifecycle), StatusTimestamp: uint64(h.StatusTimestamp),
-		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(),
+		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(), SuspendsSubmissions: h.SuspendsSubmissions,
 		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
 		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp), Mirror: h.Mirror.encode(),
 	})
 	return h
+}
+
+// getEnvelopeVersion makes an earlier release refuse a head with a field that it would ignore.
+func (h Head) getEnvelopeVersion() byte {
+	if h.Mirror.Mode == Asynchronous && !h.SuspendsSubmissions {
+		return envelopeVersion
+	}
+	return mirrorEnvelopeVersion
 }
 
 // IsAuthentic reports whether a holder of the log key wrote the head.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
@@ -23,6 +24,20 @@ const (
 
 func (m MirrorMode) String() string {
 	return [...]string{"asynchronous", "synchronous", "leaving", "detaching"}[m]
+}
+
+// MarshalText returns the mode's name.
+func (m MirrorMode) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (m *MirrorMode) UnmarshalText(text []byte) error {
+	for mode := range Detaching + 1 {
+		if mode.String() == string(text) {
+			*m = mode
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown mirror mode %q", text)
 }
 
 // NeedsPut reports whether the ring must confirm a head of this mode.
@@ -61,11 +76,4 @@ func (s MirrorState) encode() *protocolpb.MirrorState {
 		return nil
 	}
 	return &protocolpb.MirrorState{Mode: uint32(s.Mode), RingId: uint64(s.RingID), LocationDigest: uint64(s.Location), RingHint: s.RingHint}
-}
-
-func (s MirrorState) getEnvelopeVersion() byte {
-	if s.Mode == Asynchronous {
-		return envelopeVersion
-	}
-	return mirrorEnvelopeVersion
 }

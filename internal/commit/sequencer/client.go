@@ -47,6 +47,7 @@ const (
 	StaleWatermark = machine.StaleWatermark
 	Overloaded     = machine.Overloaded
 	Frozen         = machine.Frozen
+	Suspended      = machine.Suspended
 )
 
 const (

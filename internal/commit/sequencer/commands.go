@@ -59,6 +59,11 @@ func (c *Client) Retire(ctx context.Context, shard ct.ShardName) error {
 	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_Retire_{Retire: &sequencerpb.Command_Retire{}}})
 }
 
+// SuspendSubmissions makes the shard refuse new entries, or accept them again. After a suspension, the published tree contains every receipt.
+func (c *Client) SuspendSubmissions(ctx context.Context, shard ct.ShardName, isSuspended bool) error {
+	return c.sendToSequencer(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_SuspendSubmissions{SuspendSubmissions: isSuspended}})
+}
+
 // Move makes successor the shard's sequencer, and keeps the shard from following the others.
 func (c *Client) Move(ctx context.Context, shard ct.ShardName, successor topology.NodeName) error {
 	const takeoverTimeout = 5 * time.Second

@@ -114,6 +114,8 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 		m.Freeze(shard, done)
 	case *sequencerpb.Command_Retire_:
 		m.Retire(shard, done)
+	case *sequencerpb.Command_SuspendSubmissions:
+		m.SuspendSubmissions(shard, action.SuspendSubmissions, done)
 	case *sequencerpb.Command_HaltReason:
 		m.Halt(shard, action.HaltReason, done)
 	case *sequencerpb.Command_MoveTo:

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -16,6 +17,9 @@ const MaxCheckpointAge = 10 * time.Second
 
 const maxAge = ct.Timestamp(MaxCheckpointAge / time.Millisecond)
 
+// maxPredecessorAge keeps an idle synchronous shard's previous checkpoint until the witnesses have the next.
+const maxPredecessorAge = ct.Timestamp((protocol.SynchronousIdleInterval + 2*time.Second) / time.Millisecond)
+
 // Collector merges the cosignatures of one shard. The zero value is usable, and
 // safe for concurrent use.
 type Collector struct {
@@ -23,6 +27,8 @@ type Collector struct {
 	recent []cosignedCheckpoint
 	// newestTimestamp is that of the newest checkpoint, cosigned or not.
 	newestTimestamp ct.Timestamp
+	// previousTimestamp is the value that newestTimestamp had before.
+	previousTimestamp ct.Timestamp
 	// minTimestamp excludes the attempts that were pending at the last Clear.
 	minTimestamp ct.Timestamp
 	// servedTimestamp is that of the last result of BuildNote.
@@ -54,8 +60,12 @@ func (c *Collector) addCosignature(checkpoint ct.Checkpoint, witnessName string,
 func (c *Collector) DiscardExpired(timestamp ct.Timestamp) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.newestTimestamp = max(c.newestTimestamp, timestamp)
-	c.recent = slices.DeleteFunc(c.recent, func(other cosignedCheckpoint) bool { return other.Timestamp+maxAge < timestamp })
+	if timestamp > c.newestTimestamp {
+		c.previousTimestamp, c.newestTimestamp = c.newestTimestamp, timestamp
+	}
+	c.recent = slices.DeleteFunc(c.recent, func(other cosignedCheckpoint) bool {
+		return other.Timestamp+maxAge < timestamp && (other.Timestamp != c.previousTimestamp || other.Timestamp+maxPredecessorAge < timestamp)
+	})
 }
 
 // Clear discards all cosignatures.

@@ -57,6 +57,7 @@ var (
 	SequencerUnavailable = Kind{http.StatusServiceUnavailable, "sequencer_unavailable"}
 	SequencerOverloaded  = Kind{http.StatusServiceUnavailable, "sequencer_overloaded"}
 	ShardNotCreated      = Kind{http.StatusServiceUnavailable, "shard_not_created"}
+	ShardSuspended       = Kind{http.StatusServiceUnavailable, "shard_suspended"}
 	NoMajority           = Kind{http.StatusServiceUnavailable, "no_majority"}
 	Unavailable          = Kind{http.StatusServiceUnavailable, "unavailable"}
 )

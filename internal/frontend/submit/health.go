@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
@@ -14,11 +15,8 @@ import (
 	"navarretrust.example/tilelog/internal/frontend/tiles"
 )
 
-const (
-	idleCommitPeriod = time.Second
-	// maxCommitGap exceeds idleCommitPeriod plus a takeover.
-	maxCommitGap = 5 * time.Second
-)
+// maxCommitDelay exceeds a takeover. A shard may be idle for its mode's interval before it.
+const maxCommitDelay = 4 * time.Second
 
 // HealthChecker decides whether this node can obtain receipts.
 type HealthChecker struct {
@@ -74,22 +72,23 @@ func (h *HealthChecker) CheckHealth(ctx context.Context) error {
 	return nil
 }
 
-func (h *HealthChecker) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint) error {
-	if gap := h.shards[name].progress.measureGap(checkpoint.Timestamp, time.Now()); gap > maxCommitGap {
+func (h *HealthChecker) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint, mode protocol.MirrorMode) error {
+	if gap := h.shards[name].progress.measureGap(checkpoint.Timestamp, time.Now()); gap > mode.GetIdleInterval()+maxCommitDelay {
 		return refusal.SequencerUnavailable.Errorf("shard %s: no commit for %s", name, gap.Round(time.Second))
 	}
 	return nil
 }
 
-// checkProbedProgress also accepts a shard that commits without changing its pinned checkpoint.
+// checkProbedProgress also accepts an idle synchronous shard, and one that commits without changing its pinned checkpoint.
 func (h *HealthChecker) checkProbedProgress(ctx context.Context, name ct.ShardName, checkpoint ct.Checkpoint) error {
-	if h.checkProgress(name, checkpoint) == nil {
+	if h.checkProgress(name, checkpoint, protocol.Asynchronous) == nil {
 		return nil
 	}
-	if description, err := h.describeShard(ctx, name); err == nil && description.Head.IsPinned() {
+	description, _ := h.describeShard(ctx, name) // After an error it has no head.
+	if description.Head.IsPinned() {
 		checkpoint.Timestamp = description.GetCommitTimestamp()
 	}
-	return h.checkProgress(name, checkpoint)
+	return h.checkProgress(name, checkpoint, description.Head.Mirror.Mode)
 }
 
 // progress tracks when a shard's checkpoint last changed.
@@ -106,7 +105,7 @@ func (p *progress) measureGap(timestamp ct.Timestamp, now time.Time) time.Durati
 	defer p.mutex.Unlock()
 	if timestamp > p.timestamp {
 		p.timestamp, p.changedAt = timestamp, now
-		if sinceObservation := now.Sub(p.observedAt); sinceObservation > maxCommitGap {
+		if sinceObservation := now.Sub(p.observedAt); sinceObservation > protocol.Asynchronous.GetIdleInterval()+maxCommitDelay {
 			p.changedAt = now.Add(-min(sinceObservation, max(0, now.Sub(timestamp.Time()))))
 		}
 	}

@@ -56,7 +56,7 @@ func TestFailedHealthCheckLeavesTimeForItsResponse(t *testing.T) {
 				})
 				checkpoint, err := cluster.ReadCheckpoint(t.Context(), cluster.Signer.Name)
 				require.NoError(t, err)
-				time.Sleep(time.Until(checkpoint.Timestamp.Time()) + 2*maxCommitGap)
+				time.Sleep(time.Until(checkpoint.Timestamp.Time()) + 2*(time.Second+maxCommitDelay))
 				startTime := time.Now()
 				require.Error(t, handler.CheckHealth(t.Context()))
 				require.Greater(t, time.Since(startTime), 600*time.Millisecond, "a slow node has time to pass")

@@ -26,7 +26,7 @@ func newMetrics(registerer prometheus.Registerer, memory *admission.Memory, jobs
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "tilelog_receipt_duration_seconds",
 		Help:    "Time from a submission's header to its receipt.",
-		Buckets: []float64{.001, .0025, .005, .0075, .01, .015, .02, .03, .05, .1, .25, .5, 1, 1.5, 2},
+		Buckets: []float64{.001, .0025, .005, .0075, .01, .015, .02, .03, .05, .1, .25, .5, .75, 1, 1.5, 2},
 	}, []string{"kind"})
 	phases := new(phaseHistograms)
 	if registerer != nil {

@@ -28,10 +28,12 @@ func (p *chainPolicy) validateChain(ctx context.Context, shard Shard, certificat
 	if err := p.waitForRoots(ctx); err != nil {
 		return nil, err
 	}
-	policy, err := p.getPolicy(ctx, shard)
+	// The requirements are replicated, so that every node gives the same answer.
+	settings, err := p.getSettings(ctx, shard.Signer.Name)
 	if err != nil {
-		return nil, err
+		return nil, refusal.SequencerUnavailable.Wrap(err)
 	}
+	policy := convertSettings(cmp.Or(settings, shard.Settings))
 	// The local clock may be wrong by any amount. A checkpoint's timestamp comes from f+1 clocks.
 	if policy.RejectExpired {
 		if latest := p.getLatestCheckpoint(shard.Signer.Name).Timestamp.Time(); latest.After(time.Now()) {
@@ -46,7 +48,11 @@ func (p *chainPolicy) validateChain(ctx context.Context, shard Shard, certificat
 	if readErr != nil {
 		return nil, refusal.SequencerUnavailable.Wrap(readErr)
 	}
-	policy.Now = checkpoint.Timestamp.Time().Add(idleCommitPeriod)
+	mode := protocol.Asynchronous
+	if settings.WaitsForMirror {
+		mode = protocol.Synchronous
+	}
+	policy.Now = checkpoint.Timestamp.Time().Add(mode.GetIdleInterval())
 	return p.validator.Parse(certificates, isPrecertificate, policy)
 }
 
@@ -67,15 +73,9 @@ func isRejection(err error) bool {
 	return isInvalid || errors.Is(err, roots.ErrNotSynchronized)
 }
 
-// getPolicy returns the shard's replicated requirements, so that every node gives the same answer.
-func (p *chainPolicy) getPolicy(ctx context.Context, shard Shard) (chain.Policy, error) {
-	settings, err := p.getSettings(ctx, shard.Signer.Name)
-	if err != nil {
-		return chain.Policy{}, refusal.SequencerUnavailable.Wrap(err)
-	}
-	settings = cmp.Or(settings, shard.Settings)
+func convertSettings(settings protocol.Settings) chain.Policy {
 	return chain.Policy{
 		NotAfterStart: time.Unix(int64(settings.NotAfterStart), 0).UTC(), NotAfterEnd: time.Unix(int64(settings.NotAfterLimit), 0).UTC(),
 		RejectExpired: settings.RejectExpired, RequireServerAuth: settings.RequireServerAuth,
-	}, nil
+	}
 }

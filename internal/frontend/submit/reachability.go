@@ -86,7 +86,7 @@ func (h *HealthChecker) probeSequencer(shard *shardHealth) error {
 		return nil
 	}
 	before, err := h.describeShard(ctx, name)
-	isCommitting := err == nil && h.checkProgress(name, before.Checkpoint) == nil
+	isCommitting := err == nil && h.checkProgress(name, before.Checkpoint, before.Head.Mirror.Mode) == nil
 	if !isCommitting || before.HeartbeatAge > heartbeatWindow {
 		return nil
 	}

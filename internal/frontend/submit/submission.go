@@ -31,6 +31,7 @@ var (
 	errStaleWatermark = refusal.IndexUnavailable.Errorf("the deduplication index is behind the sequencer's window")
 	errOverloaded     = refusal.SequencerOverloaded.Errorf("the sequencer's queue is full")
 	errFrozen         = refusal.ShardFrozen.Errorf("the shard is read-only")
+	errSuspended      = refusal.ShardSuspended.Errorf("the operator has suspended submissions")
 )
 
 // step is where a submission continues, after a retry too.
@@ -216,6 +217,8 @@ func (s *submission) logEntry(ctx context.Context) error {
 		return errOverloaded
 	case sequencer.Frozen:
 		return errFrozen
+	case sequencer.Suspended:
+		return errSuspended
 	}
 	return refusal.Unavailable.Errorf("unknown sequencer outcome %d", finished.result.Outcome)
 }

@@ -12,6 +12,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/httpclient"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -35,13 +36,16 @@ type Status struct {
 
 // ShardStatus is what a majority of a shard's write set reports.
 type ShardStatus struct {
-	Name       ct.ShardName        `json:"name"`
-	Sequencer  topology.NodeName   `json:"sequencer"`
-	TreeSize   ct.TreeSize         `json:"tree_size"`
-	Timestamp  ct.Timestamp        `json:"timestamp"`
-	WriteSet   []topology.NodeName `json:"write_set"`
-	Epoch      uint64              `json:"epoch"`
-	Frozen     bool                `json:"frozen,omitempty"`
+	Name      ct.ShardName        `json:"name"`
+	Sequencer topology.NodeName   `json:"sequencer"`
+	TreeSize  ct.TreeSize         `json:"tree_size"`
+	Timestamp ct.Timestamp        `json:"timestamp"`
+	WriteSet  []topology.NodeName `json:"write_set"`
+	Epoch     uint64              `json:"epoch"`
+	Frozen    bool                `json:"frozen,omitempty"`
+	Suspended bool                `json:"suspended,omitempty"`
+	// MirrorMode is the mode in force. A shard without a mirror is asynchronous.
+	MirrorMode protocol.MirrorMode `json:"mirror_mode"`
 	NotCreated bool                `json:"not_created,omitempty"`
 	// Error says why no majority answered. TreeSize and Timestamp are then the
 	// newest that this node has seen.

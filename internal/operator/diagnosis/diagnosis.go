@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// maxCheckpointAge allows for skew between the observer's clock and the cluster's.
-	maxCheckpointAge = 10 * time.Second
-	maxListedCount   = 10
+	// maxCheckpointDelay follows the idle interval. It allows for skew between the observer's clock and the cluster's.
+	maxCheckpointDelay = 9 * time.Second
+	maxListedCount     = 10
 )
 
 // Cluster is what an operator's machine or a node has observed.
@@ -65,6 +65,8 @@ type Shard struct {
 	Name         ct.ShardName
 	LogID        []byte
 	IsNotCreated bool
+	IsSuspended  bool
+	MirrorMode   protocol.MirrorMode
 	// CheckpointTime is zero if the query failed.
 	CheckpointTime       time.Time
 	WriteSet             protocol.WriteSet
@@ -73,7 +75,9 @@ type Shard struct {
 }
 
 // IsStalled reports whether a shard whose latest checkpoint has checkpointTime has stopped committing.
-func IsStalled(checkpointTime, now time.Time) bool { return now.Sub(checkpointTime) > maxCheckpointAge }
+func IsStalled(checkpointTime time.Time, mode protocol.MirrorMode, now time.Time) bool {
+	return now.Sub(checkpointTime) > mode.GetIdleInterval()+maxCheckpointDelay
+}
 
 // Health is the state of a cluster, or the state that one finding implies.
 type Health string
@@ -130,7 +134,7 @@ func (c Cluster) BuildReport() Report {
 			findings = append(findings, c.DiagnoseRedundancy()...)
 		}
 	}
-	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseClocks(), c.diagnoseEvidence(), c.diagnoseArchive(),
+	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseSuspension(), c.diagnoseClocks(), c.diagnoseEvidence(), c.diagnoseArchive(),
 		c.diagnoseWrongClocks(), c.diagnoseLockAlarms(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory(), c.diagnoseZones())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {

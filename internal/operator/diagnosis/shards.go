@@ -11,8 +11,24 @@ import (
 	"navarretrust.example/tilelog/internal/storage/placement"
 )
 
+// isStalled does not wait for the longer idle interval of a synchronous shard whose takeover has failed.
 func (c Cluster) isStalled(shard Shard) bool {
-	return !shard.IsNotCreated && IsStalled(shard.CheckpointTime, c.Time)
+	mode := shard.MirrorMode
+	if slices.ContainsFunc(c.Nodes, func(node Node) bool {
+		own, _ := node.findShard(shard.Name)
+		return own.TakeoverError != ""
+	}) {
+		mode = protocol.Asynchronous
+	}
+	return !shard.IsNotCreated && IsStalled(shard.CheckpointTime, mode, c.Time)
+}
+
+func (c Cluster) diagnoseSuspension() []Finding {
+	names := c.selectShards(func(shard Shard) bool { return shard.IsSuspended })
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, IsAdvisory: true, Cause: fmt.Sprintf("An operator has suspended %s.", c.formatShards(names)),
+		Effect: "New entries get status 503. Reads continue.", NextStep: "Run `tilelog shard resume` when the maintenance is complete.",
+	})
 }
 
 func (c Cluster) isAnswering(name topology.NodeName) bool {

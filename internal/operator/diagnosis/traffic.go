@@ -41,15 +41,16 @@ func (c Cluster) MergeTraffic() (submissions, reads traffic.Report) {
 	return traffic.MergeReports(submissionReports), traffic.MergeReports(readReports)
 }
 
-// isRefusal distinguishes a lack of capacity or availability from a client's error. diagnoseCreation
-// reports a shard that is not created.
+// isRefusal distinguishes a lack of capacity or availability from a client's error. Other findings
+// report a shard that is suspended or not created.
 func isRefusal(item traffic.ErrorRate) bool {
-	return item.Status == http.StatusServiceUnavailable && item.Cause != refusal.ShardNotCreated.Cause || item.Status == http.StatusTooManyRequests
+	hasOwnFinding := item.Cause == refusal.ShardNotCreated.Cause || item.Cause == refusal.ShardSuspended.Cause
+	return item.Status == http.StatusServiceUnavailable && !hasOwnFinding || item.Status == http.StatusTooManyRequests
 }
 
-// isRejection excludes a frozen shard's answer, which is the purpose of a freeze.
+// isRejection excludes the answer of a frozen or suspended shard, which the operator has asked for.
 func isRejection(item traffic.ErrorRate) bool {
-	return !isRefusal(item) && item.Cause != refusal.ShardFrozen.Cause
+	return !isRefusal(item) && item.Cause != refusal.ShardFrozen.Cause && item.Cause != refusal.ShardSuspended.Cause
 }
 
 // summarizeErrors returns the share of requests with a matching error, the most frequent cause, and a sample of each cause.

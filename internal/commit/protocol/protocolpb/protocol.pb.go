@@ -229,9 +229,11 @@ type Head struct {
 	JoiningMembers     []string  `protobuf:"bytes,12,rep,name=joining_members,json=joiningMembers,proto3" json:"joining_members,omitempty"`
 	Settings           *Settings `protobuf:"bytes,15,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Absent for an asynchronous head. Its presence needs envelope version 2.
-	Mirror        *MirrorState `protobuf:"bytes,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mirror *MirrorState `protobuf:"bytes,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// It needs envelope version 2 too.
+	SuspendsSubmissions bool `protobuf:"varint,60,opt,name=suspends_submissions,json=suspendsSubmissions,proto3" json:"suspends_submissions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -402,6 +404,13 @@ func (x *Head) GetMirror() *MirrorState {
 		return x.Mirror
 	}
 	return nil
+}
+
+func (x *Head) GetSuspendsSubmissions() bool {
+	if x != nil {
+		return x.SuspendsSubmissions
+	}
+	return false
 }
 
 type MirrorState struct {
@@ -2341,7 +2350,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\x80\a\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xb3\a\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2365,7 +2374,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	" \x03(\x04R\x12acceptedTimestamps\x12'\n" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\x128\n" +
-	"\x06mirror\x182 \x01(\v2 .tilelog.protocol.v1.MirrorStateR\x06mirror\"\x80\x01\n" +
+	"\x06mirror\x182 \x01(\v2 .tilelog.protocol.v1.MirrorStateR\x06mirror\x121\n" +
+	"\x14suspends_submissions\x18< \x01(\bR\x13suspendsSubmissions\"\x80\x01\n" +
 	"\vMirrorState\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x17\n" +
 	"\aring_id\x18\x02 \x01(\x06R\x06ringId\x12\x1b\n" +

@@ -81,6 +81,9 @@ func (c *committer) dequeueRequests(b *batch) {
 		}
 		b.requests, size = append(b.requests, c.dequeue()), size.add(r.submissions.size)
 		c.lifecycle = max(c.lifecycle, r.lifecycle)
+		if r.suspendsSubmissions != nil {
+			c.head.SuspendsSubmissions = *r.suspendsSubmissions
+		}
 		c.sealingLimit.chargeEntries(r.submissions.Count(), c.env.Now())
 		r.roundDelay = c.computeRoundDelay(r)
 	}
@@ -125,6 +128,8 @@ func (c *committer) selectRefusal(timestamp ct.Timestamp) *Result {
 	switch {
 	case c.lifecycle != protocol.Active:
 		return &Result{Outcome: Frozen}
+	case c.head.SuspendsSubmissions:
+		return &Result{Outcome: Suspended}
 	case c.isPastFreezeTime(timestamp):
 		return &Result{Outcome: Retry} // The freeze awaits clocks that agree.
 	case len(c.head.Membership.Current) < min(2, c.getSettings().WriteSetSize):
@@ -204,6 +209,7 @@ func (c *committer) advanceHead(timestamp ct.Timestamp, checksum protocol.Checks
 		AcceptedTimestamps: c.listAcceptedTimestamps(membership.Current),
 		JoiningMembers:     c.listJoiningMembers(membership),
 
+		SuspendsSubmissions:     c.head.SuspendsSubmissions,
 		IsGenerationInterrupted: c.claim.current != c.claim.proposed,
 		MirrorRequirement:       c.head.MirrorRequirement.Advance(timestamp, c.record.Head.Timestamp, c.machine.HasMirror),
 	}.Authenticate(c.signer)

@@ -99,6 +99,21 @@ func (s *shard) advanceLifecycle(lifecycle protocol.Lifecycle, done func(error))
 	s.enqueue(&request{lifecycle: lifecycle, done: func(_ Answer, err error) { done(err) }})
 }
 
+// SuspendSubmissions makes the shard refuse new entries, or accept them again. done is called once a head that says so is published.
+func (m *Machine) SuspendSubmissions(name ct.ShardName, isSuspended bool, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if !s.isServing() {
+			return ErrNotSequencer
+		}
+		// A shard that waits for the mirror has such heads already.
+		if outdated := topology.ListOutdatedNodes(s.env.Nodes()); isSuspended && len(outdated) > 0 && s.term.head.Mirror.Mode == protocol.Asynchronous {
+			return fmt.Errorf("the nodes %v are not known to run this release; start, upgrade or remove them", outdated)
+		}
+		s.enqueue(&request{suspendsSubmissions: &isSuspended, done: func(_ Answer, err error) { done(err) }})
+		return nil
+	})
+}
+
 // Move hands the shard over to successor and pins it there. It does not wait for the takeover.
 func (m *Machine) Move(name ct.ShardName, successor topology.NodeName, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {

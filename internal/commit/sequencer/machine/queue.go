@@ -46,6 +46,8 @@ const (
 	Overloaded
 	// Frozen shards accept no new entries.
 	Frozen
+	// Suspended shards accept none until an operator resumes them.
+	Suspended
 )
 
 // Result answers one Submission. Index and Timestamp are set for Committed and Unverified.
@@ -84,6 +86,8 @@ type request struct {
 	done   func(Answer, error)
 	// lifecycle is the least that the request's batch has, in whichever term it is cut.
 	lifecycle protocol.Lifecycle
+	// suspendsSubmissions, if not nil, sets that field of the batch's head.
+	suspendsSubmissions *bool
 }
 
 // Submit queues submissions, whose blocks it retains and does not modify. issuers may omit those of

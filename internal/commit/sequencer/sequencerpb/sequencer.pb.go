@@ -236,6 +236,7 @@ type Command struct {
 	//	*Command_MoveTo
 	//	*Command_TakeOverFrom
 	//	*Command_HaltReason
+	//	*Command_SuspendSubmissions
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// For take_over_from: no operator chose the successor, so the shard may follow the others again.
 	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
@@ -372,6 +373,15 @@ func (x *Command) GetHaltReason() string {
 	return ""
 }
 
+func (x *Command) GetSuspendSubmissions() bool {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SuspendSubmissions); ok {
+			return x.SuspendSubmissions
+		}
+	}
+	return false
+}
+
 func (x *Command) GetIsAutomatic() bool {
 	if x != nil {
 		return x.IsAutomatic
@@ -434,6 +444,11 @@ type Command_HaltReason struct {
 	HaltReason string `protobuf:"bytes,13,opt,name=halt_reason,json=haltReason,proto3,oneof"`
 }
 
+type Command_SuspendSubmissions struct {
+	// False resumes them.
+	SuspendSubmissions bool `protobuf:"varint,40,opt,name=suspend_submissions,json=suspendSubmissions,proto3,oneof"`
+}
+
 func (*Command_Create_) isCommand_Action() {}
 
 func (*Command_ReserveImport_) isCommand_Action() {}
@@ -451,6 +466,8 @@ func (*Command_MoveTo) isCommand_Action() {}
 func (*Command_TakeOverFrom) isCommand_Action() {}
 
 func (*Command_HaltReason) isCommand_Action() {}
+
+func (*Command_SuspendSubmissions) isCommand_Action() {}
 
 type CommandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -990,7 +1007,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x17queue_delay_nanoseconds\x18\t \x01(\x03R\x15queueDelayNanosecondsB\f\n" +
 	"\n" +
 	"_sequencerB\x18\n" +
-	"\x16_residence_nanoseconds\"\x81\x06\n" +
+	"\x16_residence_nanoseconds\"\xb4\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -1003,7 +1020,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\amove_to\x18\x05 \x01(\tH\x00R\x06moveTo\x12B\n" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x12!\n" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
-	"haltReason\x12!\n" +
+	"haltReason\x121\n" +
+	"\x13suspend_submissions\x18( \x01(\bH\x00R\x12suspendSubmissions\x12!\n" +
 	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x12'\n" +
 	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x120\n" +
 	"\x14last_entry_timestamp\x18\x15 \x01(\x04R\x12lastEntryTimestamp\x1a\b\n" +
@@ -1125,6 +1143,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 		(*Command_MoveTo)(nil),
 		(*Command_TakeOverFrom)(nil),
 		(*Command_HaltReason)(nil),
+		(*Command_SuspendSubmissions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -5,10 +5,11 @@ import { HISTORY_MILLISECONDS, TrafficHistory } from "./traffic.js";
 
 const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 3000;
-const MAX_CHECKPOINT_AGE_MILLISECONDS = 10000;
+// These are the limits of diagnosis.IsStalled, by mirror mode.
+const MAX_CHECKPOINT_AGE_MILLISECONDS = { asynchronous: 10000, synchronous: 21000, leaving: 21000, detaching: 10000 };
 const MAX_TAKEOVER_COUNT = 16;
 const MAX_NODE_ROW_COUNT = 100;
-const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", serving: "ok", active: "ok", degraded: "warning", recovering: "warning", frozen: "muted", "not-created": "muted" };
+const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", serving: "ok", active: "ok", degraded: "warning", recovering: "warning", suspended: "warning", frozen: "muted", "not-created": "muted" };
 const DATA_KINDS = ["write_set", "segments", "index"];
 
 const traffic = new TrafficHistory();
@@ -29,7 +30,8 @@ const formatDuration = (seconds) => (seconds < 10 ? `${formatNumber(1000 * secon
 function getShardState(shard, now) {
   if (shard.not_created) return "not-created";
   if (shard.error) return "unavailable";
-  if (now - shard.timestamp > MAX_CHECKPOINT_AGE_MILLISECONDS) return "stalled";
+  if (now - shard.timestamp > MAX_CHECKPOINT_AGE_MILLISECONDS[shard.mirror_mode]) return "stalled";
+  if (shard.suspended) return "suspended";
   return shard.frozen ? "frozen" : "active";
 }
 
