@@ -9,7 +9,7 @@ import (
 )
 
 // phaseNames are consecutive, and together cover an entry's time at the sequencer.
-var phaseNames = [...]string{"parse", "mutex", "queue", "sequence", "append", "swap", "publish", "respond"}
+var phaseNames = [...]string{"parse", "mutex", "queue", "sequence", "append", "mirror", "swap", "publish", "respond"}
 
 var (
 	phaseBuckets     = prometheus.ExponentialBuckets(0.000125, 2, 16)
@@ -42,7 +42,7 @@ func (h *phaseHistograms) observeCalls(calls []*submitCall) {
 			continue
 		}
 		boundaries := [len(phaseNames) + 1]time.Time{
-			call.receiveTime, call.parseTime, call.queueTime, batch.Dequeued, batch.Sequenced, batch.Durable, batch.Committed, call.endTime, now,
+			call.receiveTime, call.parseTime, call.queueTime, batch.Dequeued, batch.Sequenced, batch.Durable, batch.Mirrored, batch.Committed, call.endTime, now,
 		}
 		h.entryCount += uint64(call.entryCount)
 		for i := range h.phases {

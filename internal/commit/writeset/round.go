@@ -23,7 +23,7 @@ var (
 // SelectRoundLink returns the link for a sequencer's request. Reads and the chunks of a
 // catch-up belong to no round, because they would delay other shards.
 func SelectRoundLink(request *protocolpb.Request) (service peer.LinkService, isInRound bool) {
-	if request.GetPoll() != nil || request.GetPublish() != nil {
+	if request.GetPoll() != nil || request.GetPublish() != nil || request.GetQuery() != nil {
 		return ControlLink, true
 	}
 	return WriteLink, request.GetFence() != nil || request.GetAppend().GetHead() != nil

@@ -20,9 +20,12 @@ type batch struct {
 	blocks []byte
 	size   entrySize
 	// issuers includes those of entries that no earlier batch of the term carries.
-	issuers  [][]byte
-	head     protocol.Head
-	requests []*request
+	issuers [][]byte
+	head    protocol.Head
+	// frontier is that of head, if it needs a PUT. endsObject means that head was sent to the ring.
+	frontier   []byte
+	endsObject bool
+	requests   []*request
 	// length is its cost, with the issuers and the overhead.
 	length int
 	times  BatchTimes
@@ -32,7 +35,7 @@ type batch struct {
 
 // BatchTimes has the time at which a batch completed each step of its commit.
 type BatchTimes struct {
-	Dequeued, Sequenced, Durable, Committed time.Time
+	Dequeued, Sequenced, Durable, Mirrored, Committed time.Time
 }
 
 // answerRequests requires that every checkpoint read covers b.
@@ -48,7 +51,7 @@ func (b *batch) answerRequests() {
 func (c *committer) cutBatch() {
 	b := &batch{start: c.head.Size, length: batchOverheadBytes, times: BatchTimes{Dequeued: c.machine.readPreciseClock()}}
 	// After a failover the first batch is empty, so that the last chunk of a copy can carry its head.
-	if c.window != nil && (c.head.Epoch == c.epoch || c.cause == CauseNewMemberBoot) {
+	if c.window != nil && (c.head.Epoch == c.epoch || c.cause.isRenewal()) {
 		c.dequeueRequests(b)
 	}
 	c.refreshSettings()
@@ -66,6 +69,9 @@ func (c *committer) cutBatch() {
 	}
 	c.advanceHead(timestamp, checksum)
 	b.head, b.times.Sequenced = c.head, c.machine.readPreciseClock()
+	if c.mode.NeedsPut() {
+		b.frontier = c.frontier.Encode()
+	}
 	c.batches, c.unpublishedBytes, c.lastBatchTime = append(c.batches, b), c.unpublishedBytes+b.length, c.env.Now()
 }
 
@@ -201,6 +207,7 @@ func (c *committer) advanceHead(timestamp ct.Timestamp, checksum protocol.Checks
 		Membership:    membership,
 		Lifecycle:     c.lifecycle,
 		Settings:      c.head.Settings,
+		Mirror:        c.advanceMirrorState(),
 
 		Generation:         cmp.Or(c.claim.current, c.head.Generation),
 		CommittedLifecycle: committedLifecycle,

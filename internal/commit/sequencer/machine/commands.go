@@ -162,6 +162,6 @@ func (m *Machine) Resign() (isPending bool) {
 	m.reviewPlacement()
 	m.advance()
 	return slices.ContainsFunc(m.shards, func(s *shard) bool {
-		return s.successor != "" || s.term != nil && !s.canHandOver() && (s.isServing() || s.term.cause == CauseHandover || s.term.cause == CauseNewMemberBoot)
+		return s.successor != "" || s.term != nil && !s.canHandOver() && (s.isServing() || s.term.cause == CauseHandover || s.term.cause.isRenewal())
 	})
 }

@@ -20,7 +20,8 @@ const retentionDuration = 2 * time.Second
 // committer is the part of a term that orders submissions into batches, and commits and publishes those.
 type committer struct {
 	*term
-	// frontier and lifecycle are those of head.
+	// frontier, lifecycle and mode are those of head.
+	mode      protocol.MirrorMode
 	frontier  tree.Frontier
 	lifecycle protocol.Lifecycle
 	// window is nil until it is loaded or inherited.
@@ -39,14 +40,16 @@ type committer struct {
 	firstDequeueTime time.Time
 	// mayCutBatch is set during a round.
 	mayCutBatch bool
-	// isFlushing prevents further batches before a renewal.
+	// isFlushing prevents further batches and PUTs before a renewal or a handover.
 	isFlushing bool
 
 	// swaps are in the order of their heads.
-	swaps      []*pendingSwap
-	checkpoint ct.Checkpoint
-	claim      generationClaim
-	gap        gapCheck
+	swaps []*pendingSwap
+	// swappedTimestamp is that of the term's last head that the lock has confirmed.
+	swappedTimestamp ct.Timestamp
+	checkpoint       ct.Checkpoint
+	claim            generationClaim
+	gap              gapCheck
 	// isCommitWithheld is set during confirmImportedHead, and during a claim that follows the fences.
 	isCommitWithheld bool
 }
@@ -65,13 +68,22 @@ func (c *committer) advanceCommits() {
 }
 
 func (c *committer) finishDurableBatches() {
-	c.commitDurableBatches() // 3. Compare-and-swap, and only then sign.
-	for _, f := range c.replicator.followers {
-		c.publishCheckpoint(f) // 4. Members hold the checkpoint.
+	if c.ring.advanceRing(); c.err != nil { // 3. In synchronous mode, the bucket confirms them.
+		return
 	}
-	c.releasePublishedBatches() // 5. Submit nodes may sign receipts.
+	c.commitDurableBatches() // 4. Compare-and-swap, and only then sign.
+	for _, f := range c.replicator.followers {
+		c.ring.confirmEpoch(f)
+	}
+	c.signCommittedHead()
+	for _, f := range c.replicator.followers {
+		c.publishCheckpoint(f) // 5. Members hold the checkpoint.
+	}
+	c.releasePublishedBatches() // 6. Submit nodes may sign receipts.
 	c.delegatePublications()
 }
+
+func (c *committer) listUnpublishedBatches() []*batch { return c.batches[c.publishedCount:] }
 
 // pendingSwap is a record that the term has sent to the lock, and that is after term.record.
 type pendingSwap struct {
@@ -88,8 +100,8 @@ func (c *committer) commitDurableBatches() {
 	if len(c.swaps) > 0 {
 		last = &c.swaps[len(c.swaps)-1].record
 	}
-	for _, b := range slices.Backward(c.batches[c.publishedCount:]) {
-		if b.head.IsAfter(last.Head) && c.replicator.isDurable(b.head) && c.claimGeneration(b.head.Generation) {
+	for _, b := range slices.Backward(c.listUnpublishedBatches()) {
+		if b.head.IsAfter(last.Head) && c.replicator.isDurable(b.head) && c.ring.maySwap(b) && c.claimGeneration(b.head.Generation) {
 			if c.wasSuspendedAt(b.head) && !c.advanceGapCheck(c.head) {
 				return // The batch may have been only in memory, so another history may lack it.
 			}
@@ -122,8 +134,7 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 			c.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
 		default:
 			c.record, c.swaps = c.swaps[index].record, c.swaps[index+1:]
-			c.checkpoint, c.err = c.record.Head.SignCheckpoint(c.signer)
-			c.recordCommitTimes()
+			c.swappedTimestamp = c.record.Head.Timestamp
 			c.machine.swapDuration = c.env.Now().Sub(swap.startTime)
 			c.swapTime = c.env.Now()
 		}
@@ -131,11 +142,26 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 	})
 }
 
-// recordCommitTimes marks the batches that c.record covers. One may have become durable only with a later one's write set.
+// signCommittedHead signs the newest head that the lock covers, and that its mode lets be signed.
+func (c *committer) signCommittedHead() {
+	for _, b := range slices.Backward(c.listUnpublishedBatches()) {
+		if b.head.Timestamp <= c.checkpoint.Timestamp {
+			return
+		}
+		if b.head.Timestamp <= c.swappedTimestamp && c.ring.maySign(b) {
+			c.checkpoint, c.err = b.head.SignCheckpoint(c.signer)
+			c.recordCommitTimes()
+			return
+		}
+	}
+}
+
+// recordCommitTimes marks the batches that c.checkpoint covers. One may have become durable only with a later one's write set.
 func (c *committer) recordCommitTimes() {
-	for _, b := range c.batches[c.publishedCount:] {
-		if b.times.Committed.IsZero() && !b.head.IsAfter(c.record.Head) {
+	for _, b := range c.listUnpublishedBatches() {
+		if b.times.Committed.IsZero() && b.head.Timestamp <= c.checkpoint.Timestamp {
 			b.times.Durable, b.times.Committed = cmp.Or(b.times.Durable, c.env.Now()), c.env.Now()
+			b.times.Mirrored = cmp.Or(b.times.Mirrored, b.times.Durable)
 		}
 	}
 }
@@ -166,7 +192,7 @@ func (c *committer) newPublication(f *follower) *protocolpb.Request {
 // delegatePublications answers each request whose own member would complete the majority that
 // holds the checkpoint. The caller then publishes there, which saves a round trip.
 func (c *committer) delegatePublications() {
-	for _, b := range c.batches[c.publishedCount:] {
+	for _, b := range c.listUnpublishedBatches() {
 		if b.head.Timestamp > c.checkpoint.Timestamp {
 			return
 		}

@@ -30,6 +30,9 @@ func (c *committer) advanceGapCheck(head protocol.Head) bool {
 	switch gap := &c.gap; {
 	case !c.machine.HasMirror || head.IsPinned():
 		return true
+	case head.Mirror.Mode != protocol.Asynchronous || c.mode != protocol.Asynchronous:
+		c.resetCommitGap() // Each PUT is such a check, and an operator has waived it for a detaching head.
+		return true
 	case c.claim.proposed != (protocol.Generation{}) && !c.claim.isGranted:
 		return true // Nothing is signed before the claim, which changes the generation that a check would compare.
 	case gap.isPending:

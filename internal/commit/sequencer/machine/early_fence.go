@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -22,6 +23,9 @@ func (s *shard) isEarlyFenceDue() bool {
 func (t *takeover) takeOverWithEarlyFence() error {
 	knownHead, awaitRecord := t.latestHead, startOperation(t, t.readLock)
 	if err := t.learnBootIDs(); err != nil {
+		return err
+	}
+	if err := t.prepareRing(); err != nil {
 		return err
 	}
 	// Another standby may claim the next counter meanwhile. With equal counters, both takeovers would fail.
@@ -47,8 +51,8 @@ func (t *takeover) takeOverWithEarlyFence() error {
 		return err
 	}
 	t.detectLockRollback(knownHead)
-	if err := t.checkForRollback(reports, adopted); err != nil {
-		return err
+	if selected, err := t.selectHead(reports, adopted); err != nil || selected.TreeHead != adopted.TreeHead || selected.Epoch != adopted.Epoch {
+		return cmp.Or(err, fmt.Errorf("%w: the ring is ahead of the write set", errSuperseded))
 	}
 	t.committer.isCommitWithheld = true
 	t.cutFirstBatch()

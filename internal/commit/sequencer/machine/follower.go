@@ -43,13 +43,15 @@ type follower struct {
 	hasAbandonedPull bool
 
 	acceptedTimestamp, checkpointTimestamp, sentCheckpointTimestamp ct.Timestamp
+	// epochTimestamp is the ring's last confirmed head before a query that has found it in the term's epoch.
+	epochTimestamp, sentEpochTimestamp ct.Timestamp
 	// pendingTime is when the first call since its last durable write was sent, or zero.
 	pendingTime time.Time
 	// mismatchCount counts the appends that it has refused since it last accepted a head.
 	mismatchCount int
 	// These count the calls in flight. Both are bounded, so a slow follower receives
 	// larger appends and never builds a queue.
-	replicationCount, publicationCount int
+	replicationCount, publicationCount, epochQueryCount int
 	// sentTimestamp is that of the last head sent, or zero if no append may be pipelined after it.
 	sentTimestamp ct.Timestamp
 }

@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
@@ -19,10 +20,12 @@ func (s *shard) reviewTerm() {
 	case t.takeover.hasLostAdoptedTail():
 		s.succeedTerm(t, t.cause) // Adopting another tail needs a new epoch.
 	case !s.isServing():
+	case t.handover != nil:
+		s.advanceHandover()
 	case t.renewal != nil:
 		s.advanceRenewal()
 	default:
-		if t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember()); !t.unboundTime.IsZero() {
+		if t.unboundTime = updateStartTime(t.unboundTime, s.env.Now(), t.hasUnboundMember() || t.isModeChangeDue()); !t.unboundTime.IsZero() {
 			s.advanceRenewal()
 		} else {
 			s.setProblem(nil)
@@ -95,10 +98,29 @@ func (s *shard) listPrecedingStandbys() []topology.NodeName {
 	return order[:slices.Index(order, s.machine.Name)]
 }
 
-// handOver stops committing at once, so that the successor's compare-and-swap does
+// pendingHandover waits until no PUT of the term is in flight. One that landed later would end the successor's term.
+type pendingHandover struct {
+	policy.Handover
+	isPinned bool
+	deadline time.Time
+}
+
+func (s *shard) handOver(h policy.Handover, isPinned bool) {
+	s.term.handover = &pendingHandover{h, isPinned, s.env.Now().Add(silenceTimeout)}
+	s.advanceHandover()
+}
+
+func (s *shard) advanceHandover() {
+	t := s.term
+	if t.committer.isFlushing = true; t.ring.isIdle() || s.env.Now().After(t.handover.deadline) {
+		s.requestTakeover(t.handover.Handover, t.handover.isPinned)
+	}
+}
+
+// requestTakeover stops committing at once, so that the successor's compare-and-swap does
 // not compete with this node's. If the request is lost, the heartbeats have
 // stopped and a standby takes over.
-func (s *shard) handOver(h policy.Handover, isPinned bool) {
+func (s *shard) requestTakeover(h policy.Handover, isPinned bool) {
 	s.logger.Info("handing the shard over", "successor", h.Successor, "reason", h.Reason)
 	s.successor, s.nextAttemptTime = h.Successor, s.env.Now().Add(heartbeatTimeout)
 	s.env.RequestTakeover(h.Successor, s.signer.Name, s.latestEpoch, isPinned, heartbeatTimeout, func(err error) {

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -39,6 +40,8 @@ type Limits struct {
 	UnsealedCount int
 	// Window is the recent keys that a shard retains at least, and LoadedWindow those that a takeover reads.
 	Window, LoadedWindow WindowLimit
+	// Ring has the ring's dimensions, or zero for those of production.
+	Ring ring.Options
 }
 
 // WindowLimit selects the keys of the last Duration, but between MinKeyCount and MaxKeyCount.
@@ -109,11 +112,13 @@ func New(options Options) *Machine {
 
 // AddShard makes the machine a standby for a shard of which it knows nothing, as after a start.
 func (m *Machine) AddShard(signer *ct.Signer) {
-	m.shards = append(m.shards, &shard{
+	s := &shard{
 		machine: m, env: m.Environment, signer: signer,
 		logger: m.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
 		memberSuspensions: map[topology.NodeName]time.Time{},
-	})
+	}
+	s.mirror = openRing(s)
+	m.shards = append(m.shards, s)
 }
 
 // RemoveShard ends the shard's term without a handover. Its pending callbacks start no other.
@@ -166,6 +171,9 @@ func (m *Machine) tick() {
 		s.refreshHint()
 		s.refreshSealingLimit()
 		s.replicateRestriction()
+		s.storeHaltInRing()
+		s.refreshMajorityTime()
+		s.prepareModeEntry()
 		s.refreshClock(s.latestHead.Membership.Current)
 	}
 	m.allowance = m.Monitor.GetAllowance()
@@ -217,6 +225,7 @@ type ShardStatus struct {
 	HasForked bool
 	// LacksClockAgreement means that this node serves the shard although fewer than f+1 members' clocks agree.
 	LacksClockAgreement bool
+	Mirror              MirrorStatus
 	// Takeovers lists this node's recent takeovers, oldest first.
 	Takeovers []Takeover
 }
@@ -237,7 +246,8 @@ func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
 			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
-			Problem: s.problem, Reason: s.problemReason, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers, LacksClockAgreement: s.isServing() && !s.clock.isAgreed,
+			Problem: s.problem, Reason: s.problemReason, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers,
+			LacksClockAgreement: s.isServing() && !s.clock.isAgreed, Mirror: s.getMirrorStatus(),
 		})
 	}
 	return statuses

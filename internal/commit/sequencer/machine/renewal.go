@@ -15,13 +15,14 @@ const (
 	appendStallTimeout = 500 * time.Millisecond
 )
 
-// renewal is the next epoch of a serving term, which a member's new boot needs.
+// renewal is the next epoch of a serving term, which a member's new boot or another mirror mode needs.
 // See journal/member-return.md.
 //
 //  1. The term learns the boot IDs, and its next commit also claims the epoch.
 //  2. It then cuts no batch, and waits until its last one is durable.
 //  3. The next term fences and continues as in any takeover. Meanwhile its predecessor
-//     commits and publishes the remaining batches, which every fenced quorum reports.
+//     commits and publishes the remaining batches, which every fenced quorum reports. Those that the
+//     ring has not confirmed wait for the next term's first commit.
 type renewal struct {
 	epoch     protocol.Epoch
 	followers []*follower
@@ -71,12 +72,28 @@ func (s *shard) advanceRenewal() {
 			t.renewal = &renewal{followers: s.machine.newFollowers(t.head.Membership.Members().Union(s.plan.writeSet)), epoch: s.newEpoch()}
 		}
 	case t.record.Epoch == t.renewal.epoch:
-		if t.committer.isFlushing = true; t.replicator.isDurable(t.head) {
-			s.term = nil // It stays open, as the predecessor.
-			s.succeedTerm(t, CauseNewMemberBoot)
-			s.term.predecessor, s.term.epoch, s.term.replicator.followers = t, t.renewal.epoch, t.renewal.followers
+		if t.committer.isFlushing = true; t.replicator.isDurable(t.head) && t.ring.isIdle() {
+			s.startRenewedTerm()
 		}
 	}
+}
+
+// startRenewedTerm keeps the present term open, as the predecessor.
+func (s *shard) startRenewedTerm() {
+	t, cause := s.term, CauseNewMemberBoot
+	if !t.hasUnboundMember() && t.isModeChangeDue() {
+		cause = CauseModeChange
+	}
+	s.term = nil
+	s.succeedTerm(t, cause)
+	s.term.predecessor, s.term.epoch, s.term.replicator.followers = t, t.renewal.epoch, t.renewal.followers
+	s.term.takeover.isEnteringMode = t.isEntryDue()
+	if t.committer.mode.NeedsPut() {
+		state, _ := t.ring.writer.GetState()
+		s.term.takeover.ringState, s.term.takeover.hasSearched = &state, true
+	}
+	t.ring.recordConfirmation()
+	t.ring.closeWriter()
 }
 
 func (t *term) computeRenewalDelay() time.Duration {
@@ -116,4 +133,6 @@ func (t *term) getClaimedEpoch() protocol.Epoch {
 }
 
 // canHandOver is false during a renewal, because a successor yields to an epoch that only the lock knows.
-func (s *shard) canHandOver() bool { return s.isServing() && s.term.renewal == nil }
+func (s *shard) canHandOver() bool {
+	return s.isServing() && s.term.renewal == nil && s.term.handover == nil
+}

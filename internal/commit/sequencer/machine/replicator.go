@@ -97,6 +97,7 @@ func (r *replicator) sendFence(f *follower, callback func(protocol.Report, error
 			report.CommittedHead, report.Suspect = protocol.Head{}, true
 		}
 		r.observe(report.Promised, report.GetLatestHead())
+		r.takeover.checkLateReport(report)
 		if err == nil && !f.isBound && bindings != nil && slices.Equal(bindings, r.bindings) {
 			f.isBound, f.frontier, f.nextSize = true, response.Content, report.CommittedSize
 			f.stagedSize, f.issuerCursor = ct.TreeSize(response.CopyProgress.GetStagedSize()), response.CopyProgress.GetIssuerCursor()

@@ -33,6 +33,7 @@ func (t *takeover) newFacts(reports protocol.Reports, adopted protocol.Head) ver
 		Log: t.signer.Log, Node: t.machine.Name, HasMirror: t.machine.HasMirror,
 		IsCreation: t.cause == CauseCreation, IsOperatorRecovery: t.isRecoveringByOperator(),
 		Reports: reports, Adopted: adopted, Record: t.record, Restriction: t.restriction, ObservedCommitSize: t.minTailSize,
+		IsRingOpen: t.isRingOpen() || t.isDetaching,
 	}
 }
 
@@ -48,6 +49,9 @@ func (t *takeover) awaitVerdict(judge func(verdict.Facts) verdict.Verdict, facts
 			facts.Survey = t.surveyStandbys(facts.Adopted, t.needsOutsideEvidence && facts.HasRunningMember(t.wasSuspendedAt(facts.Adopted)))
 		case verdict.OutsideFact:
 			evidence, err := t.fetchEvidence()
+			if t.isDetaching {
+				evidence, err = t.waiveSilentMirror(evidence, err)
+			}
 			facts.Outside = &verdict.OutsideAnswer{Evidence: evidence, Err: err, WasSuspended: t.wasSuspendedAt(facts.Adopted)}
 		}
 	}

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // idleInterval, with the granularity of pollInterval, keeps the checkpoint of
 // an idle shard less than a second old.
 const idleInterval = 850 * time.Millisecond
+
+// synchronousIdleInterval applies instead if each timestamp costs a PUT.
+const synchronousIdleInterval = 12 * time.Second
 
 // roundTimer makes all shards cut their batches at the same moments. Their calls then
 // coincide, and the environment can merge them. No shard waits for another's result.
@@ -86,12 +91,24 @@ func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
 		oldest := len(c.batches) - c.machine.Limits.PipelineDepth
 		return oldest < c.publishedCount || c.replicator.isDurable(c.batches[oldest].head)
 	}
-	return c.publishedCount == len(c.batches) && (c.env.Now().Sub(c.lastBatchTime) >= maxIdleDuration || c.renewal != nil || c.isMembershipChangeDue())
+	if c.publishedCount < len(c.batches) {
+		return false
+	}
+	idleDuration := c.env.Now().Sub(c.lastBatchTime)
+	isIdleBatchDue := idleDuration >= maxIdleDuration && (!c.mode.NeedsPut() || idleDuration >= synchronousIdleInterval || c.hasUnrecordedChange())
+	return isIdleBatchDue || c.renewal != nil || c.isMembershipChangeDue() || c.isModeTransient()
+}
+
+// hasUnrecordedChange reports whether an empty batch would change more than timestamps.
+func (c *committer) hasUnrecordedChange() bool {
+	return c.head.CommittedLifecycle != c.head.Lifecycle || c.selectSettings() != c.head.Settings ||
+		c.lifecycle == protocol.Active && c.clock.isAgreed && c.isPastFreezeTime(ct.NewTimestamp(c.clock.agreedTime)) ||
+		!slices.Equal(c.listJoiningMembers(c.head.Membership), c.head.JoiningMembers)
 }
 
 // recordStepDuration follows a batch's publication. It bounds each sample, so that a single stall changes the mean little.
 func (m *Machine) recordStepDuration(times BatchTimes) {
 	const window = 16
-	slowest := max(times.Durable.Sub(times.Dequeued), times.Committed.Sub(times.Durable), m.Environment.Now().Sub(times.Committed))
+	slowest := max(times.Durable.Sub(times.Dequeued), times.Committed.Sub(times.Mirrored), m.Environment.Now().Sub(times.Committed))
 	m.stepDuration += (min(slowest, 2*m.stepDuration+pollInterval) - m.stepDuration) / window
 }

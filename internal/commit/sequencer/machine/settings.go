@@ -18,6 +18,13 @@ func (s *shard) getSettings() protocol.Settings {
 
 // refreshSettings sets the settings of the next batch.
 func (c *committer) refreshSettings() {
+	if selected := c.selectSettings(); selected != c.head.Settings {
+		c.logger.Info("applying the settings of a majority of the write set", "settings", selected)
+		c.head.Settings = selected
+	}
+}
+
+func (c *committer) selectSettings() protocol.Settings {
 	writeSet := c.head.Membership.Current
 	var changes protocol.Reports
 	for _, member := range writeSet {
@@ -25,10 +32,7 @@ func (c *committer) refreshSettings() {
 			changes = append(changes, report)
 		}
 	}
-	if selected := protocol.SelectSettings(c.head.Settings, writeSet, changes); selected != c.head.Settings {
-		c.logger.Info("applying the settings of a majority of the write set", "settings", selected)
-		c.head.Settings = selected
-	}
+	return protocol.SelectSettings(c.head.Settings, writeSet, changes)
 }
 
 func (c *committer) isPastFreezeTime(timestamp ct.Timestamp) bool {

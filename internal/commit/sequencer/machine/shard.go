@@ -38,6 +38,9 @@ type shard struct {
 	restriction       protocol.Restriction
 	restrictionCopies restrictionCopies
 
+	mirror ringAccess
+	entry  modeEntry
+
 	// queue survives a change of term on this node.
 	queue        []*request
 	queueBytes   int

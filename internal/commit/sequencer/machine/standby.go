@@ -205,14 +205,10 @@ func (s *shard) isFollowingSequencer(member topology.NodeName) bool {
 // checkQuorumAvailable predicts from the polls whether a fence can succeed, so
 // that a takeover without a quorum does not supersede one with a quorum.
 func (s *shard) checkQuorumAvailable(membership protocol.Membership) error {
-	hasAnswered := func(member topology.NodeName) bool {
-		_, isKnown := s.getReport(member)
-		return isKnown
-	}
-	if membership.HasTakeoverQuorum(s.isRecovered, hasAnswered) {
+	if membership.HasTakeoverQuorum(s.isRecovered, s.hasReport) {
 		return nil
 	}
-	return verdict.NewQuorumRefusal(membership, hasAnswered)
+	return s.checkRingMayResume(membership)
 }
 
 func (s *shard) isRecovered(member topology.NodeName) bool {

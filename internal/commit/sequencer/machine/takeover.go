@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -16,6 +17,7 @@ import (
 // resumes after every event. Only its methods may wait.
 type takeover struct {
 	*term
+	ringTakeover
 	resumeTakeover func() (struct{}, bool)
 	stopTakeover   func()
 	yield          func(struct{}) bool
@@ -32,6 +34,9 @@ type takeover struct {
 	needsOutsideEvidence bool
 	// minTailSize is observedCommitSize from before the fences. A later value may be that of a later epoch.
 	minTailSize ct.TreeSize
+
+	// fenceTime is that of the first fence.
+	fenceTime time.Time
 
 	hasPrefetchedWindow bool
 	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
@@ -62,6 +67,9 @@ func (t *takeover) takeOver() error {
 	if err := t.searchForSuccessor(); err != nil {
 		return err
 	}
+	if err := t.prepareRing(); err != nil {
+		return err
+	}
 	// From here on the previous sequencer cannot commit.
 	if err := t.claimEpoch(); err != nil {
 		return err
@@ -83,7 +91,7 @@ func (t *takeover) enterEpoch() error {
 			return err
 		}
 	}
-	if err := t.checkForRollback(reports, adopted); err != nil {
+	if adopted, err = t.selectHead(reports, adopted); err != nil {
 		return err
 	}
 	if err := t.adoptTail(reports, adopted); err != nil {
@@ -242,7 +250,7 @@ func (t *takeover) swapEpoch(epoch protocol.Epoch) error {
 // A member could promise and then roll back while the others are still being asked,
 // so a second round shows that the whole quorum held the promise at once.
 func (t *takeover) fenceTwice() (protocol.Reports, error) {
-	t.minTailSize = t.observedCommitSize
+	t.minTailSize, t.fenceTime = t.observedCommitSize, t.env.Now()
 	first := t.replicator.startFenceRound(t.replicator.followers)
 	for {
 		reports, err := t.awaitQuorum(first)
@@ -250,6 +258,10 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 			return nil, err
 		}
 		if err := t.bindFollowers(reports); err != nil {
+			return nil, err
+		}
+		// From here on the previous sequencer cannot sign, even if every disk and the lock roll back.
+		if err := t.claimRing(reports); err != nil {
 			return nil, err
 		}
 		second, startTime := t.replicator.startFenceRound(t.replicator.filterFollowers(reports.Contains)), t.env.Now()
@@ -266,13 +278,26 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 		t.waitUntil(callTimeout, func() bool {
 			return t.hasQuorum(second.reports) || isRepeatDue() || first.pendingCount+second.pendingCount == 0
 		})
-		if !isRepeatDue() {
-			return t.awaitQuorum(second)
+		if isRepeatDue() {
+			continue
+		}
+		if reports, err = t.awaitQuorum(second); err != nil || !t.isRingClaimDue(reports) {
+			return reports, err
+		}
+		if err := t.claimRing(reports); err != nil {
+			return nil, err
 		}
 	}
 }
 
 func (t *takeover) hasQuorum(reports protocol.Reports) bool {
+	if hasQuorum, isResumable := t.hasRingQuorum(reports); isResumable {
+		return hasQuorum
+	}
+	return t.hasDiskQuorum(reports)
+}
+
+func (t *takeover) hasDiskQuorum(reports protocol.Reports) bool {
 	latest := reports.FindLatestHead(t.record.Head)
 	// A former write set that is smaller than its successor may be wholly stale, so its cold start must not outrun a later head.
 	hasUnfencedLaterHead := func(f *follower) bool {
@@ -285,7 +310,7 @@ func (t *takeover) hasQuorum(reports protocol.Reports) bool {
 
 // awaitQuorum returns the round's reports so far, once they form a takeover quorum.
 func (t *takeover) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
-	t.waitUntil(2*callTimeout, func() bool { return round.pendingCount == 0 || t.hasQuorum(round.reports) })
+	t.waitUntil(2*callTimeout, func() bool { return t.hasQuorum(round.reports) || round.pendingCount == 0 && !t.isAwaitingFollowers() })
 	// An operator's recovery is judged by checkForRollback alone.
 	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
 		// The head that selected the followers may be lost, or survive only on a
@@ -346,8 +371,10 @@ func (t *takeover) adoptTail(reports protocol.Reports, adopted protocol.Head) er
 // cutFirstBatch starts the commit path, which copies the adopted tail to the followers that lack it.
 func (t *takeover) cutFirstBatch() {
 	t.head, t.committer.lifecycle = t.adopted, t.adopted.Lifecycle
+	t.enterFirstMode()
 	t.committer.resetCommitGap()
 	t.committer.cutBatch()
+	t.ring.chargeSuffix()
 }
 
 // awaitService waits until the term's first batch is published and its window is loaded.
@@ -377,7 +404,7 @@ func (t *takeover) waitWhileCopying(condition func() bool) error {
 // hasLostAdoptedTail reports whether every holder of the adopted tail went silent before it
 // was copied, while a majority still answers. That majority has every committed entry.
 func (t *takeover) hasLostAdoptedTail() bool {
-	if !t.head.Exists() || t.published.Exists() || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
+	if !t.head.Exists() || t.published.Exists() || t.isAdoptedFromRing || t.cause == CauseCreation || t.cause == CauseOperatorRecovery {
 		return false
 	}
 	isAnswering := func(member topology.NodeName) bool {

@@ -26,15 +26,19 @@ const (
 	CauseMissingHeartbeat Cause = "missing heartbeats"
 	CauseHandover         Cause = "handover"
 	CauseNewMemberBoot    Cause = "member joined or restarted"
+	CauseModeChange       Cause = "change of the mirror mode"
 )
 
+func (c Cause) isRenewal() bool { return c == CauseNewMemberBoot || c == CauseModeChange }
+
 // term is this node's work in one epoch: a takeover, and then commits until any error. Nothing
-// in it is reused afterwards. It holds what its three parts share, and runs them after every event.
+// in it is reused afterwards. It holds what its four parts share, and runs them after every event.
 type term struct {
 	*shard
 	takeover   *takeover
 	committer  *committer
 	replicator *replicator
+	ring       *ringCommitter
 
 	cause     Cause
 	startTime time.Time
@@ -43,6 +47,8 @@ type term struct {
 
 	epoch   protocol.Epoch
 	adopted protocol.Head
+	// isAdoptedFromRing means that adopted is the ring's head, which no member need hold.
+	isAdoptedFromRing bool
 	// head is that of the newest batch; it exists once a tail is adopted. Each of
 	// head, record.Head, committer.checkpoint and published is at least as new as the next.
 	head      protocol.Head
@@ -55,6 +61,8 @@ type term struct {
 	renewal *renewal
 	// predecessor is the renewed term until its batches are published, or nil. Its swaps precede this term's.
 	predecessor *term
+	// handover is nil unless one waits for the ring.
+	handover *pendingHandover
 	// isPinned keeps the shard from following the others, because an operator chose this node.
 	isPinned bool
 }
@@ -64,6 +72,7 @@ func newTerm(s *shard, cause Cause, onTakeover func(error)) *term {
 	t.takeover = newTakeover(t, onTakeover)
 	t.committer = &committer{term: t}
 	t.replicator = &replicator{term: t}
+	t.ring = &ringCommitter{term: t}
 	return t
 }
 
@@ -94,6 +103,7 @@ func (t *term) fail(err error) {
 // their entries.
 func (t *term) close(cause error) {
 	t.fail(cause)
+	t.ring.closeWriter()
 	t.takeover.stopTakeover()
 	t.takeover.finishTakeover(t.err)
 	if t.predecessor != nil {

@@ -1,0 +1,177 @@
+package machine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
+	"navarretrust.example/tilelog/internal/format/ct"
+)
+
+// A shard changes its mirror mode by a renewal, under rules M1 to M3 of journal/mirror-commits.md.
+
+// entryRetryInterval separates a node's attempts to enter the synchronous mode.
+const entryRetryInterval = 10 * time.Second
+
+var errAsynchronousSettings = errors.New("the settings ask for the asynchronous mode")
+
+// modeEntry is a node's progress toward the synchronous mode.
+type modeEntry struct {
+	nextAttemptTime time.Time
+	// preparedEpoch is the term that has found all keys of the ring.
+	preparedEpoch protocol.Epoch
+}
+
+// checkEntryAllowed returns nil if an asynchronous shard should become synchronous.
+func (s *shard) checkEntryAllowed() error {
+	switch outdated := topology.ListOutdatedNodes(s.env.Nodes()); {
+	case !s.getSettings().WaitsForMirror || s.latestHead.IsPinned():
+		return errAsynchronousSettings
+	case s.mirror.Ring == nil:
+		return fmt.Errorf("the file of node %s has no mirror", s.machine.Name)
+	case len(outdated) > 0:
+		return fmt.Errorf("the nodes %v run an earlier release", outdated)
+	default:
+		return nil
+	}
+}
+
+// prepareModeEntry runs at each tick. It creates the ring's keys while commits continue.
+func (s *shard) prepareModeEntry() {
+	if !s.isServing() || s.term.head.Mirror.Mode != protocol.Asynchronous || s.env.Now().Before(s.entry.nextAttemptTime) ||
+		!s.getSettings().WaitsForMirror || s.checkEntryAllowed() != nil {
+		return
+	}
+	epoch := s.term.epoch
+	s.entry.nextAttemptTime = s.env.Now().Add(entryRetryInterval)
+	finish := func(err error) {
+		if err == nil {
+			s.entry.preparedEpoch = epoch
+		} else {
+			s.logger.Warn("cannot enter the synchronous mode", "error", err)
+		}
+	}
+	s.findRing(func(state ring.State, err error) {
+		if err != nil || !state.HasMissingKeys {
+			finish(err)
+			return
+		}
+		s.mirror.CreateKeys(state, func(err error) { finish(s.recordRingError(err)) })
+	})
+}
+
+// isLeavingDue waits for a ready write set, because stale disks matter again once the ring is closed.
+func (s *shard) isLeavingDue(head protocol.Head) bool {
+	return head.Settings.Exists() && !head.Settings.WaitsForMirror && !slices.ContainsFunc(head.Membership.Members(), func(member topology.NodeName) bool {
+		return !slices.ContainsFunc(s.env.Nodes(), func(node topology.Node) bool { return node.Name == member && node.State == topology.StateReady })
+	})
+}
+
+func (t *term) isEntryDue() bool {
+	return t.head.Mirror.Mode == protocol.Asynchronous && t.entry.preparedEpoch == t.epoch && t.checkEntryAllowed() == nil
+}
+
+// isModeChangeDue reports whether the serving term needs a renewal for another mode.
+func (t *term) isModeChangeDue() bool {
+	return t.isEntryDue() || t.head.Mirror.Mode == protocol.Synchronous && t.isLeavingDue(t.published)
+}
+
+func (t *takeover) isRingOpen() bool { return t.ring.writer != nil && verdict.IsOpen(*t.ringState) }
+
+// selectFirstMode returns the mode of the head that follows t.adopted. An open ring never stays behind an asynchronous shard.
+func (t *takeover) selectFirstMode() protocol.MirrorMode {
+	adoptedMode := t.adopted.Mirror.Mode
+	switch {
+	case t.isDetaching:
+		return protocol.Detaching
+	case t.ring.writer == nil:
+		return protocol.Asynchronous
+	case adoptedMode == protocol.Synchronous && !t.isLeavingDue(t.adopted), adoptedMode != protocol.Synchronous && t.checkEntryAllowed() == nil:
+		return protocol.Synchronous
+	case adoptedMode.NeedsPut() || t.isRingOpen():
+		return protocol.Leaving
+	default:
+		return protocol.Asynchronous
+	}
+}
+
+// enterFirstMode gives a head that opens or closes the ring a new generation, which stops every asynchronous copy of the cluster.
+func (t *takeover) enterFirstMode() {
+	mode, claim := t.selectFirstMode(), &t.committer.claim
+	opensRing := mode == protocol.Synchronous && t.adopted.Mirror.Mode != protocol.Synchronous && !t.isRingOpen()
+	if (opensRing || mode == protocol.Leaving) && claim.proposed == (protocol.Generation{}) {
+		claim.proposed = protocol.Generation{Number: t.adopted.Generation.Number + 1, Nonce: t.env.Random(), ParentTimestamp: t.adopted.Timestamp}
+		claim.current = claim.proposed
+	}
+	if t.committer.mode = mode; mode != t.adopted.Mirror.Mode {
+		t.logger.Info("changing the mirror mode", "from", t.adopted.Mirror.Mode, "to", mode)
+	}
+}
+
+// isModeTransient reports whether the term's published heads have ended the synchronous mode, and its newest does not say so.
+func (c *committer) isModeTransient() bool {
+	return c.published.Exists() && (c.mode == protocol.Leaving || c.mode == protocol.Detaching)
+}
+
+// advanceMirrorState returns Head.Mirror for the next batch.
+func (c *committer) advanceMirrorState() protocol.MirrorState {
+	if c.isModeTransient() {
+		c.mode = protocol.Asynchronous
+	}
+	if !c.mode.NeedsPut() {
+		return protocol.MirrorState{Mode: c.mode}
+	}
+	_, number := c.ring.writer.GetConfirmed()
+	return protocol.MirrorState{Mode: c.mode, RingID: c.ring.ringID, Location: c.mirror.location, RingHint: number}
+}
+
+// DetachMirror makes a synchronous shard asynchronous without the bucket. It forks the shard if more than f
+// members are stale or absent, or if a copy of the cluster reaches the bucket. It does nothing for an asynchronous shard.
+func (m *Machine) DetachMirror(name ct.ShardName, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if s.latestHead.Mirror.Mode == protocol.Asynchronous && s.hasWorkingSequencer() {
+			done(nil)
+			return nil
+		}
+		s.startTerm(CauseOperatorRecovery, done)
+		s.term.takeover.isDetaching = true
+		return nil
+	})
+}
+
+// EndTerm makes the shard's sequencer, if it is this node, compare its write set with the ring in a new takeover (C5).
+func (m *Machine) EndTerm(name ct.ShardName, reason string, done func(error)) {
+	m.runCommand(name, done, func(s *shard) error {
+		if s.isServing() {
+			s.term.fail(fmt.Errorf("%w: %s", errSuperseded, reason))
+		}
+		done(nil)
+		return nil
+	})
+}
+
+// MirrorStatus is a node's view of a shard's synchronous mode. ShardStatus.Head has the mode in force.
+type MirrorStatus struct {
+	// EntryObstacle is why the sequencer has not entered the mode that the settings ask for, or empty.
+	EntryObstacle string
+	// IsComplete means that the bucket has every entry that this sequencer has committed.
+	IsComplete bool
+}
+
+func (s *shard) getMirrorStatus() (status MirrorStatus) {
+	if !s.isServing() {
+		return status
+	}
+	if s.term.head.Mirror.Mode.NeedsPut() {
+		status.IsComplete = s.term.ring.writer.IsComplete()
+	} else if err := s.checkEntryAllowed(); !errors.Is(err, errAsynchronousSettings) {
+		status.EntryObstacle = cmp.Or(err, s.mirror.lastError, errors.New("the ring is being prepared")).Error()
+	}
+	return status
+}
