@@ -67,7 +67,12 @@ func (s *shard) selectWriteSet(current protocol.WriteSet) protocol.WriteSet {
 		contact.IsLate = s.isAvoided(name)
 		contacts[name] = contact
 	}
-	return policy.SelectWriteSet(s.env.Nodes(), contacts, current, s.getSettings().WriteSetSize)
+	selected := policy.SelectWriteSet(s.env.Nodes(), contacts, current, s.getSettings().WriteSetSize)
+	// With the ring, any two of three members resume, whereas a pair would need both (T9).
+	if len(current) == 3 && len(selected) == 2 && s.latestHead.Mirror.Mode.NeedsPut() && len(current.Union(selected)) == 3 {
+		return current
+	}
+	return selected
 }
 
 // isAvoided reports whether the write set should do without a node because it is late. All members
