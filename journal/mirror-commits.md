@@ -1,6 +1,6 @@
 # Commits that wait for the mirror
 
-**Status: designed and modelled, not built.** The manual describes only today's asynchronous mirror.
+**Status: built, with [these amendments](mirror-commits-implementation.md).** "Today" means the asynchronous mode.
 
 **Problem.** [Several forks, losses and outages](bug-indistinguishable-histories.md) have one fix: nothing is signed before the bucket has it.
 A reviewed draft existed: a ring of keys written by compare-and-swap, and a generation that each cold start writes to it. Its models omitted

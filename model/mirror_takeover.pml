@@ -1,5 +1,5 @@
 /*
- * Takeovers, modes and operators' commands of journal/mirror-commits.md (rules C, T, M and O). The design is not built yet.
+ * Takeovers, modes and operators' commands of journal/mirror-commits.md (rules C, T, M and O).
  *
  * mirror_ring.pml shows that the ring is a register with compare-and-swap, and protocol.pml that two fences act as
  * one step. A head is an ID, which serves as its timestamp, and adds one entry. A term draws any epoch, and the lock
