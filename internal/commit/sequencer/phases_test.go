@@ -14,7 +14,7 @@ import (
 func TestPhaseMeansAreWeightedByEntries(t *testing.T) {
 	newCall := func(entryCount int, step time.Duration) *submitCall {
 		getTime := func(stepCount int) time.Time { return time.Unix(1, 0).Add(time.Duration(stepCount) * step) }
-		times := machine.BatchTimes{Dequeued: getTime(6), Sequenced: getTime(10), Durable: getTime(15), Committed: getTime(21)}
+		times := machine.BatchTimes{Dequeued: getTime(6), Sequenced: getTime(10), Durable: getTime(15), Mirrored: getTime(17), Committed: getTime(21)}
 		return &submitCall{
 			entryCount: entryCount, receiveTime: getTime(0), parseTime: getTime(1), queueTime: getTime(3), endTime: getTime(28), answer: machine.Answer{Times: times},
 		}
@@ -30,5 +30,5 @@ func TestPhaseMeansAreWeightedByEntries(t *testing.T) {
 	}
 	require.Positive(t, means["respond"])
 	delete(means, "respond") // It ends at the present time.
-	require.Equal(t, map[string]float64{"parse": 2, "mutex": 4, "queue": 6, "sequence": 8, "append": 10, "swap": 12, "publish": 14}, means)
+	require.Equal(t, map[string]float64{"parse": 2, "mutex": 4, "queue": 6, "sequence": 8, "append": 10, "mirror": 4, "swap": 8, "publish": 14}, means)
 }

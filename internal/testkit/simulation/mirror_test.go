@@ -29,9 +29,8 @@ type mirror struct {
 	areTilesBlocked bool
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
-	// getRingBucket and getRingNetwork create these.
+	// getRingBucket creates these.
 	ringBuckets map[ct.ShardName]*ringtest.Bucket
-	ringNetwork *ringtest.Network
 }
 
 // delayClaims makes the mirror execute each claim after a random delay of up to limit.

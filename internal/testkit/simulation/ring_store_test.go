@@ -20,13 +20,12 @@ func (w *world) getRingBucket(shard ct.ShardName) *ringtest.Bucket {
 	return m.ringBuckets[shard]
 }
 
-// getRingNetwork returns the path to the rings, which at first has no faults. It requires a mirror.
+// getRingNetwork returns the path to the rings, which at first has no faults.
 func (w *world) getRingNetwork() *ringtest.Network {
-	m := w.mirror
-	if m.ringNetwork == nil {
-		m.ringNetwork = &ringtest.Network{Random: w.random, Schedule: w.schedule, MedianLatency: 2 * time.Millisecond}
+	if w.ringNetwork == nil {
+		w.ringNetwork = &ringtest.Network{Random: w.random, Schedule: w.schedule, MedianLatency: 2 * time.Millisecond}
 	}
-	return m.ringNetwork
+	return w.ringNetwork
 }
 
 func (p *process) OpenRing(shard ct.ShardName) (_ ring.Store, location string) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
@@ -69,6 +70,8 @@ type world struct {
 	evidenceError error
 	// mirror is nil unless one is configured.
 	mirror *mirror
+	// ringNetwork is not shared with a copy of the cluster, which has its own events.
+	ringNetwork *ringtest.Network
 	// violation is the first broken promise.
 	violation error
 }
