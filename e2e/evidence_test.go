@@ -281,6 +281,7 @@ func TestLostClusterIsRebuiltReadOnlyFromTheMirror(t *testing.T) {
 	cluster.waitUntilReady(cluster.Nodes...)
 
 	shard := cluster.Target.Logs[0].Name
+	cluster.requireTotalLossReport("import cutover --read-only")
 	_, err = cluster.runOperator(time.Minute, "shard", "create", shard)
 	require.ErrorContains(t, err, "may have signed")
 	_, err = cluster.runOperator(time.Minute, "shard", "create", shard, "--confirm", shard)

@@ -65,8 +65,9 @@ func TestColdStartAfterAnOutageOfTheMirrorWaitsForRecover(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := cluster.runOperator(time.Minute, "recover")
+	output, err := cluster.runOperator(time.Minute, "recover")
 	require.NoError(t, err)
+	require.Regexp(t, `the mirror records \d+ entries(?s:.*)Verdict: the shard can resume with 10 entries\.\nThis FORKS the log if:\n  all hosts were restored`, output)
 	cluster.requireRecovery()
 	cluster.waitForCurrentTree(shardURL + "checkpoint")
 }

@@ -3,9 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/config"
@@ -19,9 +21,10 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover [SHARD...]",
 		Short: "Resume shards that wait for a lost machine, a wiped lock or a confirmation",
-		Long: `Show what the lock and each storage node hold of each shard (default: all), and
-resume it if every majority of its write set includes an intact data directory.
-Otherwise the shard signs nothing. A shard that is serving is not changed.
+		Long: `Show what the lock, each storage node and the mirror hold of each shard (default:
+all), and a verdict. Then resume the shard if every majority of its write set includes
+an intact data directory. Otherwise it signs nothing. A shard that is serving is not
+changed. If resuming can fork the log, ask for confirmation on a terminal.
 
 A volume that was rolled back to a snapshot is detected only if another member or
 outside evidence has a later state. Otherwise, while a node does not answer, this
@@ -30,7 +33,8 @@ mirror that cannot confirm the history, so it forks the log if all hosts were
 restored from snapshots, or are copies.`,
 	}
 	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal, or halt a shard that has forked (repeatable)")
-	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence, and compare the served trees with --checkpoint")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence and the verdict, and compare the served trees with --checkpoint")
+	command.Flags().Bool("yes", false, "do not ask for confirmation on a terminal")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		logs, err := findLogs(connection, arguments)
 		if err != nil {
@@ -44,17 +48,27 @@ restored from snapshots, or are copies.`,
 			return err
 		}
 		ctx, output := command.Context(), command.OutOrStdout()
-		for _, log := range logs {
-			connection.WriteEvidence(ctx, output, log)
+		var forecasts []operator.RecoveryForecast
+		for _, state := range connection.ReadRecoveryStates(ctx, logs) {
+			forecast := state.ForecastRecovery(checkpoints[state.Log])
+			fmt.Fprintf(output, "%v\n%v\n\n", state, forecast)
+			forecasts = append(forecasts, forecast)
+		}
+		if !isDryRun && slices.ContainsFunc(forecasts, func(forecast operator.RecoveryForecast) bool { return len(forecast.ForkRisks) > 0 }) {
+			if err := confirmRecovery(command); err != nil {
+				return err
+			}
 		}
 		// A shard that cannot be recovered must not prolong the outage of the others.
-		errs := parallel.Map(len(logs), logs, func(_ int, log *ct.Log) error {
+		errs := parallel.Map(len(logs), logs, func(i int, log *ct.Log) error {
 			known, isSupplied := checkpoints[log]
 			switch {
 			case isDryRun && isSupplied:
 				return connection.CompareCheckpoints(ctx, output, log, known)
 			case isDryRun:
 				return nil
+			case forecasts[i].IsLost && !isSupplied:
+				return fmt.Errorf("shard %s is not recovered: %s", log.Name, forecasts[i].Summary)
 			case len(arguments) == 0 && !isSupplied && connection.IsShardAbsent(ctx, log):
 				_, err := fmt.Fprintf(output, "Shard %s is not created, so it is skipped.\n", log.Name)
 				return err
@@ -70,6 +84,15 @@ restored from snapshots, or are copies.`,
 		}
 		return errors.Join(errs...)
 	})
+}
+
+// confirmRecovery asks only on a terminal, and not with --yes.
+func confirmRecovery(command *cobra.Command) error {
+	isConfirmed, err := command.Flags().GetBool("yes")
+	if input, isFile := command.InOrStdin().(*os.File); err != nil || isConfirmed || !isFile || !term.IsTerminal(int(input.Fd())) {
+		return err
+	}
+	return readConfirmation(command)
 }
 
 func readCheckpoints(connection *operator.Connection, logs []*ct.Log, paths []string) (map[*ct.Log][]ct.Checkpoint, error) {

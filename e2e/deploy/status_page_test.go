@@ -99,7 +99,7 @@ func TestStatusNamesCauseEffectAndNextStep(t *testing.T) {
 	page.waitForText("#health", "^healthy$")
 	successor := cluster.Exclude(findSequencer(t, cluster.Nodes))[0]
 	runCommand("shard", "move", shard, successor.Name)
-	page.waitForText("#moves", shard+`\tn\d → `+successor.Name)
+	page.waitForText("#moves", shard+`[^\t]*\t[^\t]+ → [^\t]*`+successor.Name)
 
 	options := harness.NewLoadOptions(submissionRate)
 	options.Duration, options.InvalidShare = 2*time.Second, 0.75
@@ -152,7 +152,7 @@ func TestStatusPageShowsFailover(t *testing.T) {
 	require.NoError(t, harness.KillNodes(sequencer))
 	page.waitForText("#health", "^degraded$")
 	page.waitForText("#nodes", sequencer.Name+`\tdown`)
-	page.waitForText("#failovers", cluster.Target.Logs[0].Name+`\t`+sequencer.Name+` → n\d\tmissing heartbeats\t[\d.,]+ ms\t[\d,]{3,} ms`)
+	page.waitForText("#failovers", cluster.Target.Logs[0].Name+`, `+cluster.Target.Logs[1].Name+`\t`+sequencer.Name+` → n\d\tmissing heartbeats\t[\d.,]+ ms\t[\d,]{3,} ms`)
 	page.waitForText("#shards", `^\w+\tactive\t`+findSequencer(t, survivors).Name+`\t.*\t2 of 3\t–\t2 of 3`)
 	page.waitForText("#rate p", `receipts [1-9]`)
 
@@ -192,4 +192,24 @@ func TestStatusPageComputesTrafficAndEscapesText(t *testing.T) {
 	page.waitForText("#latency p", `^● p50 20\s● p99 118$`)
 	pollMilliseconds.Store(60_000) // An interval without samples has no rate.
 	page.waitForText("#rate p", `^● receipts –`)
+}
+
+func TestStatusPageShowsOneRowForAFailoverOfManyShards(t *testing.T) {
+	startTime := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	var takeovers []admin.Takeover
+	for i := range 20 {
+		takeovers = append(takeovers, admin.Takeover{
+			Time: startTime.Add(time.Duration(i) * 10 * time.Millisecond), Shard: ct.ShardName(fmt.Sprint("s", i)), Epoch: 1, From: "n1", To: "n2",
+			Cause: "silence", Seconds: 0.001 * float64(i), CommitGapSeconds: 0.5,
+		})
+	}
+	takeovers = append(takeovers, admin.Takeover{Time: startTime.Add(time.Minute), Shard: "s0", Epoch: 2, From: "n2", To: "n3", Cause: "silence", Seconds: 0.1, CommitGapSeconds: 0.6})
+	server := httptest.NewServer(admin.NewServer(admin.Options{ReadOverview: func(context.Context) admin.Overview {
+		return admin.Overview{
+			Status: admin.Status{Nodes: []topology.Node{}, Shards: []admin.ShardStatus{}}, Report: diagnosis.Report{Findings: []diagnosis.Finding{}},
+			Activity: []admin.Activity{{Node: "n2", Takeovers: takeovers}},
+		}
+	}}).Handler)
+	t.Cleanup(server.Close)
+	openPage(t, server.URL).waitForText("#failovers", `^2027-01-01 00:01:00\ts0\tn2 → n3\tsilence\t100 ms\t600 ms\n2027-01-01 00:00:00\t20 shards\tn1 → n2\tsilence\t19 ms\t500 ms$`)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,8 @@ type components struct {
 	isStopping atomic.Bool
 
 	verificationLists []func() []string
+	// lostShards maps a ct.ShardName to the *operatorpb.MirroredShard that watchLostShards last found.
+	lostShards sync.Map
 }
 
 // component works in the background, and lists what keeps the node from serving.

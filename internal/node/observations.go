@@ -52,6 +52,7 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 	}
 	for _, name := range n.config.ShardNames() {
 		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
+		description.Mirrored = c.getLostShard(statuses[name])
 		if c.replicas != nil {
 			replica := c.replicas.Get(name)
 			head, proposed := replica.Head(), proposals[name]

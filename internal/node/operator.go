@@ -27,6 +27,10 @@ func (n *node) openOperatorService(c *components) error {
 	}
 	if c.evidence != nil {
 		options.ReadMirrorSize, options.RequestMirrorScrub = c.evidence.ReadMirrorSize, c.evidence.RequestMirrorScrub
+		options.DescribeSources = c.describeSources
+		if n.config.OutsideEvidence.HasMirror() {
+			c.tasks["search for lost shards"] = c.watchLostShards
+		}
 	}
 	operatorserver.RegisterServer(c.peerServer, options)
 	return nil

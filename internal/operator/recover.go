@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -28,37 +27,6 @@ func (c *Connection) VerifyCheckpoint(signedNote []byte) (*ct.Log, ct.Checkpoint
 		}
 	}
 	return nil, ct.Checkpoint{}, fmt.Errorf("not a checkpoint signed by one of the shards %v", c.ListShardNames())
-}
-
-// WriteEvidence writes what the lock and the storage nodes hold of a shard.
-func (c *Connection) WriteEvidence(ctx context.Context, output io.Writer, log *ct.Log) {
-	describeHead := func(head protocol.Head) string {
-		return fmt.Sprintf("root %x, written %s, write set %s", head.Root[:8], formatTime(convertTimestamp(head.Timestamp), time.RFC3339), joinNames(head.Membership.Members()))
-	}
-	record, err := c.ReadLockRecord(ctx, log)
-	var lines problemList
-	lines.addIf(err != nil, "%v", err)
-	lines.addIf(err == nil && !record.Exists(), "the lock has no record")
-	lines.addIf(record.Exists(), "the lock has %d entries from epoch %d: %s", record.Head.Size, record.Head.Epoch.Counter, describeHead(record.Head))
-
-	reports := c.queryStorageNodes(ctx, log)
-	members := reports.FindLatestHead(record.Head).Membership.Members()
-	for _, report := range reports {
-		if report.Head.Exists() {
-			members = members.Union(protocol.WriteSet{report.Member})
-		}
-	}
-	for _, member := range members {
-		line := reports.DescribeMember(member)
-		if head := reports.Get(member).Head; head.Exists() {
-			line += ": " + describeHead(head)
-		}
-		if head := reports.Get(member).CommittedHead; head.Exists() {
-			line += fmt.Sprintf("; it knows that %s committed %d entries", joinNames(head.Membership.Members()), head.Size)
-		}
-		lines = append(lines, line)
-	}
-	fmt.Fprintf(output, "Evidence for shard %s:%s\n", log.Name, formatList(lines))
 }
 
 // queryStorageNodes omits the nodes that do not answer.

@@ -195,7 +195,7 @@ func (c Cluster) listPossibleHolders() []topology.NodeName {
 }
 
 func (c Cluster) diagnoseCreation() []Finding {
-	names := c.selectShards(func(shard Shard) bool { return shard.IsNotCreated })
+	names := c.selectShards(func(shard Shard) bool { return shard.IsNotCreated && c.findLostShard(shard) == nil })
 	finding := Finding{
 		Health: Degraded, Cause: formatClause("Shard", names, "is", "are") + " not created.",
 		Effect:   "Such a shard serves nothing yet. Other shards are unaffected.",

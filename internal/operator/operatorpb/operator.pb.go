@@ -249,6 +249,50 @@ func (x *RemoveNodeRequest) GetNode() string {
 	return ""
 }
 
+type SourcesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourcesRequest) Reset() {
+	*x = SourcesRequest{}
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourcesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourcesRequest) ProtoMessage() {}
+
+func (x *SourcesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourcesRequest.ProtoReflect.Descriptor instead.
+func (*SourcesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SourcesRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
 type MirrorSizeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -260,7 +304,7 @@ type MirrorSizeRequest struct {
 
 func (x *MirrorSizeRequest) Reset() {
 	*x = MirrorSizeRequest{}
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +316,7 @@ func (x *MirrorSizeRequest) String() string {
 func (*MirrorSizeRequest) ProtoMessage() {}
 
 func (x *MirrorSizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[5]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +329,7 @@ func (x *MirrorSizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorSizeRequest.ProtoReflect.Descriptor instead.
 func (*MirrorSizeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{5}
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MirrorSizeRequest) GetShard() string {
@@ -314,7 +358,7 @@ type MirrorSize struct {
 
 func (x *MirrorSize) Reset() {
 	*x = MirrorSize{}
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +370,7 @@ func (x *MirrorSize) String() string {
 func (*MirrorSize) ProtoMessage() {}
 
 func (x *MirrorSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[6]
+	mi := &file_internal_operator_operatorpb_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +383,7 @@ func (x *MirrorSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorSize.ProtoReflect.Descriptor instead.
 func (*MirrorSize) Descriptor() ([]byte, []int) {
-	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{6}
+	return file_internal_operator_operatorpb_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MirrorSize) GetHasMirror() bool {
@@ -378,7 +422,9 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\fR\x05logId\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"D\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"&\n" +
+	"\x0eSourcesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"D\n" +
 	"\x11MirrorSizeRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
 	"\bscrub_id\x18\x02 \x01(\tR\ascrubId\"d\n" +
@@ -387,7 +433,7 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\n" +
 	"has_mirror\x18\x01 \x01(\bR\thasMirror\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12#\n" +
-	"\rscrubbed_size\x18\x03 \x01(\x04R\fscrubbedSize2\xf2\x03\n" +
+	"\rscrubbed_size\x18\x03 \x01(\x04R\fscrubbedSize2\xc9\x04\n" +
 	"\bOperator\x12F\n" +
 	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12I\n" +
 	"\fDescribeNode\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +
@@ -395,7 +441,8 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12&.tilelog.operator.v1.RemoveNodeRequest\x1a\x1a.tilelog.operator.v1.Empty\x12R\n" +
 	"\vRetireShard\x12'.tilelog.operator.v1.RetireShardRequest\x1a\x1a.tilelog.operator.v1.Empty\x12Y\n" +
-	"\x0eReadMirrorSize\x12&.tilelog.operator.v1.MirrorSizeRequest\x1a\x1f.tilelog.operator.v1.MirrorSizeB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
+	"\x0eReadMirrorSize\x12&.tilelog.operator.v1.MirrorSizeRequest\x1a\x1f.tilelog.operator.v1.MirrorSize\x12U\n" +
+	"\x0fDescribeSources\x12#.tilelog.operator.v1.SourcesRequest\x1a\x1d.tilelog.operator.v1.DocumentB;Z9navarretrust.example/tilelog/internal/operator/operatorpbb\x06proto3"
 
 var (
 	file_internal_operator_operatorpb_operator_proto_rawDescOnce sync.Once
@@ -409,15 +456,16 @@ func file_internal_operator_operatorpb_operator_proto_rawDescGZIP() []byte {
 	return file_internal_operator_operatorpb_operator_proto_rawDescData
 }
 
-var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_operator_operatorpb_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_operator_operatorpb_operator_proto_goTypes = []any{
 	(*Empty)(nil),              // 0: tilelog.operator.v1.Empty
 	(*Document)(nil),           // 1: tilelog.operator.v1.Document
 	(*SetDrainingRequest)(nil), // 2: tilelog.operator.v1.SetDrainingRequest
 	(*RetireShardRequest)(nil), // 3: tilelog.operator.v1.RetireShardRequest
 	(*RemoveNodeRequest)(nil),  // 4: tilelog.operator.v1.RemoveNodeRequest
-	(*MirrorSizeRequest)(nil),  // 5: tilelog.operator.v1.MirrorSizeRequest
-	(*MirrorSize)(nil),         // 6: tilelog.operator.v1.MirrorSize
+	(*SourcesRequest)(nil),     // 5: tilelog.operator.v1.SourcesRequest
+	(*MirrorSizeRequest)(nil),  // 6: tilelog.operator.v1.MirrorSizeRequest
+	(*MirrorSize)(nil),         // 7: tilelog.operator.v1.MirrorSize
 }
 var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	0, // 0: tilelog.operator.v1.Operator.ListNodes:input_type -> tilelog.operator.v1.Empty
@@ -425,15 +473,17 @@ var file_internal_operator_operatorpb_operator_proto_depIdxs = []int32{
 	2, // 2: tilelog.operator.v1.Operator.SetDraining:input_type -> tilelog.operator.v1.SetDrainingRequest
 	4, // 3: tilelog.operator.v1.Operator.RemoveNode:input_type -> tilelog.operator.v1.RemoveNodeRequest
 	3, // 4: tilelog.operator.v1.Operator.RetireShard:input_type -> tilelog.operator.v1.RetireShardRequest
-	5, // 5: tilelog.operator.v1.Operator.ReadMirrorSize:input_type -> tilelog.operator.v1.MirrorSizeRequest
-	1, // 6: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
-	1, // 7: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
-	0, // 8: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
-	0, // 9: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
-	0, // 10: tilelog.operator.v1.Operator.RetireShard:output_type -> tilelog.operator.v1.Empty
-	6, // 11: tilelog.operator.v1.Operator.ReadMirrorSize:output_type -> tilelog.operator.v1.MirrorSize
-	6, // [6:12] is the sub-list for method output_type
-	0, // [0:6] is the sub-list for method input_type
+	6, // 5: tilelog.operator.v1.Operator.ReadMirrorSize:input_type -> tilelog.operator.v1.MirrorSizeRequest
+	5, // 6: tilelog.operator.v1.Operator.DescribeSources:input_type -> tilelog.operator.v1.SourcesRequest
+	1, // 7: tilelog.operator.v1.Operator.ListNodes:output_type -> tilelog.operator.v1.Document
+	1, // 8: tilelog.operator.v1.Operator.DescribeNode:output_type -> tilelog.operator.v1.Document
+	0, // 9: tilelog.operator.v1.Operator.SetDraining:output_type -> tilelog.operator.v1.Empty
+	0, // 10: tilelog.operator.v1.Operator.RemoveNode:output_type -> tilelog.operator.v1.Empty
+	0, // 11: tilelog.operator.v1.Operator.RetireShard:output_type -> tilelog.operator.v1.Empty
+	7, // 12: tilelog.operator.v1.Operator.ReadMirrorSize:output_type -> tilelog.operator.v1.MirrorSize
+	1, // 13: tilelog.operator.v1.Operator.DescribeSources:output_type -> tilelog.operator.v1.Document
+	7, // [7:14] is the sub-list for method output_type
+	0, // [0:7] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -450,7 +500,7 @@ func file_internal_operator_operatorpb_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_operator_operatorpb_operator_proto_rawDesc), len(file_internal_operator_operatorpb_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Operator_ListNodes_FullMethodName      = "/tilelog.operator.v1.Operator/ListNodes"
-	Operator_DescribeNode_FullMethodName   = "/tilelog.operator.v1.Operator/DescribeNode"
-	Operator_SetDraining_FullMethodName    = "/tilelog.operator.v1.Operator/SetDraining"
-	Operator_RemoveNode_FullMethodName     = "/tilelog.operator.v1.Operator/RemoveNode"
-	Operator_RetireShard_FullMethodName    = "/tilelog.operator.v1.Operator/RetireShard"
-	Operator_ReadMirrorSize_FullMethodName = "/tilelog.operator.v1.Operator/ReadMirrorSize"
+	Operator_ListNodes_FullMethodName       = "/tilelog.operator.v1.Operator/ListNodes"
+	Operator_DescribeNode_FullMethodName    = "/tilelog.operator.v1.Operator/DescribeNode"
+	Operator_SetDraining_FullMethodName     = "/tilelog.operator.v1.Operator/SetDraining"
+	Operator_RemoveNode_FullMethodName      = "/tilelog.operator.v1.Operator/RemoveNode"
+	Operator_RetireShard_FullMethodName     = "/tilelog.operator.v1.Operator/RetireShard"
+	Operator_ReadMirrorSize_FullMethodName  = "/tilelog.operator.v1.Operator/ReadMirrorSize"
+	Operator_DescribeSources_FullMethodName = "/tilelog.operator.v1.Operator/DescribeSources"
 )
 
 // OperatorClient is the client API for Operator service.
@@ -46,6 +47,8 @@ type OperatorClient interface {
 	RetireShard(ctx context.Context, in *RetireShardRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadMirrorSize reads a shard's checkpoint from the mirror of a sequencer node.
 	ReadMirrorSize(ctx context.Context, in *MirrorSizeRequest, opts ...grpc.CallOption) (*MirrorSize, error)
+	// DescribeSources asks a sequencer node's witnesses and mirror about a shard. It returns a JSON SourcesDescription.
+	DescribeSources(ctx context.Context, in *SourcesRequest, opts ...grpc.CallOption) (*Document, error)
 }
 
 type operatorClient struct {
@@ -116,6 +119,16 @@ func (c *operatorClient) ReadMirrorSize(ctx context.Context, in *MirrorSizeReque
 	return out, nil
 }
 
+func (c *operatorClient) DescribeSources(ctx context.Context, in *SourcesRequest, opts ...grpc.CallOption) (*Document, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Document)
+	err := c.cc.Invoke(ctx, Operator_DescribeSources_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperatorServer is the server API for Operator service.
 // All implementations must embed UnimplementedOperatorServer
 // for forward compatibility.
@@ -135,6 +148,8 @@ type OperatorServer interface {
 	RetireShard(context.Context, *RetireShardRequest) (*Empty, error)
 	// ReadMirrorSize reads a shard's checkpoint from the mirror of a sequencer node.
 	ReadMirrorSize(context.Context, *MirrorSizeRequest) (*MirrorSize, error)
+	// DescribeSources asks a sequencer node's witnesses and mirror about a shard. It returns a JSON SourcesDescription.
+	DescribeSources(context.Context, *SourcesRequest) (*Document, error)
 	mustEmbedUnimplementedOperatorServer()
 }
 
@@ -162,6 +177,9 @@ func (UnimplementedOperatorServer) RetireShard(context.Context, *RetireShardRequ
 }
 func (UnimplementedOperatorServer) ReadMirrorSize(context.Context, *MirrorSizeRequest) (*MirrorSize, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadMirrorSize not implemented")
+}
+func (UnimplementedOperatorServer) DescribeSources(context.Context, *SourcesRequest) (*Document, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeSources not implemented")
 }
 func (UnimplementedOperatorServer) mustEmbedUnimplementedOperatorServer() {}
 func (UnimplementedOperatorServer) testEmbeddedByValue()                  {}
@@ -292,6 +310,24 @@ func _Operator_ReadMirrorSize_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operator_DescribeSources_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SourcesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperatorServer).DescribeSources(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operator_DescribeSources_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperatorServer).DescribeSources(ctx, req.(*SourcesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operator_ServiceDesc is the grpc.ServiceDesc for Operator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -322,6 +358,10 @@ var Operator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadMirrorSize",
 			Handler:    _Operator_ReadMirrorSize_Handler,
+		},
+		{
+			MethodName: "DescribeSources",
+			Handler:    _Operator_DescribeSources_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -45,4 +45,6 @@ type ShardDescription struct {
 	TakeoverError       string         `json:"takeover_error,omitempty"`
 	TakeoverReason      verdict.Reason `json:"takeover_reason,omitempty"`
 	LacksClockAgreement bool           `json:"lacks_clock_agreement,omitempty"`
+	// Mirrored is set if the node knows of no creation or import of the shard, although the mirror has it.
+	Mirrored *MirroredShard `json:"mirrored,omitempty"`
 }

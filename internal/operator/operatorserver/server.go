@@ -5,6 +5,7 @@ package operatorserver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
@@ -29,6 +30,8 @@ type ServerOptions struct {
 	ReadMirrorSize func(context.Context, ct.ShardName) (size ct.TreeSize, hasMirror bool, _ error)
 	// RequestMirrorScrub is set together with ReadMirrorSize.
 	RequestMirrorScrub func(shard ct.ShardName, scrubID string) (scrubbedSize ct.TreeSize)
+	// DescribeSources is set together with ReadMirrorSize.
+	DescribeSources func(context.Context, ct.ShardName) (operatorpb.SourcesDescription, error)
 	// Roots is nil on a node without the submit role.
 	Roots *roots.Manager
 }
@@ -97,6 +100,17 @@ func (s *server) RetireShard(ctx context.Context, request *operatorpb.RetireShar
 		return nil, err
 	}
 	return &operatorpb.Empty{}, s.options.RetireShard(ct.ShardName(request.Shard), logID)
+}
+
+func (s *server) DescribeSources(ctx context.Context, request *operatorpb.SourcesRequest) (*operatorpb.Document, error) {
+	var describeErr error
+	document, err := encodeDocument(ctx, func() (description operatorpb.SourcesDescription) {
+		if s.options.DescribeSources != nil {
+			description, describeErr = s.options.DescribeSources(ctx, ct.ShardName(request.Shard))
+		}
+		return description
+	})
+	return document, errors.Join(err, describeErr)
 }
 
 func (s *server) ReadMirrorSize(ctx context.Context, request *operatorpb.MirrorSizeRequest) (*operatorpb.MirrorSize, error) {

@@ -7,7 +7,9 @@ const POLL_MILLISECONDS = 1000;
 const REQUEST_TIMEOUT_MILLISECONDS = 3000;
 // These are the limits of diagnosis.IsStalled, by mirror mode.
 const MAX_CHECKPOINT_AGE_MILLISECONDS = { asynchronous: 10000, synchronous: 21000, leaving: 21000, detaching: 10000 };
-const MAX_TAKEOVER_COUNT = 16;
+const MAX_TAKEOVER_ROW_COUNT = 16;
+const MAX_TAKEOVER_SPREAD_MILLISECONDS = 5000;
+const MAX_LISTED_NAME_COUNT = 3;
 const MAX_NODE_ROW_COUNT = 100;
 const CLASSES_BY_STATE = { healthy: "ok", ready: "ok", serving: "ok", active: "ok", degraded: "warning", recovering: "warning", suspended: "warning", frozen: "muted", "not-created": "muted" };
 const DATA_KINDS = ["write_set", "segments", "index"];
@@ -15,7 +17,7 @@ const DATA_KINDS = ["write_set", "segments", "index"];
 const traffic = new TrafficHistory();
 // Newest first. A node loses its takeover records when it restarts, so the page retains them.
 const takeoversByTable = { failovers: [], moves: [] };
-// The plots mark every failover of their period, also those beyond MAX_TAKEOVER_COUNT.
+// The plots mark every failover of their period, also those beyond MAX_TAKEOVER_ROW_COUNT.
 let failoverTimes = [];
 
 const getStateClass = (state) => `badge ${CLASSES_BY_STATE[state] ?? "error"}`;
@@ -100,20 +102,41 @@ function renderNodes(overview) {
 
 const renderRows = (id, rows) => updateChildren(id, rows.length > 0 ? rows : [createRow(createElement("td", "muted", "None"))]);
 
+// A group has the takeovers of different shards with one cause, at about one time. Input and groups are newest first.
+function groupTakeovers(takeovers) {
+  const groups = [];
+  for (const takeover of takeovers) {
+    const isSameEvent = (group) =>
+      group[0].cause === takeover.cause &&
+      Date.parse(group[0].time) - Date.parse(takeover.time) <= MAX_TAKEOVER_SPREAD_MILLISECONDS &&
+      group.every(({ shard }) => shard !== takeover.shard);
+    const group = groups.find(isSameEvent);
+    if (group) group.push(takeover);
+    else groups.push([takeover]);
+  }
+  return groups;
+}
+
+// The durations are the longest of the group.
+function createTakeoverRow(group) {
+  const listNames = (field) => [...new Set(group.map((takeover) => takeover[field]))].sort();
+  const formatNames = (field, plural) => (listNames(field).length > MAX_LISTED_NAME_COUNT ? `${listNames(field).length} ${plural}` : listNames(field).join(", "));
+  const createDurationCell = (field) => createNumberCell(formatDuration(Math.max(...group.map((takeover) => takeover[field]))));
+  return createRow(
+    createCell(formatTime(group[0].time)),
+    Object.assign(createCell(formatNames("shard", "shards")), { title: listNames("shard").join(", ") }),
+    createCell(`${formatNames("from", "nodes")} → ${formatNames("to", "nodes")}`),
+    createCell(group[0].cause),
+    createDurationCell("seconds"),
+    createDurationCell("commit_gap_seconds"),
+  );
+}
+
 function renderTakeovers(id, reported) {
   const distinct = new Map([...takeoversByTable[id], ...reported].map((takeover) => [`${takeover.shard} ${takeover.epoch}`, takeover]));
-  takeoversByTable[id] = [...distinct.values()].sort((a, b) => Date.parse(b.time) - Date.parse(a.time)).slice(0, MAX_TAKEOVER_COUNT);
-  const rows = takeoversByTable[id].map((takeover) =>
-    createRow(
-      createCell(formatTime(takeover.time)),
-      createCell(takeover.shard),
-      createCell(`${takeover.from} → ${takeover.to}`),
-      createCell(takeover.cause),
-      createNumberCell(formatDuration(takeover.seconds)),
-      createNumberCell(formatDuration(takeover.commit_gap_seconds)),
-    ),
-  );
-  renderRows(id, rows);
+  const groups = groupTakeovers([...distinct.values()].sort((a, b) => Date.parse(b.time) - Date.parse(a.time))).slice(0, MAX_TAKEOVER_ROW_COUNT);
+  takeoversByTable[id] = groups.flat();
+  renderRows(id, groups.map(createTakeoverRow));
 }
 
 function renderClients(reportsByAPI) {

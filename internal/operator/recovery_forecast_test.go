@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
+)
+
+// newPowerCutState describes three intact members that have restarted, and a current mirror.
+func newPowerCutState() RecoveryState {
+	tree := ct.TreeHead{Size: 10, Root: ct.Hash{1}, Timestamp: 100_000}
+	head := protocol.Head{
+		TreeHead: tree, Epoch: protocol.Epoch{Counter: 2}, Membership: protocol.Membership{Current: protocol.WriteSet{"a", "b", "c"}},
+		Generation: protocol.Generation{Number: 1}, MirrorRequirement: protocol.MirrorRequirement{MinTimestamp: 90_000}, Encoded: []byte{1},
+	}
+	state := RecoveryState{Log: &ct.Log{Name: "shard"}, record: protocol.LockRecord{Epoch: head.Epoch, Head: head, Encoded: []byte{1}}}
+	state.sources.Evidence = verdict.Evidence{Head: tree, HasMirror: true, Mirror: &verdict.MirrorEvidence{Generation: head.Generation, Signed: tree, Complete: tree}}
+	for _, member := range head.Membership.Current {
+		state.reports = append(state.reports, protocol.Report{Member: member, Head: head, Promised: head.Epoch, HeartbeatAge: time.Hour})
+	}
+	return state
+}
+
+func TestForecastRecovery(t *testing.T) {
+	const canResume = "can resume with 10 entries"
+	setRunning := func(s *RecoveryState) { s.reports[0].Recovered, s.reports[1].Recovered = true, true }
+	for name, test := range map[string]struct {
+		change        func(*RecoveryState)
+		summary, risk string
+	}{
+		"all members answer": {func(*RecoveryState) {}, canResume, ""},
+		"absent member":      {func(s *RecoveryState) { s.reports = s.reports[:2] }, canResume, "only c has the last entries"},
+		"serving without one member": {func(s *RecoveryState) {
+			setRunning(s)
+			s.reports[0].HeartbeatAge, s.reports[1].HeartbeatAge, s.reports = 0, 0, s.reports[:2]
+		}, "working sequencer", ""},
+		"wiped lock":                 {func(s *RecoveryState) { setRunning(s); s.record = protocol.LockRecord{} }, canResume, ""},
+		"wiped lock after power cut": {func(s *RecoveryState) { s.record = protocol.LockRecord{} }, canResume, "the lock's record"},
+		"silent lock":                {func(s *RecoveryState) { s.record, s.lockErr = protocol.LockRecord{}, errors.New("silent") }, "unknown", "the lock's record"},
+		"mirror is behind":           {func(s *RecoveryState) { *s.sources.Evidence.Mirror = verdict.MirrorEvidence{} }, canResume, "the mirror cannot rule out"},
+		"mirror is silent": {
+			func(s *RecoveryState) { s.sources.Evidence.Mirror, s.sources.Error = nil, "denied" }, "refused (mirror_unavailable)", "the mirror cannot rule out",
+		},
+		"witness is silent": {func(s *RecoveryState) { s.sources.Error, s.sources.IsPartial = "denied", true }, canResume, ""},
+		"earlier release": {
+			func(s *RecoveryState) {
+				s.sources, s.sourcesErr = operatorpb.SourcesDescription{}, errors.New("unknown method")
+			}, "unknown", "the mirror cannot rule out",
+		},
+		"suspension": {
+			func(s *RecoveryState) {
+				setRunning(s)
+				s.takeoverReasons = []verdict.Reason{verdict.ReasonHistoryUnverified}
+			}, canResume, "the mirror cannot rule out",
+		},
+		"raised size":     {func(s *RecoveryState) { s.takeoverReasons = []verdict.Reason{verdict.ReasonSuccessorUnknown} }, canResume, "write_set_size"},
+		"copied disks":    {func(s *RecoveryState) { s.reports[0].Suspect, s.reports[1].Suspect = true, true }, "refused (stale_majority)", ""},
+		"mirror is ahead": {func(s *RecoveryState) { s.sources.Evidence.Head.Size++ }, "refused (outside_evidence_ahead)", ""},
+		"fork":            {func(s *RecoveryState) { s.record.ForkReason = "proof" }, "refused (fork)", ""},
+		"total loss":      {func(s *RecoveryState) { s.record, s.reports = protocol.LockRecord{}, nil }, "cutover --read-only", ""},
+		"new shard":       {func(s *RecoveryState) { *s = RecoveryState{Log: s.Log} }, "neither the lock nor a node", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := newPowerCutState()
+			test.change(&state)
+			forecast := state.ForecastRecovery(nil)
+			require.Contains(t, forecast.Summary, test.summary)
+			require.Contains(t, strings.Join(forecast.ForkRisks, "\n"), test.risk)
+			require.Equal(t, test.risk != "", strings.Contains(forecast.String(), "FORKS"), forecast)
+			require.Equal(t, name == "total loss", forecast.IsLost)
+		})
+	}
+}
+
+func TestForecastRefusesATreeBehindASuppliedCheckpoint(t *testing.T) {
+	forecast := newPowerCutState().ForecastRecovery([]ct.Checkpoint{{TreeHead: ct.TreeHead{Size: 11, Timestamp: 100_001}}})
+	require.Contains(t, forecast.Summary, "refused (required_head_ahead)")
+}
