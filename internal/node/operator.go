@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -27,9 +28,11 @@ func (n *node) openOperatorService(c *components) error {
 	}
 	if c.evidence != nil {
 		options.ReadMirrorSize, options.RequestMirrorScrub = c.evidence.ReadMirrorSize, c.evidence.RequestMirrorScrub
-		options.DescribeSources = c.describeSources
+		options.DescribeSources = func(ctx context.Context, shard ct.ShardName) (operatorpb.SourcesDescription, error) {
+			return n.describeSources(ctx, c, shard)
+		}
 		if n.config.OutsideEvidence.HasMirror() {
-			c.tasks["search for lost shards"] = c.watchLostShards
+			c.tasks["search for lost shards"] = func(ctx context.Context) error { return n.watchLostShards(ctx, c) }
 		}
 	}
 	operatorserver.RegisterServer(c.peerServer, options)

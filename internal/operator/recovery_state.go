@@ -19,6 +19,9 @@ import (
 // sourcesNodeCount is the number of sequencer nodes that are asked, because one node's file or connection may be at fault.
 const sourcesNodeCount = 3
 
+// sourcesTimeout allows for a read of every key of the ring.
+const sourcesTimeout = 8 * time.Second
+
 // RecoveryState is what the disks, the lock and the outside sources hold of a shard. The operator has
 // no log key, so the heads are not authenticated.
 type RecoveryState struct {
@@ -56,7 +59,7 @@ func (c *Connection) ReadRecoveryStates(ctx context.Context, logs []*ct.Log) []R
 
 // describeSources returns the most complete answer.
 func (c *Connection) describeSources(ctx context.Context, log *ct.Log) (operatorpb.SourcesDescription, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, sourcesTimeout)
 	defer cancel()
 	nodes := slices.DeleteFunc(slices.Clone(c.Table.Nodes()), func(node topology.Node) bool {
 		return !node.HasRole(topology.RoleSequencer) || node.State == topology.StateDown
