@@ -117,7 +117,6 @@ func (m *Machine) AddShard(signer *ct.Signer) {
 		logger: m.Logger.With("shard", signer.Name), issuers: newIssuerCache(), stalls: map[topology.NodeName]stall{},
 		memberSuspensions: map[topology.NodeName]time.Time{},
 	}
-	s.mirror = openRing(s)
 	m.shards = append(m.shards, s)
 }
 

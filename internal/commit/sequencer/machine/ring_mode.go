@@ -33,8 +33,8 @@ func (s *shard) checkEntryAllowed() error {
 	switch outdated := topology.ListOutdatedNodes(s.env.Nodes()); {
 	case !s.getSettings().WaitsForMirror || s.latestHead.IsPinned():
 		return errAsynchronousSettings
-	case s.mirror.Ring == nil:
-		return fmt.Errorf("the file of node %s has no mirror", s.machine.Name)
+	case s.mirror.Ring == nil || !s.machine.Settings[s.signer.Name].WaitsForMirror: // Its file may still name a former bucket.
+		return fmt.Errorf("the file of node %s has no synchronous mirror", s.machine.Name)
 	case len(outdated) > 0:
 		return fmt.Errorf("the nodes %v run an earlier release", outdated)
 	default:

@@ -23,6 +23,7 @@ type ringAccess struct {
 	// Ring is nil if this node's file has no mirror.
 	*ring.Ring
 	location protocol.LocationDigest
+	isOpened bool
 	// lastError is that of the bucket's last use by this process.
 	lastError error
 	// majorityTime is since when only a majority of the members has answered, or zero.
@@ -35,14 +36,17 @@ type ringAccess struct {
 	hasStoredHalt bool
 }
 
-func openRing(s *shard) ringAccess {
-	store, location := s.env.OpenRing(s.signer.Name)
-	if store == nil {
-		return ringAccess{}
+// openRing acts only in the shard's first event. The environment may be incomplete before that.
+func (s *shard) openRing() {
+	if s.mirror.isOpened {
+		return
 	}
-	options := s.machine.Limits.Ring
-	options.Signer, options.Store, options.Location, options.Environment = s.signer, store, location, s.env
-	return ringAccess{Ring: ring.New(options), location: protocol.NewLocationDigest(location)}
+	s.mirror.isOpened = true
+	if store, location := s.env.OpenRing(s.signer.Name); store != nil {
+		options := s.machine.Limits.Ring
+		options.Signer, options.Store, options.Location, options.Environment = s.signer, store, location, s.env
+		s.mirror.Ring, s.mirror.location = ring.New(options), protocol.NewLocationDigest(location)
+	}
 }
 
 // findRing searches for the ring's end, and learns its epoch, head and restriction.

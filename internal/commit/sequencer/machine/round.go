@@ -13,9 +13,6 @@ import (
 // an idle shard less than a second old.
 const idleInterval = 850 * time.Millisecond
 
-// synchronousIdleInterval applies instead if each timestamp costs a PUT.
-const synchronousIdleInterval = 12 * time.Second
-
 // roundTimer makes all shards cut their batches at the same moments. Their calls then
 // coincide, and the environment can merge them. No shard waits for another's result.
 type roundTimer struct {
@@ -95,7 +92,7 @@ func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
 		return false
 	}
 	idleDuration := c.env.Now().Sub(c.lastBatchTime)
-	isIdleBatchDue := idleDuration >= maxIdleDuration && (!c.mode.NeedsPut() || idleDuration >= synchronousIdleInterval || c.hasUnrecordedChange())
+	isIdleBatchDue := idleDuration >= maxIdleDuration && (!c.mode.NeedsPut() || idleDuration >= protocol.SynchronousIdleInterval || c.hasUnrecordedChange())
 	return isIdleBatchDue || c.renewal != nil || c.isMembershipChangeDue() || c.isModeTransient()
 }
 

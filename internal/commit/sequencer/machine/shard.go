@@ -81,6 +81,7 @@ type shard struct {
 
 // advance does all that the current state allows. Every event ends with it.
 func (s *shard) advance() {
+	s.openRing()
 	switch err := s.checkForFork(); {
 	case s.isRemoved:
 		s.endTerm(errors.New("the shard has left this node's configuration"))
