@@ -45,6 +45,7 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	_, description.Waiting = c.refreshState()
 	archived := c.segments.GetArchiveStatus() // Its count is complete if the earlier Unverified is empty.
 	description.ArchivedSegmentCount, description.ArchiveDamage, description.ArchiveProblems = archived.SegmentCount, archived.Damage, archived.Problems
+	description.MirroredLossCount = c.segments.CountMirroredLosses()
 	for _, log := range n.keys.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])
 	}

@@ -19,3 +19,11 @@ func (s *Store) GetArchiveStatus() archive.Status {
 	}
 	return s.archive.GetStatus()
 }
+
+// CountMirroredLosses returns the number of segments that the node has lost, and that only the bucket may have.
+func (s *Store) CountMirroredLosses() uint64 {
+	if s.recovery == nil {
+		return 0
+	}
+	return s.recovery.CountMirroredLosses()
+}

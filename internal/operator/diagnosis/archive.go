@@ -10,7 +10,7 @@ func (c Cluster) diagnoseArchive() []Finding {
 		Effect:   "Readers get 503 for these tiles. Receipts are unaffected.",
 		NextStep: `Restore the objects from an earlier version or a backup; see "Old data tiles in the bucket" in the storage manual.`,
 	}), reportIf(len(hindered) > 0, Finding{
-		Health: Degraded, Cause: "Old data tiles cannot be moved to the bucket, or read from it.", Details: problems,
+		Health: Degraded, Cause: "Storage nodes cannot upload keys to the bucket, move old data tiles to it, or read them.", Details: problems,
 		Effect:   "Local copies stay as they are. Tiles without one are unavailable while the bucket does not answer. Receipts are unaffected.",
 		NextStep: "Check the bucket, and run `tilelog apply` if the nodes' files differ.",
 	}))

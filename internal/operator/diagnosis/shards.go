@@ -173,11 +173,17 @@ func (c Cluster) DiagnoseRedundancy() []Finding {
 		return len(lines) > 0
 	})
 	if slices.ContainsFunc(c.Shards, func(shard Shard) bool { return !shard.IsNotCreated && shard.Segments.CountBelow(1) > 0 }) {
-		return []Finding{{
+		finding := Finding{
 			Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,
 			Effect:   "Some segments have no copy on a running storage node, so their tiles may be unreadable.",
 			NextStep: "Erase no disk and stop no node. Start every former storage node with its data directory and the storage role.",
-		}}
+		}
+		// A node that has lost a segment which the bucket lacks is not serving.
+		if slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.MirroredLossCount > 0 && node.State.IsServing() }) {
+			finding.Effect = "Some segments have no copy on a running storage node. The nodes read and rebuild them from the mirror, which may have their only copy."
+			finding.NextStep = "Keep the bucket reachable and unchanged until every node is ready, and erase no disk."
+		}
+		return []Finding{finding}
 	}
 	return reportIf(len(names) > 0, Finding{
 		Health: Degraded, Cause: fmt.Sprintf("Copies of %s are missing.", c.formatShards(names)), Details: details,

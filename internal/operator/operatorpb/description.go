@@ -27,6 +27,8 @@ type NodeDescription struct {
 	ArchivedSegmentCount uint64   `json:"archived_segment_count,omitempty"`
 	ArchiveDamage        []string `json:"archive_damage,omitempty"`
 	ArchiveProblems      []string `json:"archive_problems,omitempty"`
+	// MirroredLossCount is the number of the node's lost segments that only the bucket may have.
+	MirroredLossCount uint64 `json:"mirrored_loss_count,omitempty"`
 	// RestartDigest is that of the configuration that the node started with.
 	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
 	// ShardDigests identifies what the node advertises about each shard.

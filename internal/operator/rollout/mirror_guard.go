@@ -13,7 +13,7 @@ import (
 // may have the only copy of a data tile. No option overrides it.
 func (r *rollout) checkMirrorChange() error {
 	isDependent := slices.ContainsFunc(r.members, func(member operator.NodeStatus) bool {
-		return member.ArchiveDigest != "" || member.ArchivedSegmentCount > 0
+		return member.ArchiveDigest != "" || member.ArchivedSegmentCount > 0 || member.MirroredLossCount > 0
 	}) || slices.ContainsFunc(r.hosts, func(h *host) bool { return !h.installedConfig.OldDataTiles.IsZero() })
 	if !isDependent {
 		return nil
@@ -32,6 +32,12 @@ func (r *rollout) checkMirrorChange() error {
 	})
 	if !removesSection && (installed == nil || installed.installedConfig.OutsideEvidence.GetLocation() == nextLocation) {
 		return nil
+	}
+	for _, member := range r.members {
+		if member.MirroredLossCount > 0 {
+			return fmt.Errorf("the mirror's bucket may have the only copy of %d segments that node %s is rebuilding, so its endpoint, bucket and prefix cannot change; "+
+				"wait until every node is ready", member.MirroredLossCount, member.Name)
+		}
 	}
 	if err := r.checkLocalDataTiles(); err != nil {
 		return fmt.Errorf("the mirror's bucket may have the only copy of old data tiles, so its endpoint, bucket and prefix cannot change, and old_data_tiles must stay: %w; "+

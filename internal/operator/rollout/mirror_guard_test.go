@@ -40,6 +40,11 @@ func TestMirrorChangesOnlyWhileEveryDataTileIsLocal(t *testing.T) {
 			changeState(r)
 			require.ErrorContains(t, r.checkMirrorChange(), expected, name)
 		}
+		if name != "section" {
+			rebuilding := buildRollout(nil, changeFile)
+			rebuilding.members[0].MirroredLossCount = 5
+			require.ErrorContains(t, rebuilding.checkMirrorChange(), "5 segments that node n2 is rebuilding", name)
+		}
 		stopped := buildRollout(nil, changeFile)
 		stopped.members = nil
 		require.NoError(t, stopped.checkMirrorChange(), "%s without old_data_tiles", name)

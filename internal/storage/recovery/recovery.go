@@ -101,8 +101,9 @@ type shard struct {
 	unmirrored sync.Map
 	// restoredAt is the time of the last restore of a segment, or of the first loss after it.
 	restoredAt atomic.Pointer[time.Time]
-	// redundant has the lost segments whose entries f+1 hosts reported at the last check.
-	redundant atomic.Pointer[roaring.Bitmap]
+	// redundant has the lost segments whose entries f+1 hosts reported at the last check, and
+	// mirrored, which are the others that the bucket has.
+	redundant, mirrored atomic.Pointer[roaring.Bitmap]
 	// restoreStarted receives a value at each attempt to restore a segment.
 	restoreStarted chan struct{}
 	// isAssessmentFinal is set once an assessment that began with Options.IsExistenceKnown has ended.
@@ -146,6 +147,7 @@ func (r *Recovery) AddShard(log *ct.Log, isServing bool) {
 	s.unreadCount.Store(s.heldAtStart.GetCardinality())
 	s.presumedLost.Store(roaring.New())
 	s.redundant.Store(roaring.New())
+	s.mirrored.Store(roaring.New())
 	r.shards.Add(log.ID, s)
 }
 

@@ -30,14 +30,15 @@ func (s *shard) runRedundancyMonitor(ctx context.Context) {
 		for ctx.Err() == nil {
 			lost := s.options.Disk.GetInventory(s.log.ID).Lost
 			redundant, err := s.findRedundant(ctx, lost, confirmed)
+			mirrored := roaring.New()
 			if err != nil {
-				mirrored := s.listMirrored(ctx, lost)
-				if !mirrored.IsEmpty() {
-					redundant, err = s.findRedundant(ctx, roaring.AndNot(lost, mirrored), confirmed)
-				}
-				redundant.Or(mirrored)
+				mirrored = s.listMirrored(ctx, roaring.AndNot(lost, redundant))
 			}
-			s.redundant.Store(redundant)
+			if !mirrored.IsEmpty() {
+				redundant, err = s.findRedundant(ctx, roaring.AndNot(lost, mirrored), confirmed)
+			}
+			s.mirrored.Store(mirrored)
+			s.redundant.Store(roaring.Or(redundant, mirrored))
 			if lost.IsEmpty() {
 				break
 			}
@@ -48,6 +49,14 @@ func (s *shard) runRedundancyMonitor(ctx context.Context) {
 			wait.Sleep(ctx, interval)
 		}
 	}
+}
+
+// CountMirroredLosses returns the number of lost segments for which the node relies on the bucket, because f+1 hosts have not reported them.
+func (r *Recovery) CountMirroredLosses() (count uint64) {
+	for _, s := range r.shards.List() {
+		count += s.mirrored.Load().AndCardinality(r.options.Disk.GetInventory(s.log.ID).Lost)
+	}
+	return count
 }
 
 // listMirrored returns the segments of lost that the bucket's checkpoint covers, unless a rebuild has found damage there.
