@@ -30,6 +30,11 @@ type conflictDetector struct {
 func (d *conflictDetector) publish(ctx context.Context, offered publication) error {
 	checkpoint, err := offered.checkpoint, d.publishToSource(ctx, offered)
 	if !offered.head.IsPinned() && d.isFromAnotherHistory(ctx, err) {
+		if offered.head.Mirror.Mode.NeedsPut() {
+			// The members are stale, but the ring has kept them from signing. See rule C5 in journal/mirror-commits.md.
+			d.service.options.EndTerm(d.shard.signer.Name, fmt.Sprintf("%s: %v", d.sourceName, err))
+			return err
+		}
 		err = fmt.Errorf("%w: %w", tree.ErrFork, err)
 	}
 	switch {

@@ -51,3 +51,30 @@ func TestOnlySignedProofHalts(t *testing.T) {
 		require.Equal(t, test.expectedHaltCount, haltCount, name)
 	}
 }
+
+// After a restore of every machine with its memory, the sources are ahead of a synchronous shard, but nothing has forked.
+func TestSourceAheadOfASynchronousShardEndsOnlyTheTerm(t *testing.T) {
+	head := protocol.Head{TreeHead: ct.TreeHead{Size: 10, Timestamp: 100}, Mirror: protocol.MirrorState{Mode: protocol.Synchronous}}
+	for expectedAction, results := range map[string][]error{
+		"": {tree.VerifyPredecessor(head.TreeHead, ct.TreeHead{}, nil)},
+		"end": {
+			tree.VerifyPredecessor(ct.TreeHead{Size: 11, Timestamp: 101}, ct.TreeHead{}, nil),
+			&protocol.SupersededError{Recorded: protocol.Generation{Number: 3}},
+		},
+		"halt": {tree.ErrFork},
+	} {
+		for _, result := range results {
+			service, _ := newTestService(t)
+			action, state := "", service.shards.Get(tilestest.Shard)
+			service.options.HaltShard = func(ct.ShardName, string) { action += "halt" }
+			service.options.EndTerm = func(ct.ShardName, string) { action += "end" }
+			service.options.DescribeShard = func(context.Context, ct.ShardName) (writeset.Description, error) {
+				return writeset.Description{Head: head.Authenticate(state.signer.Signer)}, nil
+			}
+			detector := &conflictDetector{service: service, shard: state, publishToSource: func(context.Context, publication) error { return result }}
+			require.ErrorIs(t, detector.publish(t.Context(), publication{head: head}), result)
+			require.Equal(t, expectedAction, action, result)
+			require.Equal(t, expectedAction == "halt", state.hasForked.Load(), result)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 // Package evidence keeps witnesses and the mirror up to date, and asks them how far a
 // shard had come when no running node remembers. Only a cold start, and the first batch
-// after a long interruption, wait for it.
+// after a long interruption, wait for it. The commits of a synchronous shard also stop if its tiles lag by a lap of the ring.
 package evidence
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/table"
+	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
@@ -67,6 +68,7 @@ type Options struct {
 	Tiles     *tiles.Reader
 	Scheduler *scheduler.Scheduler
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
+	// The head's generation and mode are those of a signed head.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
 	// BuildMetadata returns the shard's metadata.LogPath as of a head whose lifecycle is committed.
 	BuildMetadata func(context.Context, ct.ShardName, protocol.Head) ([]byte, error)
@@ -74,7 +76,12 @@ type Options struct {
 	DescribeShard func(context.Context, ct.ShardName) (writeset.Description, error)
 	CallMember    func(context.Context, topology.NodeName, *protocolpb.Request) (*protocolpb.Response, error)
 	// HaltShard ends the shard's signing permanently, on every node.
-	HaltShard  func(shard ct.ShardName, reason string)
+	HaltShard func(shard ct.ShardName, reason string)
+	// EndTerm makes this node's sequencer resign, so that a takeover compares the shard with the ring.
+	EndTerm func(shard ct.ShardName, reason string)
+	// Pool and Nodes reach the nodes that upload tiles. Without them, this node uploads all.
+	Pool       *peer.Pool
+	Nodes      func() []topology.Node
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
 }
@@ -131,7 +138,7 @@ func NewService(options Options) (*Service, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.bucket, bucket.Scheduler = bucket, options.Scheduler
+		s.bucket, bucket.Scheduler, bucket.NodeName = bucket, options.Scheduler, options.Name
 	}
 	for _, signer := range options.Signers {
 		if err := s.AddShard(signer); err != nil {
@@ -176,13 +183,22 @@ func (s *Service) addWitness(state *shard, client *witness.Client) {
 func (s *Service) addMirror(state *shard) {
 	target := s.bucket.OpenShard(state.signer.Signer, s.options.Tiles)
 	state.mirror = target
+	if s.options.Pool != nil {
+		target.SetUploaders(func() []mirror.Uploader { return s.listUploaders(state.signer.Log) })
+	}
 	s.addSource(state, generationSource, func(ctx context.Context, p publication) error {
+		if p.head.Mirror.Mode.NeedsPut() {
+			return target.ConfirmGeneration(ctx, p.head.Generation, p.checkpoint)
+		}
 		return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
 	})
 	s.addSource(state, mirrorSource, func(ctx context.Context, p publication) (err error) {
-		if p.head.IsPinned() {
+		switch {
+		case p.head.IsPinned():
 			err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.
-		} else {
+		case p.head.Mirror.Mode.NeedsPut():
+			err = target.UploadIfChanged(ctx, p.checkpoint)
+		default:
 			err = target.Publish(ctx, p.head.Generation, p.checkpoint)
 		}
 		if err == nil {
@@ -194,6 +210,9 @@ func (s *Service) addMirror(state *shard) {
 		return err
 	})
 }
+
+// GetBucket returns nil without a mirror.
+func (s *Service) GetBucket() *mirror.Bucket { return s.bucket }
 
 func (s *Service) addSource(state *shard, name string, publish publishFunc) {
 	detector := &conflictDetector{publishToSource: publish, service: s, shard: state, sourceName: name, errorLogs: rate.Sometimes{Interval: warningInterval}}

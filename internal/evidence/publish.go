@@ -125,7 +125,7 @@ func (s *Service) publishShard(ctx context.Context, name ct.ShardName, head prot
 		if err == nil && !head.IsPinned() {
 			checkpoint, err = s.shards.Get(name).signer.AddSignature(checkpoint)
 		}
-		s.shards.Get(name).collector.DiscardExpired(checkpoint.Timestamp) // Every witness may be busy.
+		s.shards.Get(name).collector.ObserveNewest(checkpoint.Timestamp) // Every witness may be busy.
 		latest := &offer{publication{checkpoint, head}, readTime}
 		for _, p := range publishers {
 			if p.isWitness && err == nil && tickCount%commonTickPeriod == 0 {

@@ -119,7 +119,7 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.startPublicServer, n.openScheduler,
-		n.checkTombstones, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.checkTombstones, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openUploadServer, n.openIndex, n.openRoots, n.openPublicAPI,
 		n.openVerification, n.openOperatorService, n.openActivityService,
 	} {
 		if err := open(c); err != nil {

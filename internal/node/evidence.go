@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"strings"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/evidence"
+	"navarretrust.example/tilelog/internal/evidence/mirror"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -27,6 +29,8 @@ func (n *node) openEvidence(c *components) (err error) {
 		GetServedHead: func(shard ct.ShardName) (protocol.Head, bool) {
 			for _, status := range c.sequencer.Status() {
 				if status.Name == shard {
+					// A later head may have a generation or a mode that a takeover discards.
+					status.Head.Generation, status.Head.Mirror = status.SignedHead.Generation, status.SignedHead.Mirror
 					return status.Head, status.IsServing
 				}
 			}
@@ -38,6 +42,9 @@ func (n *node) openEvidence(c *components) (err error) {
 		DescribeShard: c.writeSets.Describe,
 		CallMember:    writeset.Transport{Pool: c.pool, Replicas: c.replicas}.Call,
 		HaltShard:     c.sequencer.HaltShard,
+		EndTerm:       c.sequencer.EndTerm,
+		Pool:          c.pool,
+		Nodes:         c.registry.Nodes,
 		Registerer:    n.metrics,
 		Logger:        slog.Default(),
 	})
@@ -46,6 +53,22 @@ func (n *node) openEvidence(c *components) (err error) {
 	}
 	c.evidence.Register(c.peerServer)
 	c.tasks["outside evidence"] = c.evidence.Run
+	return nil
+}
+
+// openUploadServer follows openEvidence, whose bucket it shares.
+func (n *node) openUploadServer(c *components) (err error) {
+	sources := n.config.OutsideEvidence
+	if !sources.HasMirror() || !n.config.HasRole(topology.RoleStorage) {
+		return nil
+	}
+	options := evidence.UploadServerOptions{Location: sources.GetLocation(), Tiles: c.tiles, Registerer: n.metrics}
+	if c.evidence != nil {
+		options.Bucket = c.evidence.GetBucket()
+	} else if options.Bucket, err = mirror.OpenBucket(sources.Mirror); err != nil {
+		return fmt.Errorf("outside_evidence: %w", err)
+	}
+	evidence.RegisterUploadServer(c.peerServer, options)
 	return nil
 }
 

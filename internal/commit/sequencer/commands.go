@@ -96,6 +96,11 @@ func (s *Service) HaltShard(shard ct.ShardName, reason string) {
 	s.runEvent(func() { s.machine.Halt(shard, reason, func(error) {}) })
 }
 
+// EndTerm is machine.Machine.EndTerm.
+func (s *Service) EndTerm(shard ct.ShardName, reason string) {
+	s.runEvent(func() { s.machine.EndTerm(shard, reason, func(error) {}) })
+}
+
 func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Command) error {
 	target, err := c.locateSequencer(ctx, ct.ShardName(command.Shard))
 	if err != nil {

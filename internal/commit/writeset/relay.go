@@ -28,16 +28,13 @@ const (
 	maxRelayDistance = 5 * time.Millisecond
 )
 
-// listRelays returns the serving storage nodes of zone that have the least work on the commit path of
-// head: those outside the write set, or else the members, or else the sequencer.
-func listRelays(nodes []topology.Node, zone string, logID ct.LogID, head protocol.Head) []topology.NodeName {
-	var others, members, sequencers []topology.NodeName
+// rankNodes groups the serving storage nodes that isEligible accepts by their work on the commit path of
+// head: up to maxRelayCount outside the write set, the members, and the sequencer.
+func rankNodes(nodes []topology.Node, logID ct.LogID, head protocol.Head, isEligible func(*topology.Node) bool) (others, members, sequencers []topology.NodeName) {
 	// The last names are the least likely to have the lock or to be standbys.
-	for _, node := range slices.Backward(nodes) {
-		switch {
-		case len(others) == maxRelayCount:
-			return others
-		case node.Zone != zone || !node.State.IsServing() || !node.HasRole(topology.RoleStorage) || node.LacksLog(logID):
+	for i := len(nodes) - 1; i >= 0 && len(others) < maxRelayCount; i-- {
+		switch node := &nodes[i]; {
+		case !isEligible(node) || !node.State.IsServing() || !node.HasRole(topology.RoleStorage) || node.LacksLog(logID):
 		case node.Name == head.Epoch.Owner:
 			sequencers = append(sequencers, node.Name)
 		case slices.Contains(head.Membership.Current, node.Name) || slices.Contains(head.Membership.Next, node.Name):
@@ -46,6 +43,12 @@ func listRelays(nodes []topology.Node, zone string, logID ct.LogID, head protoco
 			others = append(others, node.Name)
 		}
 	}
+	return others, members, sequencers
+}
+
+// listRelays returns the nodes of zone that have the least work on the commit path of head.
+func listRelays(nodes []topology.Node, zone string, logID ct.LogID, head protocol.Head) []topology.NodeName {
+	others, members, sequencers := rankNodes(nodes, logID, head, func(node *topology.Node) bool { return node.Zone == zone })
 	switch {
 	case len(others) > 0:
 		return others
@@ -53,6 +56,16 @@ func listRelays(nodes []topology.Node, zone string, logID ct.LogID, head protoco
 		return members
 	}
 	return sequencers
+}
+
+// ListUploaders returns the nodes that upload full tiles to the mirror: at least two if there are so many besides the sequencer.
+// In a cluster of one zone, they are usually the relays, in the same order, so each has its tiles compressed already.
+func ListUploaders(nodes []topology.Node, logID ct.LogID, head protocol.Head) []topology.NodeName {
+	others, members, _ := rankNodes(nodes, logID, head, func(*topology.Node) bool { return true })
+	if len(others) > 1 {
+		return others
+	}
+	return append(others, members...)
 }
 
 // selectRelay returns "" if tile should be read from the members. next is the relay's following tile.

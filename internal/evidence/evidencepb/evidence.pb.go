@@ -119,6 +119,121 @@ func (x *ReadCheckpointResponse) GetHasWitnesses() bool {
 	return false
 }
 
+type UploadPairRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's endpoint, bucket and prefix. A node with others refuses.
+	Location  string `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Shard     string `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	TileIndex uint64 `protobuf:"varint,3,opt,name=tile_index,json=tileIndex,proto3" json:"tile_index,omitempty"`
+	// The Merkle root of the tile's entries. A node that reads others refuses.
+	Root          []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadPairRequest) Reset() {
+	*x = UploadPairRequest{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadPairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadPairRequest) ProtoMessage() {}
+
+func (x *UploadPairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadPairRequest.ProtoReflect.Descriptor instead.
+func (*UploadPairRequest) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UploadPairRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *UploadPairRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *UploadPairRequest) GetTileIndex() uint64 {
+	if x != nil {
+		return x.TileIndex
+	}
+	return 0
+}
+
+func (x *UploadPairRequest) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+type UploadPairResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated fingerprints of the entries' issuers.
+	Issuers       []byte `protobuf:"bytes,1,opt,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadPairResponse) Reset() {
+	*x = UploadPairResponse{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadPairResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadPairResponse) ProtoMessage() {}
+
+func (x *UploadPairResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadPairResponse.ProtoReflect.Descriptor instead.
+func (*UploadPairResponse) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UploadPairResponse) GetIssuers() []byte {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
@@ -128,9 +243,20 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\"Q\n" +
 	"\x16ReadCheckpointResponse\x12\x12\n" +
 	"\x04note\x18\x01 \x01(\fR\x04note\x12#\n" +
-	"\rhas_witnesses\x18\x02 \x01(\bR\fhasWitnesses2y\n" +
+	"\rhas_witnesses\x18\x02 \x01(\bR\fhasWitnesses\"x\n" +
+	"\x11UploadPairRequest\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x12\x1d\n" +
+	"\n" +
+	"tile_index\x18\x03 \x01(\x04R\ttileIndex\x12\x12\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\".\n" +
+	"\x12UploadPairResponse\x12\x18\n" +
+	"\aissuers\x18\x01 \x01(\fR\aissuers2y\n" +
 	"\fCosignatures\x12i\n" +
-	"\x0eReadCheckpoint\x12*.tilelog.evidence.v1.ReadCheckpointRequest\x1a+.tilelog.evidence.v1.ReadCheckpointResponseB;Z9navarretrust.example/tilelog/internal/evidence/evidencepbb\x06proto3"
+	"\x0eReadCheckpoint\x12*.tilelog.evidence.v1.ReadCheckpointRequest\x1a+.tilelog.evidence.v1.ReadCheckpointResponse2h\n" +
+	"\aUploads\x12]\n" +
+	"\n" +
+	"UploadPair\x12&.tilelog.evidence.v1.UploadPairRequest\x1a'.tilelog.evidence.v1.UploadPairResponseB;Z9navarretrust.example/tilelog/internal/evidence/evidencepbb\x06proto3"
 
 var (
 	file_internal_evidence_evidencepb_evidence_proto_rawDescOnce sync.Once
@@ -144,16 +270,20 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
 	(*ReadCheckpointRequest)(nil),  // 0: tilelog.evidence.v1.ReadCheckpointRequest
 	(*ReadCheckpointResponse)(nil), // 1: tilelog.evidence.v1.ReadCheckpointResponse
+	(*UploadPairRequest)(nil),      // 2: tilelog.evidence.v1.UploadPairRequest
+	(*UploadPairResponse)(nil),     // 3: tilelog.evidence.v1.UploadPairResponse
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
 	0, // 0: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:input_type -> tilelog.evidence.v1.ReadCheckpointRequest
-	1, // 1: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:output_type -> tilelog.evidence.v1.ReadCheckpointResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: tilelog.evidence.v1.Uploads.UploadPair:input_type -> tilelog.evidence.v1.UploadPairRequest
+	1, // 2: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:output_type -> tilelog.evidence.v1.ReadCheckpointResponse
+	3, // 3: tilelog.evidence.v1.Uploads.UploadPair:output_type -> tilelog.evidence.v1.UploadPairResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -170,9 +300,9 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_internal_evidence_evidencepb_evidence_proto_goTypes,
 		DependencyIndexes: file_internal_evidence_evidencepb_evidence_proto_depIdxs,

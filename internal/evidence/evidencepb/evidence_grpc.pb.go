@@ -123,3 +123,111 @@ var Cosignatures_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "internal/evidence/evidencepb/evidence.proto",
 }
+
+const (
+	Uploads_UploadPair_FullMethodName = "/tilelog.evidence.v1.Uploads/UploadPair"
+)
+
+// UploadsClient is the client API for Uploads service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Uploads is served by storage nodes that have a mirror, to sequencer nodes.
+type UploadsClient interface {
+	// UploadPair writes a full data tile and its hash tile to the bucket.
+	UploadPair(ctx context.Context, in *UploadPairRequest, opts ...grpc.CallOption) (*UploadPairResponse, error)
+}
+
+type uploadsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewUploadsClient(cc grpc.ClientConnInterface) UploadsClient {
+	return &uploadsClient{cc}
+}
+
+func (c *uploadsClient) UploadPair(ctx context.Context, in *UploadPairRequest, opts ...grpc.CallOption) (*UploadPairResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UploadPairResponse)
+	err := c.cc.Invoke(ctx, Uploads_UploadPair_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// UploadsServer is the server API for Uploads service.
+// All implementations must embed UnimplementedUploadsServer
+// for forward compatibility.
+//
+// Uploads is served by storage nodes that have a mirror, to sequencer nodes.
+type UploadsServer interface {
+	// UploadPair writes a full data tile and its hash tile to the bucket.
+	UploadPair(context.Context, *UploadPairRequest) (*UploadPairResponse, error)
+	mustEmbedUnimplementedUploadsServer()
+}
+
+// UnimplementedUploadsServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedUploadsServer struct{}
+
+func (UnimplementedUploadsServer) UploadPair(context.Context, *UploadPairRequest) (*UploadPairResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UploadPair not implemented")
+}
+func (UnimplementedUploadsServer) mustEmbedUnimplementedUploadsServer() {}
+func (UnimplementedUploadsServer) testEmbeddedByValue()                 {}
+
+// UnsafeUploadsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to UploadsServer will
+// result in compilation errors.
+type UnsafeUploadsServer interface {
+	mustEmbedUnimplementedUploadsServer()
+}
+
+func RegisterUploadsServer(s grpc.ServiceRegistrar, srv UploadsServer) {
+	// If the following call panics, it indicates UnimplementedUploadsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Uploads_ServiceDesc, srv)
+}
+
+func _Uploads_UploadPair_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UploadPairRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(UploadsServer).UploadPair(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Uploads_UploadPair_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(UploadsServer).UploadPair(ctx, req.(*UploadPairRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Uploads_ServiceDesc is the grpc.ServiceDesc for Uploads service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Uploads_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "tilelog.evidence.v1.Uploads",
+	HandlerType: (*UploadsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "UploadPair",
+			Handler:    _Uploads_UploadPair_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "internal/evidence/evidencepb/evidence.proto",
+}

@@ -1,7 +1,12 @@
 // Package mirror copies shards to an S3 bucket in the layout of c2sp.org/static-ct-api.
 //
-// A checkpoint first enters the generation record by compare-and-swap, where each extends
-// the previous one. So all uploaders write tiles of one tree, and may do so in any order.
+// Tiles are uploaded only for a signed checkpoint, and only with content that its root authenticates. All such
+// checkpoints are of one tree, so any number of uploaders may write in any order:
+//
+//   - In asynchronous mode, a checkpoint first enters the generation record by compare-and-swap, where each extends the previous one.
+//   - In synchronous mode, the ring has confirmed the checkpoint's head before it was signed, and each object of the ring extends its parent.
+//   - A change of the mode claims a generation and writes to the ring, so it fences the writers of either kind.
+//
 // The served checkpoint is written last, also by compare-and-swap.
 package mirror
 
@@ -25,6 +30,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/client/staticlog"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -48,12 +54,15 @@ var (
 type Bucket struct {
 	// Scheduler paces the uploads of tiles. It may be set before the first use.
 	Scheduler *scheduler.Scheduler
+	// NodeName, which may also be set, gives each node its own object for the probe of conditional writes.
+	NodeName topology.NodeName
 
 	client, unquotingClient *minio.Client
 	ringClients             *ringClients
 	name, prefix            string
 	tileMemory              *semaphore.Weighted
 	uploads                 *uploadLimiter
+	limitsWrites            atomic.Bool
 
 	// conditionalClient is nil until one of probes has succeeded.
 	probes            singleflight.Group
@@ -155,6 +164,7 @@ func (b *Bucket) putObject(ctx context.Context, client *minio.Client, key string
 	// Content-MD5 replaces the chunked signature, which some services record in Content-Encoding.
 	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
 	info, err := client.PutObject(ctx, b.name, key, bytes.NewReader(content), int64(len(content)), options)
+	b.noteWriteLimit(err)
 	return entityTag(info.ETag), b.wrapError("PUT", key, err)
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5" //nolint:gosec // S3 requires it for Content-MD5.
-	"errors"
 	"fmt"
 	"hash"
 
@@ -29,8 +28,8 @@ type digestReader struct {
 	lastPage  []byte
 }
 
-func (s *Shard) openDataTile(tile ct.Tile) *digestReader {
-	return &digestReader{source: s.tiles.OpenTile(s.signer.Name, tile), digest: md5.New()} //nolint:gosec // See the import.
+func (w TileWriter) openDataTile(tile ct.Tile) *digestReader {
+	return &digestReader{source: w.tiles.OpenTile(w.name, tile), digest: md5.New()} //nolint:gosec // See the import.
 }
 
 func (r *digestReader) readPage(ctx context.Context) (page []byte, isLast bool, err error) {
@@ -40,26 +39,30 @@ func (r *digestReader) readPage(ctx context.Context) (page []byte, isLast bool, 
 	return page, isLast, err
 }
 
-// uploadDataTile uploads tile if its entries have leafHashes. A request must state its
-// length and digest first, so a tile of several pages is read twice.
-func (s *Shard) uploadDataTile(ctx context.Context, tile ct.Tile, leafHashes []byte, visitIssuer func(ct.Fingerprint)) error {
+// uploadDataTile uploads tile if acceptHashes accepts its leaf hashes, and returns its issuers.
+// A request must state its length and digest first, so a tile of several pages is read twice.
+func (w TileWriter) uploadDataTile(ctx context.Context, tile ct.Tile, acceptHashes func([]ct.Hash) bool) (map[ct.Fingerprint]bool, error) {
 	reservedBytes := int64(workingBytes)
-	if err := s.bucket.tileMemory.Acquire(ctx, reservedBytes); err != nil {
-		return err
+	if err := w.bucket.tileMemory.Acquire(ctx, reservedBytes); err != nil {
+		return nil, err
 	}
-	defer func() { s.bucket.tileMemory.Release(reservedBytes) }()
-	verified := s.openDataTile(tile)
-	if err := verifyEntries(ctx, verified.readPage, leafHashes, visitIssuer); err != nil {
-		return fmt.Errorf("%s: %w", tile.Path(), err)
+	defer func() { w.bucket.tileMemory.Release(reservedBytes) }()
+	verified := w.openDataTile(tile)
+	leafHashes, issuers, err := scanEntries(ctx, verified.readPage)
+	if err == nil && !acceptHashes(leafHashes) {
+		err = errWrongEntries
 	}
-	key, digest := s.formatKey(tile.Path()), verified.digest.Sum(nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", tile.Path(), err)
+	}
+	key, digest := w.formatKey(tile.Path()), verified.digest.Sum(nil)
 	if verified.pageCount == 1 {
 		unusedBytes := max(0, reservedBytes-verified.length)
 		reservedBytes -= unusedBytes
-		s.bucket.tileMemory.Release(unusedBytes)
-		return s.bucket.writeDataTile(ctx, key, bytes.NewReader(verified.lastPage), verified.length, digest)
+		w.bucket.tileMemory.Release(unusedBytes)
+		return issuers, w.bucket.writeDataTile(ctx, key, bytes.NewReader(verified.lastPage), verified.length, digest)
 	}
-	repeated := s.openDataTile(tile)
+	repeated := w.openDataTile(tile)
 	body := &paged.Stream{Context: ctx, ReadPage: func(ctx context.Context) ([]byte, bool, error) {
 		page, isLast, err := repeated.readPage(ctx)
 		if err == nil && (isLast || repeated.length >= verified.length) && !bytes.Equal(repeated.digest.Sum(nil), digest) {
@@ -67,23 +70,20 @@ func (s *Shard) uploadDataTile(ctx context.Context, tile ct.Tile, leafHashes []b
 		}
 		return page, isLast, err
 	}}
-	return s.bucket.writeDataTile(ctx, key, body, verified.length, digest)
+	return issuers, w.bucket.writeDataTile(ctx, key, body, verified.length, digest)
 }
 
-func verifyEntries(ctx context.Context, compressed paged.Reader, leafHashes []byte, visitIssuer func(ct.Fingerprint)) error {
-	var actual []ct.Hash
-	err := segment.ScanTile(&paged.Stream{Context: ctx, ReadPage: compressed}, func(page []byte) error {
+func scanEntries(ctx context.Context, compressed paged.Reader) (leafHashes []ct.Hash, issuers map[ct.Fingerprint]bool, err error) {
+	leafHashes, issuers = make([]ct.Hash, 0, ct.TileWidth), map[ct.Fingerprint]bool{}
+	err = segment.ScanTile(&paged.Stream{Context: ctx, ReadPage: compressed}, func(page []byte) error {
 		leaves, err := ct.ParseLeaves(page)
 		for _, leaf := range leaves {
-			actual = append(actual, leaf.Hash())
+			leafHashes = append(leafHashes, leaf.Hash())
 			for fingerprint := range leaf.Fingerprints() {
-				visitIssuer(fingerprint)
+				issuers[fingerprint] = true
 			}
 		}
 		return err
 	})
-	if err == nil && !bytes.Equal(ct.EncodeHashes(actual), leafHashes) {
-		return errors.New("the tile does not match its leaf hashes")
-	}
-	return err
+	return leafHashes, issuers, err
 }

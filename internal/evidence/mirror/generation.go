@@ -18,6 +18,8 @@ const (
 	// recordTimeout bounds each read and write of the record. It lets a sequencer reach a mirror
 	// that has returned before a copy of the cluster ends its wait for verdict.MaxContactInterval.
 	recordTimeout = 2500 * time.Millisecond
+	// confirmationInterval separates the reads of the record in synchronous mode.
+	confirmationInterval = time.Minute
 )
 
 // generationRecord names the one history that may write to a shard's prefix. It does
@@ -72,6 +74,7 @@ func (s *Shard) readRecord(ctx context.Context) (generationRecord, error) {
 
 // swapRecord replaces the object that has record.tag, and updates that tag.
 func (s *Shard) swapRecord(ctx context.Context, record *generationRecord) error {
+	s.waitForWriteLimit(ctx, generationPath) // The wait does not count toward the timeout.
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	record.Version = generationVersion
@@ -124,6 +127,33 @@ func (s *Shard) RecordCheckpoint(ctx context.Context, generation protocol.Genera
 		}
 		return err
 	})
+}
+
+// generationConfirmation says that the record held generation at readTime.
+type generationConfirmation struct {
+	generation protocol.Generation
+	readTime   time.Time
+}
+
+// ConfirmGeneration replaces RecordCheckpoint in synchronous mode, where the ring holds the history. It writes the record only
+// if that lacks generation, which still keeps copies of the asynchronous shard from signing.
+func (s *Shard) ConfirmGeneration(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
+	if last := s.confirmation.Load(); last != nil && last.generation == generation && time.Since(last.readTime) < confirmationInterval {
+		return nil
+	}
+	if err := s.recordLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	s.lastRecord = nil // It would stand in for the bucket's.
+	s.recordLock.Release(1)
+	record, err := s.readRecord(ctx)
+	if err == nil && record.Generation != generation {
+		err = s.RecordCheckpoint(ctx, generation, checkpoint)
+	}
+	if err == nil {
+		s.confirmation.Store(&generationConfirmation{generation, time.Now()})
+	}
+	return err
 }
 
 func (s *Shard) readPrecedingRecord(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) (*generationRecord, error) {

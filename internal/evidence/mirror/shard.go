@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -30,17 +31,25 @@ const (
 	maxCachedIssuers = 1 << 14
 	// fastStepDuration is the duration below which the next step of an upload is twice as large.
 	fastStepDuration = 15 * time.Second
+	// maxStepSize holds 5 s at 100,000 entries/s, so that an upload that keeps up needs no progress record.
+	maxStepSize = 8 * ct.SegmentSize
+	// idleCheckpointInterval, in milliseconds, separates the uploaded checkpoints of an unchanged tree.
+	idleCheckpointInterval ct.Timestamp = 10_000
 )
 
-// Shard uploads one shard. Calls to Publish and Upload must not overlap.
+// Shard uploads one shard. Calls to Publish, UploadIfChanged and Upload must not overlap.
 type Shard struct {
-	bucket *Bucket
-	signer *ct.Signer
-	tiles  *tiles.Reader
+	TileWriter
+	signer      *ct.Signer
+	distributor distributor
+	// writeEndTimes maps the path of a mutable object to the time.Time at which its last write ended.
+	writeEndTimes sync.Map
 
 	// recordLock guards lastRecord, which is what this process last wrote, or nil after a failure.
 	recordLock *semaphore.Weighted
 	lastRecord *generationRecord
+	// confirmation belongs to ConfirmGeneration.
+	confirmation atomic.Pointer[generationConfirmation]
 
 	// state is nil after a failure.
 	state *state
@@ -80,14 +89,25 @@ type progress struct {
 func (b *Bucket) OpenShard(signer *ct.Signer, reader *tiles.Reader) *Shard {
 	issuers, _ := lru.New[ct.Fingerprint, struct{}](maxCachedIssuers) // The size is positive.
 	checkedIssuers, _ := lru.New[ct.Fingerprint, struct{}](maxCachedIssuers)
+	writer := b.OpenTileWriter(signer.Name, reader)
 	return &Shard{
-		bucket: b, signer: signer, recordLock: semaphore.NewWeighted(1), tiles: reader,
+		TileWriter: writer, signer: signer, recordLock: semaphore.NewWeighted(1),
+		distributor:     distributor{local: writer, exclusionEnds: map[topology.NodeName]time.Time{}},
 		uploadedIssuers: issuers, checkedIssuers: checkedIssuers, stepSize: ct.SegmentSize,
 	}
 }
 
-func (s *Shard) formatKey(objectPath string) string {
-	return path.Join(s.bucket.prefix, string(s.signer.Name), objectPath)
+// SetUploaders names the nodes that upload full tiles in place of this one. It may be called before the first use.
+func (s *Shard) SetUploaders(listUploaders func() []Uploader) {
+	s.distributor.listUploaders = listUploaders
+}
+
+// formatProbeKey keeps the nodes, which probe as they start, within a limit on the writes of each key.
+func (s *Shard) formatProbeKey() string {
+	if s.bucket.NodeName == "" {
+		return s.formatKey(probePath)
+	}
+	return s.formatKey(probePath + "." + string(s.bucket.NodeName))
 }
 
 // ErrGenerationUnreadable accompanies evidence of which only Complete is valid.
@@ -118,21 +138,23 @@ func (s *Shard) ReadGenerationRecord(ctx context.Context) (machine.MirrorEvidenc
 
 // CheckWrites tests that the bucket accepts writes now, and honors their conditions. It changes only the probe object.
 func (s *Shard) CheckWrites(ctx context.Context) error {
-	_, err := s.bucket.probeConditionalWrites(ctx, s.formatKey(probePath))
+	_, err := s.bucket.probeConditionalWrites(ctx, s.formatProbeKey())
 	return err
 }
 
 // ProbeService tests conditional writes in advance, so that a cold start need not. After
 // a failure, the first conditional write repeats the test and reports the error.
 func (s *Shard) ProbeService(ctx context.Context) {
-	_, _ = s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
+	_, _ = s.bucket.selectConditionalClient(ctx, s.formatProbeKey())
 }
 
 func (s *Shard) swapObject(ctx context.Context, objectPath string, expected entityTag, content []byte) (entityTag, error) {
-	client, err := s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
+	client, err := s.bucket.selectConditionalClient(ctx, s.formatProbeKey())
 	if err != nil {
 		return "", err
 	}
+	s.waitForWriteLimit(ctx, objectPath)
+	defer func() { s.writeEndTimes.Store(objectPath, time.Now()) }()
 	return s.bucket.writeIfMatch(ctx, client, s.formatKey(objectPath), expected, content)
 }
 
@@ -148,20 +170,27 @@ func (s *Shard) readCheckpoint(ctx context.Context) (ct.TreeHead, entityTag, err
 	return checkpoint.TreeHead, tag, nil
 }
 
-// Publish records checkpoint and then uploads its tree.
+// Publish records a checkpoint of an asynchronous shard, and then calls UploadIfChanged.
 func (s *Shard) Publish(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
 	if err := s.RecordCheckpoint(ctx, generation, checkpoint); err != nil {
 		return err
 	}
-	if s.state != nil && checkpoint.Timestamp <= s.state.head.Timestamp {
-		return nil // The next checkpoint reveals any change, and its generation record names the cause.
+	return s.UploadIfChanged(ctx, checkpoint)
+}
+
+// UploadIfChanged is like Upload, but sends no request while the bucket has a recent checkpoint of the same tree.
+// The next swap reveals any change of the bucket.
+func (s *Shard) UploadIfChanged(ctx context.Context, checkpoint ct.Checkpoint) error {
+	if known := s.state; known != nil && (checkpoint.Timestamp <= known.head.Timestamp ||
+		checkpoint.Root == known.head.Root && checkpoint.Timestamp < known.head.Timestamp+idleCheckpointInterval) {
+		return nil
 	}
 	return s.Upload(ctx, checkpoint)
 }
 
 // Upload makes the bucket serve checkpoint. It does not replace a newer checkpoint,
 // nor one of another tree. After an interruption, any uploader repeats at most the
-// upload of ct.SegmentSize entries.
+// upload of maxStepSize entries.
 func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 	hashes, err := s.tiles.OpenTree(ctx, s.signer.Name, checkpoint.Size)
 	if err != nil {
@@ -171,7 +200,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 	s.state = nil
 	// After a long gap, another uploader has probably done the work. Without a new
 	// checkpoint, no swap would reveal a restored bucket.
-	if current == nil || checkpoint.Size > current.uploadedSize+ct.SegmentSize || checkpoint.Timestamp <= current.head.Timestamp {
+	if current == nil || checkpoint.Size > current.uploadedSize+maxStepSize || checkpoint.Timestamp <= current.head.Timestamp {
 		s.uploadedIssuers.Purge()
 		if current, err = s.readState(ctx, checkpoint, hashes); err != nil {
 			return err
@@ -180,6 +209,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 	s.coverage.setSize(current.head.Size)
 	if current.head.Timestamp < s.uploadedTimestamp {
 		s.hasRegressed.Store(true)
+		s.confirmation.Store(nil)
 	}
 	if checkpoint.Timestamp > current.head.Timestamp {
 		if err := s.uploadInSteps(ctx, hashes, current, checkpoint.Size); err != nil {
@@ -200,6 +230,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 // ForgetState discards what this uploader knows of the bucket, which another one will change. It must not overlap with Upload.
 func (s *Shard) ForgetState() {
 	s.state = nil
+	s.confirmation.Store(nil)
 	s.coverage.setSize(0)
 }
 
@@ -260,12 +291,12 @@ func (s *Shard) uploadInSteps(ctx context.Context, hashes tlog.HashReader, curre
 // uploadStep adapts s.stepSize, so that steps complete also on a slow or unreliable link.
 func (s *Shard) uploadStep(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
 	startTime := time.Now()
-	err := s.uploadTiles(ctx, hashes, list)
+	err := s.distributeTiles(ctx, hashes, list)
 	if err != nil {
 		// Each TileWidth entries have a hash tile and a data tile.
 		s.stepSize = max(ct.TileWidth, min(s.stepSize, ct.TreeSize(len(list)/2)*ct.TileWidth)/2)
 	} else if time.Since(startTime) < fastStepDuration {
-		s.stepSize = min(2*s.stepSize, ct.SegmentSize)
+		s.stepSize = min(2*s.stepSize, maxStepSize)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/base/scheduler"
@@ -15,7 +17,7 @@ import (
 )
 
 const (
-	// workerCount lets one second's tiles at 3,000 entries/s take one round trip.
+	// workerCount bounds the concurrent requests for objects other than tile pairs.
 	workerCount = 32
 	// partialTileRetention, in milliseconds, lets readers of older checkpoints finish.
 	partialTileRetention ct.Timestamp = 60_000
@@ -63,41 +65,87 @@ func countEntries(tile ct.Tile) int {
 	return scheduler.ConvertBytes(tile.Width * ct.HashSize)
 }
 
+// issuerSet collects the issuers that the bucket may lack. It is safe for concurrent use.
+type issuerSet struct {
+	shard        *Shard
+	mutex        sync.Mutex
+	fingerprints map[ct.Fingerprint]bool
+}
+
+func (s *Shard) newIssuerSet() *issuerSet {
+	return &issuerSet{shard: s, fingerprints: map[ct.Fingerprint]bool{}}
+}
+
+func (set *issuerSet) addIssuers(fingerprints []ct.Fingerprint) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	for _, fingerprint := range fingerprints {
+		if !set.shard.uploadedIssuers.Contains(fingerprint) {
+			set.fingerprints[fingerprint] = true
+		}
+	}
+}
+
+func (set *issuerSet) uploadIssuers(ctx context.Context) error {
+	return parallel.Visit(ctx, workerCount, slices.Collect(maps.Keys(set.fingerprints)), set.shard.uploadIssuer)
+}
+
+// distributeTiles is like uploadTiles, but leaves the full tiles of level 0, which list has in pairs, to other nodes.
+func (s *Shard) distributeTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
+	var pairs []TilePair
+	var others []ct.Tile
+	for _, tile := range list {
+		if tile.Level > 0 || tile.Width < ct.TileWidth {
+			others = append(others, tile)
+		} else if tile.Kind == ct.DataTile {
+			roots, err := hashes.ReadHashes([]int64{tlog.StoredHashIndex(ct.TileHeight, int64(tile.Index))})
+			if err != nil {
+				return err
+			}
+			pairs = append(pairs, TilePair{Index: tile.Index, Root: roots[0]})
+		}
+	}
+	issuers := s.newIssuerSet()
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.Go(func() error { return s.distributor.uploadPairs(uploadContext, pairs, issuers.addIssuers) })
+	uploads.Go(func() error { return s.uploadLocally(uploadContext, hashes, others, issuers) })
+	if err := uploads.Wait(); err != nil {
+		return err
+	}
+	return issuers.uploadIssuers(ctx)
+}
+
 // uploadTiles uploads the tiles and every issuer that they refer to.
 func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []ct.Tile) error {
-	var mutex sync.Mutex
-	newIssuers := map[ct.Fingerprint]bool{}
-	err := parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
+	issuers := s.newIssuerSet()
+	if err := s.uploadLocally(ctx, hashes, list, issuers); err != nil {
+		return err
+	}
+	return issuers.uploadIssuers(ctx)
+}
+
+// uploadLocally uploads only content that hashes authenticates.
+func (s *Shard) uploadLocally(ctx context.Context, hashes tlog.HashReader, list []ct.Tile, issuers *issuerSet) error {
+	return parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
 		if err := s.bucket.Scheduler.WaitForTurn(ctx, scheduler.Mirror, countEntries(tile)); err != nil {
 			return err
 		}
-		return s.uploadTile(ctx, hashes, tile, func(fingerprint ct.Fingerprint) {
-			if !s.uploadedIssuers.Contains(fingerprint) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				newIssuers[fingerprint] = true
-			}
-		})
-	})
-	if err != nil {
+		expected, err := readTileHashes(tile, hashes)
+		if err != nil {
+			return err
+		}
+		if tile.Kind == ct.HashTile {
+			return s.bucket.writeImmutableObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
+		}
+		fingerprints, err := s.uploadDataTile(ctx, tile, func(leafHashes []ct.Hash) bool { return bytes.Equal(ct.EncodeHashes(leafHashes), expected) })
+		issuers.addIssuers(slices.Collect(maps.Keys(fingerprints)))
 		return err
-	}
-	return parallel.Visit(ctx, workerCount, slices.Collect(maps.Keys(newIssuers)), s.uploadIssuer)
+	})
 }
 
-// uploadTile uploads only content that hashes authenticates. It visits the issuers of a data tile.
-func (s *Shard) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.Tile, visitIssuer func(ct.Fingerprint)) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	expected, err := tlog.ReadTileData(tlog.Tile{H: ct.TileHeight, L: tile.Level, N: int64(tile.Index), W: tile.Width}, hashes)
-	if err != nil {
-		return err
-	}
-	if tile.Kind == ct.DataTile {
-		return s.uploadDataTile(ctx, tile, expected, visitIssuer)
-	}
-	return s.bucket.writeImmutableObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
+// readTileHashes returns the content of a hash tile, or the leaf hashes of a data tile.
+func readTileHashes(tile ct.Tile, hashes tlog.HashReader) ([]byte, error) {
+	return tlog.ReadTileData(tlog.Tile{H: ct.TileHeight, L: tile.Level, N: int64(tile.Index), W: tile.Width}, hashes)
 }
 
 func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {

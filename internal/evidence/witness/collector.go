@@ -68,6 +68,17 @@ func (c *Collector) DiscardExpired(timestamp ct.Timestamp) {
 	})
 }
 
+// ObserveNewest is like DiscardExpired for a checkpoint that the sequencer has just read. That one counts
+// even if a Clear has excluded it, because an idle synchronous shard signs no other for 12 s.
+func (c *Collector) ObserveNewest(timestamp ct.Timestamp) {
+	c.DiscardExpired(timestamp)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if timestamp == c.newestTimestamp {
+		c.minTimestamp = min(c.minTimestamp, timestamp)
+	}
+}
+
 // Clear discards all cosignatures.
 func (c *Collector) Clear() {
 	c.mutex.Lock()

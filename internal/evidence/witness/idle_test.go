@@ -18,3 +18,14 @@ func TestIdleSynchronousShardKeepsACosignedCheckpoint(t *testing.T) {
 	collector.DiscardExpired(25_200)
 	require.Nil(t, collector.BuildNote(), "the witness has missed a checkpoint")
 }
+
+// A takeover can be reported after the publisher has read its first checkpoint.
+func TestNewestCheckpointCountsAfterAClear(t *testing.T) {
+	var collector Collector
+	idle := ct.Checkpoint{TreeHead: ct.TreeHead{Timestamp: 1000}, Note: []byte("idle")}
+	collector.ObserveNewest(idle.Timestamp)
+	collector.Clear()
+	collector.ObserveNewest(idle.Timestamp)
+	collector.addCosignature(idle, "witness", nil)
+	require.Equal(t, "idle", string(collector.BuildNote()))
+}

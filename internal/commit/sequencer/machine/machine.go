@@ -216,6 +216,8 @@ type ShardStatus struct {
 	// Epoch and Head are the latest known here, committed or not.
 	Epoch protocol.Epoch
 	Head  protocol.Head
+	// SignedHead is the last head that this node has published as the sequencer. It is zero unless IsServing.
+	SignedHead protocol.Head
 	// Problem says why the shard has no sequencer, if this node has tried.
 	Problem string
 	// Reason is set if Problem is a verdict.Refusal.
@@ -240,11 +242,18 @@ type Takeover struct {
 	CommitGap   time.Duration
 }
 
+func (s *shard) getSignedHead() protocol.Head {
+	if !s.isServing() {
+		return protocol.Head{}
+	}
+	return s.term.published
+}
+
 // Status describes every shard.
 func (m *Machine) Status() (statuses []ShardStatus) {
 	for _, s := range m.shards {
 		statuses = append(statuses, ShardStatus{
-			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead,
+			Name: s.signer.Name, IsServing: s.isServing(), IsStandby: s.isStandby(), Epoch: s.latestEpoch, Head: s.latestHead, SignedHead: s.getSignedHead(),
 			Problem: s.problem, Reason: s.problemReason, HasForked: s.restriction.ForkReason != "", Takeovers: s.takeovers,
 			LacksClockAgreement: s.isServing() && !s.clock.isAgreed, Mirror: s.getMirrorStatus(),
 		})
