@@ -43,5 +43,5 @@ func TestMirroredSizeFollowsTheBucket(t *testing.T) {
 	require.Equal(t, ct.TreeSize(300), uploader.GetMirroredSize())
 
 	uploader.ForgetState()
-	require.Zero(t, uploader.GetMirroredSize())
+	require.Equal(t, ct.TreeSize(300), uploader.GetMirroredSize(), "the end of a term is no loss")
 }

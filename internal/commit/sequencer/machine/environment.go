@@ -39,7 +39,7 @@ type Environment interface {
 	// FetchMirrorEvidence reads only the mirror's generation record. It requires Options.HasMirror.
 	FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(MirrorEvidence, error))
 	// GetMirroredSize returns the size of a tree of which this process knows the bucket to hold every tile and issuer, or 0.
-	// A full tile may stand for a partial one. It is 0 shortly after a takeover, and falls once a restore is noticed.
+	// A full tile may stand for a partial one. It is outdated shortly after a takeover, and falls only once a loss is noticed.
 	GetMirroredSize(shard ct.ShardName) ct.TreeSize
 	// OpenRing returns the keys of the shard's ring, or nil without a mirror, and the bucket's name and prefix. It sends no request.
 	OpenRing(shard ct.ShardName) (store ring.Store, location string)
