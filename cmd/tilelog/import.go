@@ -160,8 +160,12 @@ func newImportCutoverCommand() *cobra.Command {
 		outcome, err := migration.CutOver(ctx, cutover)
 		if err == nil {
 			migration.Cluster.RecordCreation(command.ErrOrStderr(), migration.Log)
-			fmt.Fprintf(command.OutOrStdout(), "Shard %s took over at tree size %d (%d entries were unpublished) in %v. Send its traffic to the cluster now.\n",
-				migration.Log.Name, outcome.Final.Size, outcome.UnpublishedCount, outcome.Duration.Round(time.Millisecond))
+			remark := fmt.Sprintf("%d entries were unpublished", outcome.UnpublishedCount)
+			if cutover.IsPinned {
+				remark = "read-only; the number of receipts that it lacks is unknown"
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Shard %s took over at tree size %d (%s) in %v. Send its traffic to the cluster now.\n",
+				migration.Log.Name, outcome.Final.Size, remark, outcome.Duration.Round(time.Millisecond))
 		}
 		return err
 	})

@@ -35,6 +35,7 @@ restored from snapshots, or are copies.`,
 	command.Flags().StringArrayVar(&checkpointFiles, "checkpoint", nil, "`file` with a checkpoint that the tree must cover; it can only cause a refusal, or halt a shard that has forked (repeatable)")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only show the evidence and the verdict, and compare the served trees with --checkpoint")
 	command.Flags().Bool("yes", false, "do not ask for confirmation on a terminal")
+	fromMirror := addMirrorRecoveryFlags(command)
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		logs, err := findLogs(connection, arguments)
 		if err != nil {
@@ -46,6 +47,9 @@ restored from snapshots, or are copies.`,
 		checkpoints, err := readCheckpoints(connection, logs, checkpointFiles)
 		if err != nil {
 			return err
+		}
+		if fromMirror.isRequested || fromMirror.isCopyTrusted {
+			return fromMirror.rebuildShards(command, connection, logs, checkpoints, len(arguments) == 0, isDryRun)
 		}
 		ctx, output := command.Context(), command.OutOrStdout()
 		var forecasts []operator.RecoveryForecast

@@ -20,6 +20,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/config"
@@ -48,6 +49,7 @@ type mirrorShard interface {
 	RepairIssuers(ctx context.Context, certificates [][]byte) error
 	ForgetCheckedIssuers()
 	RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, firstTile ct.Tile) (missingCount int, _ error)
+	ReadTail(context.Context, ring.State, *protocolpb.ReadTail) (*protocolpb.Chunk, error)
 	TakeRegression() bool
 	GetMirroredSize() ct.TreeSize
 	ForgetState()

@@ -3,6 +3,7 @@ package evidence
 import (
 	"context"
 
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -14,6 +15,11 @@ func (s *Service) OpenRing(name ct.ShardName) (_ ring.BlockingStore, location st
 	}
 	store := s.bucket.OpenRing(name)
 	return store, store.GetLocation()
+}
+
+// ReadMirrorTail implements machine.Environment.ReadMirrorTail.
+func (s *Service) ReadMirrorTail(ctx context.Context, name ct.ShardName, state ring.State, read *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
+	return s.shards.Get(name).mirror.ReadTail(ctx, state, read)
 }
 
 // keepRingConnectionsOpen prepares this node for a takeover in synchronous mode, until ctx ends.

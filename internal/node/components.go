@@ -230,6 +230,7 @@ func (n *node) openWriteSets(c *components) error {
 			ClaimGeneration: c.claimGeneration,
 			GetMirroredSize: c.getMirroredSize,
 			OpenRing:        c.openRing,
+			ReadMirrorTail:  c.readMirrorTail,
 			CheckMirror:     c.checkMirrorWrites,
 			NotifyTakeover:  c.notifyTakeover,
 			Registerer:      n.metrics,

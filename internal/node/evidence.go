@@ -8,6 +8,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -109,6 +110,10 @@ func (c *components) getMirroredSize(shard ct.ShardName) ct.TreeSize {
 		return 0
 	}
 	return c.evidence.GetMirroredSize(shard)
+}
+
+func (c *components) readMirrorTail(ctx context.Context, shard ct.ShardName, state ring.State, read *protocolpb.ReadTail) (*protocolpb.Chunk, error) {
+	return c.evidence.ReadMirrorTail(ctx, shard, state, read)
 }
 
 // openRing may be called only once the node runs, because c.evidence is opened after the sequencer.

@@ -84,12 +84,7 @@ func (c *Connection) hasLostReservation(ctx context.Context, log *ct.Log) bool {
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
 // shard is permanently halted.
 func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
-	var newest ct.Checkpoint
-	for _, checkpoint := range known {
-		if checkpoint.Timestamp > newest.Timestamp {
-			newest = checkpoint
-		}
-	}
+	newest := findNewestCheckpoint(known)
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
 		if len(known) == 0 && c.hasLostReservation(ctx, log) {
 			_ = c.Sequencer.ReserveImport(ctx, log.Name) // Recover reports the resulting state.
@@ -112,7 +107,21 @@ func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct
 	if err != nil {
 		return fmt.Errorf("shard %s is not recovered: %w", log.Name, err)
 	}
-	err = c.CompareCheckpoints(ctx, output, log, known)
+	return c.haltUnlessExtended(ctx, output, log, known)
+}
+
+func findNewestCheckpoint(checkpoints []ct.Checkpoint) (newest ct.Checkpoint) {
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Timestamp > newest.Timestamp {
+			newest = checkpoint
+		}
+	}
+	return newest
+}
+
+// haltUnlessExtended is CompareCheckpoints, but halts a shard that has forked.
+func (c *Connection) haltUnlessExtended(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
+	err := c.CompareCheckpoints(ctx, output, log, known)
 	if errors.Is(err, tree.ErrFork) {
 		return errors.Join(err, c.haltShard(ctx, output, log, err.Error()))
 	}

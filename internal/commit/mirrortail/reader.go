@@ -30,13 +30,11 @@ type Source interface {
 	ReadRun(ctx context.Context, start ct.TreeSize) (Run, error)
 }
 
-// Run is consecutive entries from tiles, or from one object of the ring.
+// Run is consecutive entries from the tiles or from the ring.
 type Run struct {
 	Leaves []ct.Leaf
 	// Issuers includes those of Leaves that neither the tiles nor an earlier entry refers to.
 	Issuers [][]byte
-	// Head follows the last leaf. Only a run from the ring has one.
-	Head protocol.Head
 }
 
 // Options configures a Reader.
@@ -107,15 +105,15 @@ func (r *Reader) fillBasePage(ctx context.Context, chunk *protocolpb.Chunk) erro
 	return err
 }
 
-// getBaseChecksum rewinds the checksum of the ring's first head after the tiles. No object has the one at the base.
+// getBaseChecksum rewinds the head's checksum, because no object has the one at the base.
 func (r *Reader) getBaseChecksum(ctx context.Context) (protocol.Checksum, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.baseChecksum != nil {
 		return *r.baseChecksum, nil
 	}
-	head, suffix, byteCount := r.Head, protocol.Checksum(0), 0
-	for size := r.base; size < head.Size; {
+	suffix, byteCount := protocol.Checksum(0), 0
+	for size := r.base; size < r.Head.Size; {
 		run, err := r.Source.ReadRun(ctx, size)
 		if err != nil {
 			return 0, err
@@ -123,11 +121,9 @@ func (r *Reader) getBaseChecksum(ctx context.Context) (protocol.Checksum, error)
 		for _, leaf := range run.Leaves {
 			suffix, byteCount = suffix.Extend(leaf.Bytes()), byteCount+len(leaf.Bytes())
 		}
-		if size += ct.TreeSize(len(run.Leaves)); run.Head.Exists() {
-			head = run.Head
-		}
+		size += ct.TreeSize(len(run.Leaves))
 	}
-	r.baseChecksum = new(head.Checksum.Rewind(suffix, byteCount))
+	r.baseChecksum = new(r.Head.Checksum.Rewind(suffix, byteCount))
 	return *r.baseChecksum, nil
 }
 

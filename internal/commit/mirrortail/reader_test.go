@@ -68,7 +68,7 @@ func (h history) newReader(coveredSize int, head protocol.Head) *mirrortail.Read
 	source := &mirrortailtest.Source{TileHeight: tileHeight, Leaves: h.leaves[:coveredSize], Issuers: h.listNewIssuers(0, coveredSize)}
 	for start := coveredSize / 5 * 5; start < len(h.leaves); start += 5 {
 		end := min(start+5, len(h.leaves))
-		source.Objects = append(source.Objects, mirrortail.Run{Leaves: h.leaves[start:end], Issuers: h.listNewIssuers(start, end), Head: h.buildHead(end, 0, 1)})
+		source.Objects = append(source.Objects, mirrortail.Run{Leaves: h.leaves[start:end], Issuers: h.listNewIssuers(start, end)})
 	}
 	return mirrortail.NewReader(mirrortail.Options{Source: source, Head: head, CoveredSize: ct.TreeSize(coveredSize), TileHeight: tileHeight, MaxChunkBytes: 150})
 }

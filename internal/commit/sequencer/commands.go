@@ -12,6 +12,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -46,6 +47,15 @@ func (c *Client) Create(ctx context.Context, shard ct.ShardName) error {
 func (c *Client) Recover(ctx context.Context, shard ct.ShardName, checkpoint []byte) error {
 	action := &sequencerpb.Command_Recover_{Recover: &sequencerpb.Command_Recover{Checkpoint: checkpoint}}
 	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action})
+}
+
+// MirrorRecovery has the arguments of RecoverFromMirror.
+type MirrorRecovery = machine.MirrorRecovery
+
+// RecoverFromMirror continues a shard from the bucket. ErrHalted and ErrNotInMirror are final, and other errors are retryable.
+func (c *Client) RecoverFromMirror(ctx context.Context, shard ct.ShardName, recovery MirrorRecovery) error {
+	arguments := &sequencerpb.Command_RecoverFromMirror{Checkpoint: recovery.SignedNote, IsCopyTrusted: recovery.IsCopyTrusted, IsDryRun: recovery.IsDryRun}
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_RecoverFromMirror_{RecoverFromMirror: arguments}})
 }
 
 // Freeze makes the shard refuse new entries permanently. On return, the published

@@ -135,3 +135,9 @@ func (e environment) OpenRing(shard ct.ShardName) (_ ring.Store, location string
 	}
 	return ring.AdaptStore(e.lifetime, store, func(callback func()) { e.runEvent(callback) }), location
 }
+
+func (e environment) ReadMirrorTail(shard ct.ShardName, state ring.State, read *protocolpb.ReadTail, timeout time.Duration, callback func(*protocolpb.Chunk, error)) {
+	startOperation(e, timeout, callback, func(ctx context.Context) (*protocolpb.Chunk, error) {
+		return e.options.ReadMirrorTail(ctx, shard, state, read)
+	})
+}

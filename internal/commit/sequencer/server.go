@@ -13,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencerpb"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -20,6 +21,7 @@ import (
 var (
 	ErrAlreadyExists = machine.ErrAlreadyExists
 	ErrNotSequencer  = machine.ErrNotSequencer
+	ErrNotInMirror   = verdict.ErrNotInMirror
 	ErrHalted        = machine.ErrHalted
 )
 
@@ -28,6 +30,7 @@ var errorsByCode = map[codes.Code]error{
 	codes.FailedPrecondition: ErrNotSequencer,
 	codes.DataLoss:           ErrHalted,
 	codes.InvalidArgument:    ErrInvalidImport,
+	codes.OutOfRange:         ErrNotInMirror,
 	codes.NotFound:           machine.ErrNotConfigured,
 }
 
@@ -110,6 +113,9 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 		m.CheckImport(shard, action.CheckImport, ct.Timestamp(command.LastEntryTimestamp), command.PinsCheckpoint, done)
 	case *sequencerpb.Command_Recover_:
 		m.Recover(shard, action.Recover.Checkpoint, done)
+	case *sequencerpb.Command_RecoverFromMirror_:
+		arguments := action.RecoverFromMirror
+		m.RecoverFromMirror(shard, MirrorRecovery{SignedNote: arguments.Checkpoint, IsCopyTrusted: arguments.IsCopyTrusted, IsDryRun: arguments.IsDryRun}, done)
 	case *sequencerpb.Command_Freeze_:
 		m.Freeze(shard, done)
 	case *sequencerpb.Command_Retire_:

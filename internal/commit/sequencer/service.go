@@ -18,6 +18,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -55,6 +56,8 @@ type Options struct {
 	GetMirroredSize func(ct.ShardName) ct.TreeSize
 	// OpenRing, if not nil, returns the keys of a shard's ring, which are nil without a mirror, and their location.
 	OpenRing func(ct.ShardName) (_ ring.BlockingStore, location string)
+	// ReadMirrorTail is required with a ring.
+	ReadMirrorTail func(context.Context, ct.ShardName, ring.State, *protocolpb.ReadTail) (*protocolpb.Chunk, error)
 	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
 	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.

@@ -64,6 +64,8 @@ type Shard struct {
 	hasRegressed      atomic.Bool
 	coverage          coverage
 
+	tailCopy tailCopy
+
 	// checkedIssuers belongs to RepairIssuers.
 	checkedIssuers *lru.Cache[ct.Fingerprint, struct{}]
 }

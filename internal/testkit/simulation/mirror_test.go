@@ -29,6 +29,10 @@ type mirror struct {
 	areTilesBlocked bool
 	// interceptClaim, if not nil, decides when the mirror executes a claim.
 	interceptClaim func(execute func())
+	// These belong to ReadMirrorTail.
+	maxTailDelay       time.Duration
+	areTilesUnreadable bool
+	tailReadCount      int
 	// getRingBucket creates these.
 	ringBuckets map[ct.ShardName]*ringtest.Bucket
 }

@@ -9,7 +9,7 @@ func (p *process) GetMirroredSize(shard ct.ShardName) ct.TreeSize {
 		return 0
 	}
 	if !m.isDown && !m.areTilesBlocked && !p.isMirrorBlocked {
-		m.tileSize = max(m.tileSize, p.world.checker.lastSigned.Size)
+		m.tileSize = max(m.tileSize, min(p.world.checker.lastSigned.Size, ct.TreeSize(len(p.world.checker.entries))))
 	}
 	return m.tileSize
 }

@@ -47,7 +47,7 @@ func (s *Source) ReadRun(_ context.Context, start ct.TreeSize) (mirrortail.Run, 
 		return mirrortail.Run{Leaves: s.Leaves[start:min(len(s.Leaves), int(start>>s.TileHeight+1)<<s.TileHeight)]}, nil
 	}
 	for _, run := range s.Objects {
-		if first := ct.TreeSize(run.Leaves[0].Index()); first <= start && start < run.Head.Size {
+		if first := ct.TreeSize(run.Leaves[0].Index()); first <= start && start < first+ct.TreeSize(len(run.Leaves)) {
 			run.Leaves = run.Leaves[start-first:]
 			return run, nil
 		}

@@ -111,7 +111,10 @@ func (m *Machine) findZone(name topology.NodeName) string {
 // source is not trusted: f verifies the staged entries against the next head.
 func (r *replicator) startPull(f *follower, minSize ct.TreeSize) {
 	sources := r.listSources(f, minSize)
-	if len(sources) == 0 {
+	if len(sources) == 0 && r.isAdoptedFromRing && !r.published.Exists() && f.nextSize < r.adopted.Size {
+		r.startMirrorCopy(f)
+		return
+	} else if len(sources) == 0 {
 		r.finishCall(&f.replicationCount, errors.New("no reachable member holds the entries"))
 		return
 	}
@@ -130,15 +133,19 @@ func (r *replicator) startPull(f *follower, minSize ct.TreeSize) {
 		Head: head.Encoded,
 	}
 	f.pendingPull = pull
-	finish := func(response *protocolpb.Response, err error) {
-		if f.pendingPull == pull { // Otherwise another source has replaced it.
-			r.finishPull(f, head, response, err)
-		}
-	}
+	finish := r.newPullCallback(f, pull, head)
 	if f.acceptsBlocks && f.source.acceptsBlocks {
 		r.callFollowerWithin(readTimeout+2*protocol.PullDuration, f, &protocolpb.Request{Operation: &protocolpb.Request_Pull{Pull: pull}}, finish)
 	} else {
 		r.emulatePull(f, pull, finish)
+	}
+}
+
+func (r *replicator) newPullCallback(f *follower, pull *protocolpb.Pull, head protocol.Head) func(*protocolpb.Response, error) {
+	return func(response *protocolpb.Response, err error) {
+		if f.pendingPull == pull { // Otherwise another source has replaced it.
+			r.finishPull(f, head, response, err)
+		}
 	}
 }
 
@@ -174,16 +181,25 @@ func (r *replicator) finishPull(f *follower, head protocol.Head, response *proto
 // emulatePull copies one chunk through this node. A rolling upgrade needs it: the release with WAL format 2 neither pulls nor answers a storage node.
 func (r *replicator) emulatePull(f *follower, pull *protocolpb.Pull, finish func(*protocolpb.Response, error)) {
 	r.callFollower(f.source, &protocolpb.Request{Operation: &protocolpb.Request_ReadTail{ReadTail: pull.Read}}, func(response *protocolpb.Response, err error) {
-		next, parseErr := protocol.AdvanceRead(pull.Read, response.GetChunk())
-		if err := errors.Join(err, parseErr); err != nil || f.pendingPull != pull {
+		if err != nil || f.pendingPull != pull {
 			finish(nil, err)
 			return
 		}
-		operation := protocol.NewPulledAppend(pull, response.Chunk, next)
-		r.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
-			progress := &protocolpb.CopyProgress{StagedSize: next.Start, IssuerCursor: next.IssuerCursor, HasAcceptedHead: len(operation.Append.Head) > 0}
-			finish(&protocolpb.Response{Refusal: response.GetRefusal(), CopyProgress: progress}, err)
-		})
+		r.forwardChunk(f, pull, response.GetChunk(), finish)
+	})
+}
+
+// forwardChunk appends a chunk that answers pull.Read, and gives finish the response that pull would have had.
+func (r *replicator) forwardChunk(f *follower, pull *protocolpb.Pull, chunk *protocolpb.Chunk, finish func(*protocolpb.Response, error)) {
+	next, err := protocol.AdvanceRead(pull.Read, chunk)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	operation := protocol.NewPulledAppend(pull, chunk, next)
+	r.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
+		progress := &protocolpb.CopyProgress{StagedSize: next.Start, IssuerCursor: next.IssuerCursor, HasAcceptedHead: len(operation.Append.Head) > 0}
+		finish(&protocolpb.Response{Refusal: response.GetRefusal(), CopyProgress: progress}, err)
 	})
 }
 

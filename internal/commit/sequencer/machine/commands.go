@@ -53,6 +53,11 @@ func (m *Machine) Create(name ct.ShardName, done func(error)) {
 // nothing for a shard that has a working sequencer. signedNote is an optional
 // checkpoint that the recovered tree must cover.
 func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)) {
+	m.startRecovery(name, signedNote, nil, done)
+}
+
+// startRecovery is Recover, or RecoverFromMirror if recovery is not nil.
+func (m *Machine) startRecovery(name ct.ShardName, signedNote []byte, recovery *MirrorRecovery, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
 		if len(signedNote) > 0 {
 			checkpoint, err := s.signer.VerifyCheckpoint(signedNote)
@@ -65,6 +70,7 @@ func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)
 			done(nil)
 		} else {
 			s.startTerm(CauseOperatorRecovery, done)
+			s.term.takeover.recovery = recovery
 		}
 		return nil
 	})

@@ -41,6 +41,8 @@ type Environment interface {
 	// GetMirroredSize returns the size of a tree of which this process knows the bucket to hold every tile and issuer, or 0.
 	// A full tile may stand for a partial one. It is outdated shortly after a takeover, and falls only once a loss is noticed.
 	GetMirroredSize(shard ct.ShardName) ct.TreeSize
+	// ReadMirrorTail answers read from the bucket, whose ring ends with state.
+	ReadMirrorTail(shard ct.ShardName, state ring.State, read *protocolpb.ReadTail, timeout time.Duration, callback func(*protocolpb.Chunk, error))
 	// OpenRing returns the keys of the shard's ring, or nil without a mirror, and the bucket's name and prefix. It sends no request.
 	OpenRing(shard ct.ShardName) (store ring.Store, location string)
 	// ClaimGeneration makes the mirror, if there is one, hold generation. It is idempotent,

@@ -35,6 +35,8 @@ type follower struct {
 	issuerCursor *protocolpb.IssuerCursor
 	// hasHadSource lasts until it accepts a head.
 	hasHadSource bool
+	// hasCopiedMirror lasts as long as the term.
+	hasCopiedMirror bool
 	// copyStepCount counts its successful pulls.
 	copyStepCount int
 	// pendingPull is unanswered, or nil. No two in a row are abandoned,

@@ -18,6 +18,8 @@ type replicator struct {
 	followers []*follower
 	// bindings is nil until a quorum has answered the first fence.
 	bindings protocol.Bindings
+	// mirrorReadCount counts the calls of ReadMirrorTail in flight.
+	mirrorReadCount int
 }
 
 // callFollower sends request to the follower's boot. A refusal becomes an error,
@@ -242,7 +244,7 @@ func (r *replicator) finishWrite(f *follower, response *protocolpb.Response, err
 		f.isBound, f.source = false, nil
 		f.mismatchCount++
 		if r.head.Membership.IntersectsEveryMajority(r.keepsRefusing) {
-			r.fail(errors.New("the write set keeps refusing a batch, which may be corrupt in this node's memory"))
+			r.fail(errors.New(r.describeRefusals()))
 		}
 	}
 	return false

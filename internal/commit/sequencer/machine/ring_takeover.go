@@ -221,6 +221,16 @@ func (t *takeover) attemptRingClaim(reports protocol.Reports) error {
 	if verdict.IsOpen(state) && t.cause != CauseCreation {
 		claim.BehindReason = t.newRingFacts(reports).FindRestoreEvidence()
 	}
+	err := t.awaitRingClaim(state, claim)
+	if errors.Is(err, ring.ErrSuperseded) && t.err == nil {
+		t.ringState = nil
+		return nil
+	}
+	return err
+}
+
+// awaitRingClaim makes one attempt to set t.ring.writer.
+func (t *takeover) awaitRingClaim(state ring.State, claim ring.Claim) error {
 	_, err := awaitResult(t, func(callback func(struct{}, error)) {
 		t.mirror.Claim(state, claim, func(writer *ring.Writer, err error) {
 			if err == nil {
@@ -229,10 +239,6 @@ func (t *takeover) attemptRingClaim(reports protocol.Reports) error {
 			callback(struct{}{}, t.recordRingError(err))
 		})
 	})
-	if errors.Is(err, ring.ErrSuperseded) && t.err == nil {
-		t.ringState = nil
-		return nil
-	}
 	return err
 }
 

@@ -54,7 +54,7 @@ func (s *shard) isIsolated() bool {
 // encodeHeartbeat returns the term's epoch, or nil unless isLeading. After an early fence,
 // heartbeats wait for the lock's answer, because another standby may reach the lock.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
-	if !s.isLeading() || !s.term.record.Exists() {
+	if !s.isLeading() || !s.term.record.Exists() && s.term.takeover.recovery == nil {
 		return nil
 	}
 	return s.term.epoch.Encode()
@@ -236,7 +236,7 @@ func (s *shard) recordFailure(t *term) {
 	}
 	if errors.Is(t.err, errSuperseded) {
 		s.logger.Info("standing by", "reason", t.err)
-	} else if t.cause != CauseCreation && s.latestHead.IsCreated() {
+	} else if t.cause != CauseCreation && !errors.Is(t.err, errDryRunPassed) && s.latestHead.IsCreated() {
 		s.setProblem(t.err)
 	}
 }

@@ -27,6 +27,8 @@ type takeover struct {
 	onTakeover func(error)
 	// imported is set only for the cutover of an import.
 	imported *ImportedTree
+	// recovery is set only for RecoverFromMirror.
+	recovery *MirrorRecovery
 
 	// probedMembers are polled in addition to the write set, during probePeers.
 	probedMembers protocol.WriteSet
@@ -47,6 +49,9 @@ type takeover struct {
 // takeOver makes this node the sequencer. It is safe at any time, also while
 // another sequencer is alive. What it reads does not depend on the tree size.
 func (t *takeover) takeOver() error {
+	if t.recovery != nil {
+		return t.recoverFromMirror()
+	}
 	if t.epoch.Counter != 0 {
 		return t.enterEpoch() // A renewal has learned the boot IDs and claimed the epoch.
 	}
@@ -386,7 +391,7 @@ func (t *takeover) awaitService() error {
 }
 
 // waitWhileCopying waits for condition, for as long as the followers' copies of the tail make
-// progress, or a claim of a generation is pending.
+// progress, or a claim of a generation or a read of the mirror is pending.
 func (t *takeover) waitWhileCopying(condition func() bool) error {
 	for !condition() {
 		progress := t.replicator.countCopySteps()
@@ -394,7 +399,7 @@ func (t *takeover) waitWhileCopying(condition func() bool) error {
 		hasProgressed := t.waitUntil(2*callTimeout, func() bool {
 			return condition() || t.replicator.countCopySteps() > progress || t.committer.claim != claim
 		})
-		if !hasProgressed && (!claim.isPending || t.err != nil) {
+		if !hasProgressed && (!claim.isPending && t.replicator.mirrorReadCount == 0 || t.err != nil) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
 		}
 	}

@@ -237,6 +237,7 @@ type Command struct {
 	//	*Command_TakeOverFrom
 	//	*Command_HaltReason
 	//	*Command_SuspendSubmissions
+	//	*Command_RecoverFromMirror_
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// For take_over_from: no operator chose the successor, so the shard may follow the others again.
 	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
@@ -382,6 +383,15 @@ func (x *Command) GetSuspendSubmissions() bool {
 	return false
 }
 
+func (x *Command) GetRecoverFromMirror() *Command_RecoverFromMirror {
+	if x != nil {
+		if x, ok := x.Action.(*Command_RecoverFromMirror_); ok {
+			return x.RecoverFromMirror
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsAutomatic() bool {
 	if x != nil {
 		return x.IsAutomatic
@@ -449,6 +459,10 @@ type Command_SuspendSubmissions struct {
 	SuspendSubmissions bool `protobuf:"varint,40,opt,name=suspend_submissions,json=suspendSubmissions,proto3,oneof"`
 }
 
+type Command_RecoverFromMirror_ struct {
+	RecoverFromMirror *Command_RecoverFromMirror `protobuf:"bytes,50,opt,name=recover_from_mirror,json=recoverFromMirror,proto3,oneof"`
+}
+
 func (*Command_Create_) isCommand_Action() {}
 
 func (*Command_ReserveImport_) isCommand_Action() {}
@@ -468,6 +482,8 @@ func (*Command_TakeOverFrom) isCommand_Action() {}
 func (*Command_HaltReason) isCommand_Action() {}
 
 func (*Command_SuspendSubmissions) isCommand_Action() {}
+
+func (*Command_RecoverFromMirror_) isCommand_Action() {}
 
 type CommandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -907,6 +923,67 @@ func (x *Command_Recover) GetCheckpoint() []byte {
 	return nil
 }
 
+// See machine.MirrorRecovery.
+type Command_RecoverFromMirror struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	IsCopyTrusted bool                   `protobuf:"varint,2,opt,name=is_copy_trusted,json=isCopyTrusted,proto3" json:"is_copy_trusted,omitempty"`
+	IsDryRun      bool                   `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command_RecoverFromMirror) Reset() {
+	*x = Command_RecoverFromMirror{}
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command_RecoverFromMirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command_RecoverFromMirror) ProtoMessage() {}
+
+func (x *Command_RecoverFromMirror) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command_RecoverFromMirror.ProtoReflect.Descriptor instead.
+func (*Command_RecoverFromMirror) Descriptor() ([]byte, []int) {
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 3}
+}
+
+func (x *Command_RecoverFromMirror) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Command_RecoverFromMirror) GetIsCopyTrusted() bool {
+	if x != nil {
+		return x.IsCopyTrusted
+	}
+	return false
+}
+
+func (x *Command_RecoverFromMirror) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
 type Command_Freeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -915,7 +992,7 @@ type Command_Freeze struct {
 
 func (x *Command_Freeze) Reset() {
 	*x = Command_Freeze{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1004,7 @@ func (x *Command_Freeze) String() string {
 func (*Command_Freeze) ProtoMessage() {}
 
 func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1017,7 @@ func (x *Command_Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command_Freeze.ProtoReflect.Descriptor instead.
 func (*Command_Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 3}
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 4}
 }
 
 type Command_Retire struct {
@@ -951,7 +1028,7 @@ type Command_Retire struct {
 
 func (x *Command_Retire) Reset() {
 	*x = Command_Retire{}
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1040,7 @@ func (x *Command_Retire) String() string {
 func (*Command_Retire) ProtoMessage() {}
 
 func (x *Command_Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1053,7 @@ func (x *Command_Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command_Retire.ProtoReflect.Descriptor instead.
 func (*Command_Retire) Descriptor() ([]byte, []int) {
-	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 4}
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 5}
 }
 
 var File_internal_commit_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescriptor
@@ -1007,7 +1084,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x17queue_delay_nanoseconds\x18\t \x01(\x03R\x15queueDelayNanosecondsB\f\n" +
 	"\n" +
 	"_sequencerB\x18\n" +
-	"\x16_residence_nanoseconds\"\xb4\x06\n" +
+	"\x16_residence_nanoseconds\"\x92\b\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -1021,7 +1098,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x0etake_over_from\x18\x06 \x01(\v2\x1a.tilelog.protocol.v1.EpochH\x00R\ftakeOverFrom\x12!\n" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
 	"haltReason\x121\n" +
-	"\x13suspend_submissions\x18( \x01(\bH\x00R\x12suspendSubmissions\x12!\n" +
+	"\x13suspend_submissions\x18( \x01(\bH\x00R\x12suspendSubmissions\x12a\n" +
+	"\x13recover_from_mirror\x182 \x01(\v2/.tilelog.sequencer.v1.Command.RecoverFromMirrorH\x00R\x11recoverFromMirror\x12!\n" +
 	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x12'\n" +
 	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x120\n" +
 	"\x14last_entry_timestamp\x18\x15 \x01(\x04R\x12lastEntryTimestamp\x1a\b\n" +
@@ -1030,7 +1108,14 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\aRecover\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x1a\b\n" +
+	"checkpoint\x1ay\n" +
+	"\x11RecoverFromMirror\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\fR\n" +
+	"checkpoint\x12&\n" +
+	"\x0fis_copy_trusted\x18\x02 \x01(\bR\risCopyTrusted\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x1a\b\n" +
 	"\x06Freeze\x1a\b\n" +
 	"\x06RetireB\b\n" +
 	"\x06action\"\x11\n" +
@@ -1081,50 +1166,52 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
-	(*SubmitRequest)(nil),         // 0: tilelog.sequencer.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 1: tilelog.sequencer.v1.SubmitResponse
-	(*Command)(nil),               // 2: tilelog.sequencer.v1.Command
-	(*CommandResponse)(nil),       // 3: tilelog.sequencer.v1.CommandResponse
-	(*NodeStatusRequest)(nil),     // 4: tilelog.sequencer.v1.NodeStatusRequest
-	(*NodeStatus)(nil),            // 5: tilelog.sequencer.v1.NodeStatus
-	(*EvidenceSources)(nil),       // 6: tilelog.sequencer.v1.EvidenceSources
-	(*ImportRequest)(nil),         // 7: tilelog.sequencer.v1.ImportRequest
-	(*Command_Create)(nil),        // 8: tilelog.sequencer.v1.Command.Create
-	(*Command_ReserveImport)(nil), // 9: tilelog.sequencer.v1.Command.ReserveImport
-	(*Command_Recover)(nil),       // 10: tilelog.sequencer.v1.Command.Recover
-	(*Command_Freeze)(nil),        // 11: tilelog.sequencer.v1.Command.Freeze
-	(*Command_Retire)(nil),        // 12: tilelog.sequencer.v1.Command.Retire
-	nil,                           // 13: tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
-	(*protocolpb.Request)(nil),    // 14: tilelog.protocol.v1.Request
-	(*protocolpb.Epoch)(nil),      // 15: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil), // 16: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),      // 17: tilelog.protocol.v1.Chunk
+	(*SubmitRequest)(nil),             // 0: tilelog.sequencer.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 1: tilelog.sequencer.v1.SubmitResponse
+	(*Command)(nil),                   // 2: tilelog.sequencer.v1.Command
+	(*CommandResponse)(nil),           // 3: tilelog.sequencer.v1.CommandResponse
+	(*NodeStatusRequest)(nil),         // 4: tilelog.sequencer.v1.NodeStatusRequest
+	(*NodeStatus)(nil),                // 5: tilelog.sequencer.v1.NodeStatus
+	(*EvidenceSources)(nil),           // 6: tilelog.sequencer.v1.EvidenceSources
+	(*ImportRequest)(nil),             // 7: tilelog.sequencer.v1.ImportRequest
+	(*Command_Create)(nil),            // 8: tilelog.sequencer.v1.Command.Create
+	(*Command_ReserveImport)(nil),     // 9: tilelog.sequencer.v1.Command.ReserveImport
+	(*Command_Recover)(nil),           // 10: tilelog.sequencer.v1.Command.Recover
+	(*Command_RecoverFromMirror)(nil), // 11: tilelog.sequencer.v1.Command.RecoverFromMirror
+	(*Command_Freeze)(nil),            // 12: tilelog.sequencer.v1.Command.Freeze
+	(*Command_Retire)(nil),            // 13: tilelog.sequencer.v1.Command.Retire
+	nil,                               // 14: tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	(*protocolpb.Request)(nil),        // 15: tilelog.protocol.v1.Request
+	(*protocolpb.Epoch)(nil),          // 16: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil),     // 17: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),          // 18: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	14, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
+	15, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
 	8,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
 	9,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
 	10, // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
-	11, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
-	12, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	15, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
-	6,  // 7: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
-	13, // 8: tilelog.sequencer.v1.NodeStatus.observed_commit_sizes:type_name -> tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
-	16, // 9: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	17, // 10: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2,  // 11: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	7,  // 12: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 13: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	3,  // 14: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 15: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 16: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
+	13, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
+	16, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	11, // 7: tilelog.sequencer.v1.Command.recover_from_mirror:type_name -> tilelog.sequencer.v1.Command.RecoverFromMirror
+	6,  // 8: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
+	14, // 9: tilelog.sequencer.v1.NodeStatus.observed_commit_sizes:type_name -> tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	17, // 10: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	18, // 11: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	2,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	7,  // 13: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 14: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 15: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 16: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 17: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() }
@@ -1144,6 +1231,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 		(*Command_TakeOverFrom)(nil),
 		(*Command_HaltReason)(nil),
 		(*Command_SuspendSubmissions)(nil),
+		(*Command_RecoverFromMirror_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1151,7 +1239,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
