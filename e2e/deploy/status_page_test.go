@@ -19,10 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/traffic"
 	"navarretrust.example/tilelog/internal/operator/admin"
 	"navarretrust.example/tilelog/internal/operator/diagnosis"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
@@ -179,7 +181,12 @@ func TestStatusPageComputesTrafficAndEscapesText(t *testing.T) {
 			Time:        ct.Timestamp(clock.Add(pollMilliseconds.Load())),
 			Report:      diagnosis.Report{Findings: []diagnosis.Finding{{Details: []string{markup}}}},
 			Submissions: traffic.Report{Errors: []traffic.ErrorRate{{Samples: []traffic.Sample{{Message: markup}}}}},
-			Status:      admin.Status{Nodes: []topology.Node{}, Shards: []admin.ShardStatus{{Name: "a", Error: markup}}},
+			Status: admin.Status{Nodes: []topology.Node{}, Shards: []admin.ShardStatus{
+				{Name: "a", Error: markup},
+				{Name: "b", MirrorStatus: operatorpb.MirrorStatus{EntryObstacle: markup}},
+				{Name: "c", MirrorMode: protocol.Synchronous, MirrorStatus: operatorpb.MirrorStatus{IsBucketComplete: new(false)}},
+				{Name: "d", MirrorMode: protocol.Synchronous, MirrorStatus: operatorpb.MirrorStatus{IsBucketComplete: new(true)}},
+			}},
 			// n3 restarts between polls, so its counters are not comparable.
 			Activity: []admin.Activity{{Node: "n1", Traffic: counters}, {Node: "n2", Traffic: counters}, {Node: "n3", BootID: fmt.Sprint(count), Traffic: counters}},
 		}
@@ -188,6 +195,7 @@ func TestStatusPageComputesTrafficAndEscapesText(t *testing.T) {
 	page := openPage(t, server.URL)
 	page.waitForText("#findings", regexp.QuoteMeta(markup))
 	page.waitForText("#errors", regexp.QuoteMeta(markup))
+	page.waitForText("#shards", `\t–\nb\t.*\tasynchronous, entering\nc\t.*\tsynchronous, incomplete\nd\t.*\tsynchronous$`)
 	page.waitForText("#rate p", `^● receipts 1,000\s● refusals 7\s● rejections 3\s● duplicates 5$`)
 	page.waitForText("#latency p", `^● p50 20\s● p99 118$`)
 	pollMilliseconds.Store(60_000) // An interval without samples has no rate.

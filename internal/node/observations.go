@@ -52,19 +52,28 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 	}
 	for _, name := range n.config.ShardNames() {
 		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
-		description.Mirrored = c.getLostShard(statuses[name])
+		description.MirrorStatus, description.Mirrored = convertMirrorStatus(statuses[name]), c.getLostShard(statuses[name])
 		if c.replicas != nil {
 			replica := c.replicas.Get(name)
 			head, proposed := replica.Head(), proposals[name]
 			proposed.Revision = head.Settings.Revision // Equal settings can have different revisions.
 			description.HasDifferentSettings = replica.IsFollowing() && head.Settings.Exists() && proposed != head.Settings
 			description.HeadTimestamp, description.WriteSet, description.NextWriteSet = head.Timestamp, head.Membership.Current, head.Membership.Next
+			description.MirrorMode = head.Mirror.Mode
 			report := n.queryOwnReplica(c, name)
 			description.IsRecovered, description.IsStale = report.Recovered, report.Suspect || !head.Exists()
 		}
 		descriptions = append(descriptions, description)
 	}
 	return descriptions
+}
+
+func convertMirrorStatus(status machine.ShardStatus) operatorpb.MirrorStatus {
+	converted := operatorpb.MirrorStatus{EntryObstacle: status.Mirror.EntryObstacle}
+	if status.IsServing && status.Head.Mirror.Mode.NeedsPut() {
+		converted.IsBucketComplete = &status.Mirror.IsComplete
+	}
+	return converted
 }
 
 // queryOwnReplica requires c.replicas.

@@ -80,6 +80,9 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 	cluster := n.newCluster(now, overview.Status, overview.Activity, shards)
 	cluster.LockError, cluster.LockAlarms = lockErr, lockAlarms
 	overview.Report, overview.Redundancy = cluster.BuildReport(), n.listRedundancy(overview.Status, shards)
+	for i, shard := range overview.Shards {
+		overview.Shards[i].MirrorStatus = cluster.FindMirrorStatus(shard.Name)
+	}
 	overview.Submissions, overview.Reads = cluster.MergeTraffic()
 	return overview
 }

@@ -58,7 +58,9 @@ func (n *node) describeRing(ctx context.Context, c *components, status machine.S
 	if err != nil || !state.Exists {
 		return nil, err
 	}
-	return &operatorpb.RingDescription{EncodedHead: state.Head.Encoded, Restriction: state.Restriction, RestoreEvidence: state.RestoreEvidence, IsComplete: state.IsComplete()}, nil
+	return &operatorpb.RingDescription{
+		ID: state.ID, EncodedHead: state.Head.Encoded, Restriction: state.Restriction, RestoreEvidence: state.RestoreEvidence, IsComplete: state.IsComplete(),
+	}, nil
 }
 
 // watchLostShards asks the mirror about each shard of which this standby knows no head. After the

@@ -140,6 +140,7 @@ func (c *components) readShardStatus(ctx context.Context, name ct.ShardName) adm
 		for _, own := range c.sequencer.Status() {
 			if own.Name == name {
 				status.TakeoverError, status.TakeoverReason = own.Problem, own.Reason
+				status.MirrorStatus = convertMirrorStatus(own)
 			}
 		}
 	}

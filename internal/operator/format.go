@@ -128,10 +128,16 @@ func (s ShardStatus) formatTreeSize() string {
 
 // formatMirrorMode returns "" if the mode is unknown.
 func (s ShardStatus) formatMirrorMode() string {
-	if s.CheckpointTime.IsZero() {
+	switch {
+	case s.CheckpointTime.IsZero():
 		return ""
+	case s.EntryObstacle != "":
+		return s.MirrorMode.String() + ",entering"
+	case s.IsBucketIncomplete():
+		return s.MirrorMode.String() + ",incomplete"
+	default:
+		return s.MirrorMode.String()
 	}
-	return s.MirrorMode.String()
 }
 
 // formatSegmentCount returns "" if the count is unknown.

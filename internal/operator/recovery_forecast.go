@@ -8,6 +8,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/diagnosis"
@@ -49,11 +50,38 @@ func (s RecoveryState) ForecastRecovery(known []ct.Checkpoint) RecoveryForecast 
 	case s.isServing():
 		return RecoveryForecast{Summary: "the shard has a working sequencer, so there is nothing to resume."}
 	}
+	ringFacts := s.newRingFacts(facts)
+	if ringFacts.IsResumable() {
+		return s.forecastResumptionFromRing(ringFacts)
+	}
+	if refusal, isRefusal := errors.AsType[*verdict.Refusal](ringFacts.CheckDiskHead(facts.Adopted)); isRefusal {
+		return RecoveryForecast{Summary: describeRefusal(refusal)}
+	}
+	return s.forecastResumptionFromDisks(facts)
+}
+
+// forecastResumptionFromRing describes a takeover that the standbys make by themselves, if the lock has its record.
+func (s RecoveryState) forecastResumptionFromRing(facts verdict.RingFacts) RecoveryForecast {
+	head := facts.SelectResumedHead()
+	if !head.Membership.HasMajority(s.reports.Contains) {
+		return RecoveryForecast{Summary: describeRefusal(verdict.NewQuorumRefusal(head.Membership, s.reports.Contains))}
+	}
+	if refusal, isRefusal := errors.AsType[*verdict.Refusal](facts.CheckMembersHaveHead()); isRefusal {
+		return RecoveryForecast{Summary: describeRefusal(refusal)}
+	}
+	forecast := RecoveryForecast{Summary: fmt.Sprintf("the shard can resume with %d entries, because the mirror's ring has every receipt.", head.Size)}
+	if !s.record.Exists() && !head.Membership.HasMajority(s.reports.IsTrusted) {
+		forecast.ForkRisks = []string{"the bucket was rolled back together with a disk, which the lock's record might have shown"}
+	}
+	return forecast
+}
+
+func (s RecoveryState) forecastResumptionFromDisks(facts verdict.Facts) RecoveryForecast {
 	result := verdict.JudgeTakeover(facts)
 	switch refusal := result.Refusal; {
-	case refusal != nil && refusal.IsHalted && s.lockErr == nil:
+	case refusal != nil && refusal.IsHalted && s.lockErr == nil && s.sources.RingError == "":
 		return RecoveryForecast{Summary: describeRefusal(refusal)}
-	case s.lockErr != nil || s.sourcesErr != nil:
+	case s.lockErr != nil || s.sourcesErr != nil || s.sources.RingError != "" && refusal == nil:
 		return RecoveryForecast{Summary: "unknown, because some evidence is missing.", ForkRisks: s.listForkRisks(facts)}
 	case refusal != nil: // The command retries, and the source may answer meanwhile.
 		return RecoveryForecast{Summary: describeRefusal(refusal), ForkRisks: s.listForkRisks(facts)}
@@ -79,6 +107,9 @@ func (s RecoveryState) newFacts(known []ct.Checkpoint) verdict.Facts {
 	for _, report := range s.reports {
 		facts.Restriction = facts.Restriction.Merge(protocol.ParseRestriction(report.EncodedRestriction))
 	}
+	if s.sources.Ring != nil {
+		facts.Restriction = facts.Restriction.Merge(s.sources.Ring.Restriction)
+	}
 	for _, checkpoint := range known {
 		facts.Restriction = facts.Restriction.Merge(protocol.Restriction{RequiredHead: checkpoint.TreeHead})
 	}
@@ -88,6 +119,19 @@ func (s RecoveryState) newFacts(known []ct.Checkpoint) verdict.Facts {
 		facts.Outside.Err = errors.New(s.sources.Error)
 	}
 	return facts
+}
+
+// newRingFacts lacks the standbys' observations, and assumes that a later tail extends the ring's tree.
+func (s RecoveryState) newRingFacts(facts verdict.Facts) verdict.RingFacts {
+	ringFacts := verdict.RingFacts{Reports: s.reports, Committed: []verdict.CommittedTree{
+		{Source: "the lock", TreeHead: s.record.Head.TreeHead},
+		{Source: "an operator or outside evidence", TreeHead: facts.Restriction.RequiredHead},
+		{Source: "the outside evidence", TreeHead: s.sources.Evidence.Head},
+	}}
+	if described := s.sources.Ring; described != nil {
+		ringFacts.Ring = ring.State{Exists: true, ID: described.ID, Head: described.GetHead(), RestoreEvidence: described.RestoreEvidence}
+	}
+	return ringFacts
 }
 
 // partialEvidenceError is a node's verdict.ErrPartialEvidence.

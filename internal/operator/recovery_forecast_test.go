@@ -1,6 +1,9 @@
 package operator
 
 import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"errors"
 	"strings"
 	"testing"
@@ -27,6 +30,52 @@ func newPowerCutState() RecoveryState {
 		state.reports = append(state.reports, protocol.Report{Member: member, Head: head, Promised: head.Epoch, HeartbeatAge: time.Hour})
 	}
 	return state
+}
+
+// addRing makes the shard synchronous, with a ring that ends at the members' head.
+func addRing(t *testing.T, s *RecoveryState) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(t, err)
+	signer, err := ct.NewSigner("shard", "log.example/shard", key)
+	require.NoError(t, err)
+	head := s.record.Head
+	head.Mirror = protocol.MirrorState{Mode: protocol.Synchronous, RingID: 1}
+	s.record.Head = head.Authenticate(signer)
+	for i := range s.reports {
+		s.reports[i].Head = s.record.Head
+	}
+	s.sources.Ring = &operatorpb.RingDescription{ID: 1, EncodedHead: s.record.Head.Encoded, IsComplete: true}
+}
+
+func TestForecastRecoveryOfASynchronousShard(t *testing.T) {
+	const canResume = "the mirror's ring has every receipt"
+	for name, test := range map[string]struct {
+		change  func(*RecoveryState)
+		summary string
+		canFork bool
+	}{
+		"absent member":    {func(s *RecoveryState) { s.reports = s.reports[:2] }, canResume, false},
+		"copied disks":     {func(s *RecoveryState) { s.reports[0].Suspect, s.reports[1].Suspect = true, true }, canResume, false},
+		"wiped lock":       {func(s *RecoveryState) { s.record = protocol.LockRecord{} }, canResume, true},
+		"no majority":      {func(s *RecoveryState) { s.reports = s.reports[:1] }, "refused (no_quorum)", false},
+		"empty members":    {func(s *RecoveryState) { s.reports = protocol.Reports{{Member: "a"}, {Member: "b"}} }, "refused (members_empty)", false},
+		"halt in the ring": {func(s *RecoveryState) { s.sources.Ring.Restriction.ForkReason = "proof" }, "refused (fork)", false},
+		"restored bucket":  {func(s *RecoveryState) { s.reports, s.sources.Ring.RestoreEvidence = s.reports[:2], "a key is missing" }, "can resume with 10 entries.", true},
+		"total loss":       {func(s *RecoveryState) { s.record, s.reports = protocol.LockRecord{}, nil }, "recover --from-mirror", false},
+		"incomplete on loss": {func(s *RecoveryState) {
+			s.record, s.reports, s.sources.Ring.IsComplete = protocol.LockRecord{}, nil, false
+		}, "--read-only", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := newPowerCutState()
+			addRing(t, &state)
+			test.change(&state)
+			forecast := state.ForecastRecovery(nil)
+			require.Contains(t, forecast.Summary, test.summary)
+			require.Equal(t, test.canFork, len(forecast.ForkRisks) > 0)
+			require.Regexp(t, `the mirror's ring has 10 entries from epoch 2: .* mirror mode synchronous`, state.String())
+		})
+	}
 }
 
 func TestForecastRecovery(t *testing.T) {

@@ -70,6 +70,8 @@ type ShardStatus struct {
 	CheckpointTime time.Time         `json:"checkpoint_time,omitzero"`
 	// MirrorMode is the mode in force, if CheckpointTime is set. A shard without a mirror is asynchronous.
 	MirrorMode protocol.MirrorMode `json:"mirror_mode"`
+	// Only ReadStatus sets MirrorStatus.
+	operatorpb.MirrorStatus
 	// Element i of Segments and of Partitions counts those with i copies. Only ReadStatus sets them.
 	Segments   topology.Redundancy `json:"segments_by_copy_count,omitzero"`
 	Partitions topology.Redundancy `json:"index_partitions_by_copy_count,omitzero"`
@@ -195,6 +197,9 @@ func (c *Connection) ReadStatus(ctx context.Context) Status {
 	cluster.LockError, cluster.LockAlarms, cluster.UnknownShardError = lockErr, lockAlarms, c.CheckShardsAreKnown(ctx, status.Nodes)
 	for i, node := range cluster.Nodes {
 		cluster.Nodes[i].Observations = observations[node.Name]
+	}
+	for i, shard := range status.Shards {
+		status.Shards[i].MirrorStatus = cluster.FindMirrorStatus(shard.Name)
 	}
 	status.Report = cluster.BuildReport()
 	status.Submissions, status.Reads = cluster.MergeTraffic()

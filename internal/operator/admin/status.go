@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
 
 const maxStatusBytes = 16 << 20
@@ -54,6 +55,8 @@ type ShardStatus struct {
 	TakeoverError string `json:"takeover_error,omitempty"`
 	// TakeoverReason is the code of TakeoverError, if it has one.
 	TakeoverReason verdict.Reason `json:"takeover_reason,omitempty"`
+	// MirrorStatus is zero unless this node is the sequencer. An Overview has it on every node.
+	operatorpb.MirrorStatus
 }
 
 // Problems lists what keeps the cluster from being fully healthy.

@@ -236,7 +236,7 @@ func (c Cluster) diagnoseConfiguration() []Finding {
 
 func (c Cluster) diagnoseEvidence() []Finding {
 	names, details := c.collectLines(func(node Node) []string { return addPrefix("reports: ", node.LaggingEvidence) })
-	return reportIf(len(names) > 0, Finding{
+	return reportIf(len(names) > 0 && !c.hasBucketOutage(), Finding{
 		Health: Degraded, Cause: "A witness or the mirror is not current.", Details: details,
 		Effect:   "Receipts are unaffected, but that source cannot reveal a rollback of every machine to a time within its lag.",
 		NextStep: "Check that source. The log of the reporting node has the error.",

@@ -35,14 +35,19 @@ func (c Cluster) isAnswering(name topology.NodeName) bool {
 	return c.findNode(name).State != topology.StateDown
 }
 
-// findMembership uses the members' own heads, which need no majority.
-func (c Cluster) findMembership(shard Shard) protocol.Membership {
+// findLatestDescription uses the members' own heads, which need no majority.
+func (c Cluster) findLatestDescription(shard Shard) operatorpb.ShardDescription {
 	latest := operatorpb.ShardDescription{WriteSet: shard.WriteSet}
 	for _, node := range c.Nodes {
 		if own, _ := node.findShard(shard.Name); own.HeadTimestamp > latest.HeadTimestamp {
 			latest = own
 		}
 	}
+	return latest
+}
+
+func (c Cluster) findMembership(shard Shard) protocol.Membership {
+	latest := c.findLatestDescription(shard)
 	return protocol.Membership{Current: latest.WriteSet, Next: latest.NextWriteSet}
 }
 
@@ -55,6 +60,10 @@ func (c Cluster) ListAwaitedMembers(shard Shard) []topology.NodeName {
 	}
 	membership := c.findMembership(shard)
 	if !c.isStalled(shard) || !membership.HasMajority(c.isAnswering) || membership.HasTakeoverQuorum(mayBeRecovered, c.isAnswering) {
+		return nil
+	}
+	// Any majority resumes a synchronous shard, unless the bucket answers and appears to have been restored.
+	if c.isAwaitingBucket(shard) || c.isSynchronous(shard) && len(c.listRingErrors(shard)) == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(membership.Members(), c.isAnswering)
@@ -88,6 +97,7 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 			Cause: formatClause("Node", awaited, "does", "do") + " not answer, and no majority of the write set has kept running, as after a power cut.",
 			NextStep: fmt.Sprintf("Start %s. If that is impossible, run `tilelog recover`; see \"A machine is lost during a cold start\" in the runbook.",
 				formatNames("node", awaited)),
+			Details: c.listRingErrors(shard),
 		}
 	}
 	countAnswering := func(role topology.Role) (answeringCount, nodeCount int) {
@@ -105,6 +115,9 @@ func (c Cluster) findStallCause(shard Shard) Finding {
 	}
 	if c.LockError != nil {
 		return c.diagnoseLock()[0]
+	}
+	if c.isAwaitingBucket(shard) {
+		return c.describeBucketOutage(shard)
 	}
 	return c.describeTakeoverErrors(shard)
 }

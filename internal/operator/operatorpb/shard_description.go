@@ -31,10 +31,11 @@ type Observations struct {
 // ShardDescription is what a node knows of a shard without asking another node.
 type ShardDescription struct {
 	Name ct.ShardName `json:"name"`
-	// HeadTimestamp, WriteSet and NextWriteSet are those of the node's own head, if it has one.
-	HeadTimestamp ct.Timestamp      `json:"head_timestamp,omitempty"`
-	WriteSet      protocol.WriteSet `json:"write_set,omitempty"`
-	NextWriteSet  protocol.WriteSet `json:"next_write_set,omitempty"`
+	// HeadTimestamp, WriteSet, NextWriteSet and MirrorMode are those of the node's own head, if it has one.
+	HeadTimestamp ct.Timestamp        `json:"head_timestamp,omitempty"`
+	WriteSet      protocol.WriteSet   `json:"write_set,omitempty"`
+	NextWriteSet  protocol.WriteSet   `json:"next_write_set,omitempty"`
+	MirrorMode    protocol.MirrorMode `json:"mirror_mode,omitempty"`
 	// IsRecovered means that the node has accepted a head since its start.
 	IsRecovered bool `json:"is_recovered,omitempty"`
 	// IsStale means that the node's replica is empty, or was found to be copied or damaged.
@@ -45,6 +46,20 @@ type ShardDescription struct {
 	TakeoverError       string         `json:"takeover_error,omitempty"`
 	TakeoverReason      verdict.Reason `json:"takeover_reason,omitempty"`
 	LacksClockAgreement bool           `json:"lacks_clock_agreement,omitempty"`
+	MirrorStatus
 	// Mirrored is set if the node knows of no creation or import of the shard, although the mirror has it.
 	Mirrored *MirroredShard `json:"mirrored,omitempty"`
+}
+
+// MirrorStatus is known only to a shard's serving sequencer.
+type MirrorStatus struct {
+	// EntryObstacle says why a shard that should be synchronous is not yet.
+	EntryObstacle string `json:"mirror_entry_obstacle,omitempty"`
+	// IsBucketComplete is nil unless commits wait for the mirror. True means that the bucket has every committed entry.
+	IsBucketComplete *bool `json:"bucket_complete,omitempty"`
+}
+
+// IsBucketIncomplete is false if the bucket's state is unknown.
+func (s MirrorStatus) IsBucketIncomplete() bool {
+	return s.IsBucketComplete != nil && !*s.IsBucketComplete
 }

@@ -19,6 +19,7 @@ type SourcesDescription struct {
 
 // RingDescription is the end of a mirror's ring.
 type RingDescription struct {
+	ID protocol.RingID `json:"id,string"`
 	// EncodedHead was authenticated by the node.
 	EncodedHead []byte               `json:"head"`
 	Restriction protocol.Restriction `json:"restriction"`

@@ -58,6 +58,12 @@ function renderHealth(state, findings) {
   updateChildren("findings", findings.map(createFinding));
 }
 
+function createMirrorCell({ error, mirror_mode, mirror_entry_obstacle, bucket_complete }) {
+  if (error) return createCell("–");
+  if (mirror_entry_obstacle) return createElement("td", "warning", `${mirror_mode}, entering`);
+  return bucket_complete === false ? createElement("td", "warning", `${mirror_mode}, incomplete`) : createCell(mirror_mode);
+}
+
 function createShardRow(shard, { time, redundancy }) {
   const createCopiesCell = (data) => {
     const item = redundancy.find((item) => item.shard === shard.name && item.data === data);
@@ -72,6 +78,7 @@ function createShardRow(shard, { time, redundancy }) {
     createNumberCell(shard.timestamp ? formatTime(shard.timestamp) : "–"),
     createCell(shard.write_set?.join(", ") ?? "–"),
     ...DATA_KINDS.map(createCopiesCell),
+    createMirrorCell(shard),
   );
 }
 
