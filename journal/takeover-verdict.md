@@ -32,11 +32,22 @@ A fork risk is a check of the automatic takeover that the command skips: the abs
 Only the nodes know of the last two and of a suspension, so those come from their reason codes. Evidence that cannot be read counts as a risk, and so does a silent mirror:
 the command retries for 30 s, and would override the mirror if it returned with an old state.
 
+For a synchronous shard the forecast applies the ring's rules first. An open ring that is not behind makes the command an ordinary takeover, so it has a risk only without the lock's record.
+The forecast cannot see a standby's observed commit, or whether a later tail's entries continue the ring's tree. If either shows a restored bucket, the sequencer falls back to the disks,
+and may then skip an absent member without the question having been asked, unless a standby has already reported `no_quorum`.
+
 ## A total loss
 
 Empty nodes and an empty lock prove that a shard was not created in this cluster, so `status` advised `shard create`. Only the mirror knows better.
 Asking it within each status query was rejected: the page polls every second with a timeout of 500 ms, which a slow bucket would miss at random.
 Instead each standby asks about the shards of which it knows no head, a second after its start and then every minute. A created shard costs no request.
 A checkpoint alone does not count, because the bucket may be that of a log which is about to be imported; a generation record or a ring does.
+
+Until the mirror answers, the finding for a shard that is not created says so.
+
+## The mode in `status`
+
+Only the serving sequencer knows why a shard has not entered the synchronous mode, and whether the bucket is complete. Both findings are advisory: `apply` waits for a cluster without problems
+between two restarts, and the obstacle during an upgrade is the very nodes that it has yet to restart. `status.json` has them only on the sequencer's node. Asking that node would add a gathering of all its metrics to each request.
 
 One match of text remains in `diagnosis`: the TLS alert for an expired certificate, which gRPC reports only as a string.

@@ -52,7 +52,8 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 	}
 	for _, name := range n.config.ShardNames() {
 		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
-		description.MirrorStatus, description.Mirrored = convertMirrorStatus(statuses[name]), c.getLostShard(statuses[name])
+		description.MirrorStatus = convertMirrorStatus(statuses[name])
+		description.Mirrored, description.IsMirrorUnread = n.getLostShard(c, statuses[name])
 		if c.replicas != nil {
 			replica := c.replicas.Get(name)
 			head, proposed := replica.Head(), proposals[name]

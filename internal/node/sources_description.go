@@ -95,10 +95,13 @@ func (n *node) refreshLostShard(ctx context.Context, c *components, status machi
 	return nil
 }
 
-// getLostShard returns nil unless the mirror has a shard of which this node knows no head.
-func (c *components) getLostShard(status machine.ShardStatus) *operatorpb.MirroredShard {
-	if shard, isKnown := c.lostShards.Load(status.Name); isKnown && !status.Head.Exists() {
-		return shard.(*operatorpb.MirroredShard)
+// getLostShard returns nil unless the mirror has a shard of which this standby knows no head.
+func (n *node) getLostShard(c *components, status machine.ShardStatus) (_ *operatorpb.MirroredShard, isMirrorUnread bool) {
+	if !n.config.OutsideEvidence.HasMirror() || !status.IsStandby || status.Head.Exists() {
+		return nil, false
 	}
-	return nil
+	if shard, isKnown := c.lostShards.Load(status.Name); isKnown {
+		return shard.(*operatorpb.MirroredShard), false
+	}
+	return nil, true
 }

@@ -50,8 +50,15 @@ func (s RecoveryState) ForecastRecovery(known []ct.Checkpoint) RecoveryForecast 
 	case s.isServing():
 		return RecoveryForecast{Summary: "the shard has a working sequencer, so there is nothing to resume."}
 	}
+	if s.sources.RingError != "" && facts.Adopted.Mirror.Mode.NeedsPut() {
+		refusal := verdict.NewRefusal(verdict.ReasonMirrorUnavailable, "the shard is synchronous, and waits for the bucket; see \"The mirror is down or lost\" in the runbook")
+		return RecoveryForecast{Summary: describeRefusal(refusal), ForkRisks: s.listForkRisks(facts)}
+	}
 	ringFacts := s.newRingFacts(facts)
-	if ringFacts.IsResumable() {
+	// A standby that awaits an absent member may have found evidence of a restored bucket that s lacks.
+	isAwaitingMember := slices.Contains(s.takeoverReasons, verdict.ReasonNoQuorum) && facts.Adopted.Membership.HasMajority(s.reports.Contains) &&
+		!facts.Adopted.Membership.HasTakeoverQuorum(s.reports.IsTrusted, s.reports.Contains)
+	if ringFacts.IsResumable() && !isAwaitingMember {
 		return s.forecastResumptionFromRing(ringFacts)
 	}
 	if refusal, isRefusal := errors.AsType[*verdict.Refusal](ringFacts.CheckDiskHead(facts.Adopted)); isRefusal {

@@ -54,11 +54,15 @@ func TestForecastRecoveryOfASynchronousShard(t *testing.T) {
 		summary string
 		canFork bool
 	}{
-		"absent member":    {func(s *RecoveryState) { s.reports = s.reports[:2] }, canResume, false},
-		"copied disks":     {func(s *RecoveryState) { s.reports[0].Suspect, s.reports[1].Suspect = true, true }, canResume, false},
-		"wiped lock":       {func(s *RecoveryState) { s.record = protocol.LockRecord{} }, canResume, true},
-		"no majority":      {func(s *RecoveryState) { s.reports = s.reports[:1] }, "refused (no_quorum)", false},
-		"empty members":    {func(s *RecoveryState) { s.reports = protocol.Reports{{Member: "a"}, {Member: "b"}} }, "refused (members_empty)", false},
+		"absent member": {func(s *RecoveryState) { s.reports = s.reports[:2] }, canResume, false},
+		"copied disks":  {func(s *RecoveryState) { s.reports[0].Suspect, s.reports[1].Suspect = true, true }, canResume, false},
+		"wiped lock":    {func(s *RecoveryState) { s.record = protocol.LockRecord{} }, canResume, true},
+		"no majority":   {func(s *RecoveryState) { s.reports = s.reports[:1] }, "refused (no_quorum)", false},
+		"empty members": {func(s *RecoveryState) { s.reports = protocol.Reports{{Member: "a"}, {Member: "b"}} }, "refused (members_empty)", false},
+		"silent bucket": {func(s *RecoveryState) { s.sources.Ring, s.sources.RingError = nil, "denied" }, "refused (mirror_unavailable)", false},
+		"a standby awaits": {func(s *RecoveryState) {
+			s.reports, s.takeoverReasons = s.reports[:2], []verdict.Reason{verdict.ReasonNoQuorum}
+		}, "can resume with 10 entries.", true},
 		"halt in the ring": {func(s *RecoveryState) { s.sources.Ring.Restriction.ForkReason = "proof" }, "refused (fork)", false},
 		"restored bucket":  {func(s *RecoveryState) { s.reports, s.sources.Ring.RestoreEvidence = s.reports[:2], "a key is missing" }, "can resume with 10 entries.", true},
 		"total loss":       {func(s *RecoveryState) { s.record, s.reports = protocol.LockRecord{}, nil }, "recover --from-mirror", false},
@@ -69,11 +73,11 @@ func TestForecastRecoveryOfASynchronousShard(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			state := newPowerCutState()
 			addRing(t, &state)
+			require.Regexp(t, `the mirror's ring has 10 entries from epoch 2: .* mirror mode synchronous`, state.String())
 			test.change(&state)
 			forecast := state.ForecastRecovery(nil)
 			require.Contains(t, forecast.Summary, test.summary)
 			require.Equal(t, test.canFork, len(forecast.ForkRisks) > 0)
-			require.Regexp(t, `the mirror's ring has 10 entries from epoch 2: .* mirror mode synchronous`, state.String())
 		})
 	}
 }

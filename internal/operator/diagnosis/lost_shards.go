@@ -2,7 +2,9 @@ package diagnosis
 
 import (
 	"fmt"
+	"slices"
 
+	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/operatorpb"
 )
 
@@ -23,6 +25,13 @@ func (c Cluster) findLostShard(shard Shard) *operatorpb.MirroredShard {
 		}
 	}
 	return nil
+}
+
+func (c Cluster) isMirrorUnread(name ct.ShardName) bool {
+	return slices.ContainsFunc(c.Nodes, func(node Node) bool {
+		own, _ := node.findShard(name)
+		return own.IsMirrorUnread
+	})
 }
 
 // diagnoseLostShards returns one finding for each procedure.

@@ -22,6 +22,10 @@ func TestShardThatOnlyTheMirrorHasIsAnOutage(t *testing.T) {
 		require.Contains(t, report.Findings[0].NextStep, procedure)
 		require.Equal(t, []string{"shard a: the mirror knows of 7 entries"}, report.Findings[0].Details)
 		require.Equal(t, "Shard b is not created.", report.Findings[1].Cause)
+		require.NotContains(t, report.Findings[1].NextStep, "mirror")
+
+		c.Nodes[0].Shards[1].IsMirrorUnread = true
+		require.Contains(t, c.BuildReport().Findings[1].NextStep, "The mirror has not answered yet")
 
 		c.Nodes[2].State = topology.StateDown
 		require.Contains(t, c.BuildReport().Findings[0].NextStep, "Erase no disk, and start node n3")

@@ -220,6 +220,9 @@ func (c Cluster) diagnoseCreation() []Finding {
 		Effect:   "Such a shard serves nothing yet. Other shards are unaffected.",
 		NextStep: "For a new shard, run `tilelog shard create`. An imported shard is in this state until `tilelog import cutover`.",
 	}
+	if slices.ContainsFunc(names, c.isMirrorUnread) {
+		finding.NextStep = "The mirror has not answered yet, and may have such a shard from a lost cluster. " + finding.NextStep
+	}
 	if holders := c.listPossibleHolders(); len(holders) > 0 {
 		finding.NextStep = fmt.Sprintf("If such a shard has ever signed, %s may have its only copy: erase no disk, and do not create the shard, which would fork it. ",
 			formatNames("node", holders)) + finding.NextStep

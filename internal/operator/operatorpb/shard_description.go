@@ -49,6 +49,8 @@ type ShardDescription struct {
 	MirrorStatus
 	// Mirrored is set if the node knows of no creation or import of the shard, although the mirror has it.
 	Mirrored *MirroredShard `json:"mirrored,omitempty"`
+	// IsMirrorUnread means that Mirrored may yet be set, because the mirror has not answered this node.
+	IsMirrorUnread bool `json:"is_mirror_unread,omitempty"`
 }
 
 // MirrorStatus is known only to a shard's serving sequencer.
