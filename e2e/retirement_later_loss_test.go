@@ -29,27 +29,45 @@ func TestSecondRunOfRetireKeepsATileThatTheMirrorHasLost(t *testing.T) {
 	require.NoError(t, runShardCommand("freeze"))
 	require.NoError(t, runShardCommand("retire"))
 
-	cluster.killNodes(cluster.Nodes...)
-	require.NoError(t, cluster.EditConfigurations(removeFirstShard))
 	directory := cluster.GetBundles().OperatorDirectory()
-	var configuration config.Operator
-	testutil.Must(config.DecodeFile(filepath.Join(directory, config.OperatorFile), &configuration))
-	configuration.RetiredShards, configuration.Shards = configuration.Shards[:1], configuration.Shards[1:]
-	require.NoError(t, configuration.Save(directory))
-	cluster.startNodes(cluster.Nodes...)
-	cluster.waitUntilReady(cluster.Nodes...)
+	operatorFile := filepath.Join(directory, config.OperatorFile)
+	formerFiles := map[string][]byte{operatorFile: testutil.Must(os.ReadFile(operatorFile))}
+	for _, node := range cluster.Nodes {
+		formerFiles[node.GetConfigFile()] = testutil.Must(os.ReadFile(node.GetConfigFile()))
+	}
+	removeShard := func() {
+		cluster.killNodes(cluster.Nodes...)
+		require.NoError(t, cluster.EditConfigurations(removeFirstShard))
+		var configuration config.Operator
+		testutil.Must(config.DecodeFile(operatorFile, &configuration))
+		configuration.RetiredShards, configuration.Shards = configuration.Shards[:1], configuration.Shards[1:]
+		require.NoError(t, configuration.Save(directory))
+		cluster.startNodes(cluster.Nodes...)
+		cluster.waitUntilReady(cluster.Nodes...)
+	}
+	removeShard()
 	const lostPath = "tile/data/000.p/1"
 	require.NoError(t, os.Remove(filepath.Join(cluster.Directory, "s3-data", "mirror", "logs", shard, lostPath)))
 
+	walDirectory := filepath.Join(cluster.Nodes[0].DataDirectory, "wal", shard)
+	require.ErrorContains(t, runShardCommand("retire"), lostPath+": not found")
+	require.DirExists(t, walDirectory)
+
+	// The repair that the error describes.
+	cluster.killNodes(cluster.Nodes...)
+	for file, content := range formerFiles {
+		require.NoError(t, os.WriteFile(file, content, 0o600))
+	}
+	cluster.startNodes(cluster.Nodes...)
+	cluster.waitUntilReady(cluster.Nodes...)
+	require.NoError(t, runShardCommand("retire"))
+	testutil.Must(cluster.FetchBody(t.Context(), shardURL+lostPath))
+	removeShard()
 	cluster.waitUntil(func() error { return runShardCommand("retire") })
-	_, mirrorErr := cluster.FetchBody(t.Context(), shardURL+lostPath)
-	_, walErr := os.Stat(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", shard))
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, mirrorErr == nil || walErr == nil, "no copy remains: %v; %v", mirrorErr, walErr)
-	})
+	require.NoDirExists(t, walDirectory)
 }
 
-// The listing before a retirement compares only the names of the objects.
+// A listing would show only the names of the objects.
 func TestRetirementWaitsForATileThatTheMirrorHasAltered(t *testing.T) {
 	installServers(t)
 	cluster := startIdleCluster(t, harness.Options{ShardCount: 2})
@@ -62,12 +80,10 @@ func TestRetirementWaitsForATileThatTheMirrorHasAltered(t *testing.T) {
 
 	path := filepath.Join(cluster.Directory, "s3-data", "mirror", "logs", shard, "tile/data/000.p/1")
 	entries := testutil.Must(segment.DecompressTile(testutil.Must(os.ReadFile(path))))
-	entries[len(entries)/2] ^= 1
-	altered := segment.CompressTile(entries)
-	require.NoError(t, os.WriteFile(path, altered, 0o600))
-	_, retireErr := cluster.runOperator(2*time.Minute, "shard", "retire", shard, "--confirm", shard)
-	isRepaired := !bytes.Equal(altered, testutil.Must(os.ReadFile(path)))
-	testutil.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, retireErr != nil || isRepaired, "the shard is retired, and the mirror has an altered tile")
-	})
+	altered := bytes.Clone(entries)
+	altered[len(altered)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, segment.CompressTile(altered), 0o600))
+	_, err = cluster.runOperator(2*time.Minute, "shard", "retire", shard, "--confirm", shard)
+	require.NoError(t, err)
+	require.Equal(t, entries, testutil.Must(segment.DecompressTile(testutil.Must(os.ReadFile(path)))))
 }

@@ -141,7 +141,7 @@ func newShardRetireCommand() *cobra.Command {
 		Long: `Retire a frozen shard. The first run records the tombstone. Then set "retired: true"
 in the cluster file and run "tilelog apply". The second run deletes the shard's storage.`,
 	}, "every entry of the shard will be deleted")
-	isMirrorAbandoned := command.Flags().Bool("without-mirror", false, "retire a shard whose mirror was removed from the cluster file, even if that mirror lacks entries")
+	isMirrorAbandoned := command.Flags().Bool("without-mirror", false, "do not verify the mirror, and retire the shard even if that mirror was removed or lacks entries")
 	return runAsOperator(command, func(command *cobra.Command, connection *operator.Connection, arguments []string) error {
 		outcome, err := advanceRetirement(command, connection, ct.ShardName(arguments[0]), *isMirrorAbandoned)
 		if err != nil {
@@ -155,7 +155,7 @@ in the cluster file and run "tilelog apply". The second run deletes the shard's 
 func advanceRetirement(command *cobra.Command, connection *operator.Connection, name ct.ShardName, isMirrorAbandoned bool) (outcome string, _ error) {
 	for _, log := range connection.RetiredLogs {
 		if log.Name == name {
-			return "is deleted from every node", connection.DeleteShard(command.Context(), log)
+			return "is deleted from every node", connection.DeleteShard(command.Context(), command.ErrOrStderr(), log, isMirrorAbandoned)
 		}
 	}
 	log, err := connection.FindLog(name)

@@ -112,9 +112,6 @@ type shard struct {
 	lastUpload atomic.Pointer[publication]
 	// mirroredMetadata is nil unless the mirror is known to have the metadata file.
 	mirroredMetadata atomic.Pointer[metadataVersion]
-	// scrubResults maps the ID of each requested pass to its ct.TreeSize, which is 0 until the pass has succeeded.
-	scrubResults  sync.Map
-	scrubRequests chan struct{}
 
 	mutex sync.Mutex
 	// known merges every answer so far, so that a halted shard does not resume when
@@ -157,7 +154,7 @@ func (s *Service) AddShard(signer *ct.Signer) error {
 		return err
 	}
 	state := &shard{
-		signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1), scrubRequests: make(chan struct{}, 1),
+		signer: logSigner, sources: map[string]publishFunc{}, takeovers: make(chan struct{}, 1),
 		sizeReaders: map[string]func(context.Context) (ct.TreeHead, error){},
 	}
 	for _, client := range s.witnesses {

@@ -6,7 +6,6 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/evidence/mirror"
-	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // The interval between two passes doubles while the bucket is intact.
@@ -17,61 +16,23 @@ const minScrubInterval, maxScrubInterval = 10 * time.Second, 6 * time.Hour
 func (s *Service) scrubMirror(ctx context.Context, state *shard) {
 	for interval := minScrubInterval; ctx.Err() == nil; {
 		state.mirroredMetadata.Store(nil) // The next upload writes it again.
-		scrubIDs, size := state.listPendingScrubs(), ct.TreeSize(0)
-		if len(scrubIDs) > 0 {
-			if uploaded := state.waitForUpload(ctx); uploaded != nil {
-				size = uploaded.checkpoint.Size
-			}
-		}
 		// The issuers cost a read of the whole tail.
-		if interval == minScrubInterval || interval == maxScrubInterval || len(scrubIDs) > 0 {
+		if interval == minScrubInterval || interval == maxScrubInterval {
 			s.repairIssuers(ctx, state)
 		}
-		hasLoss, isComplete := s.repairTiles(ctx, state)
-		for _, id := range scrubIDs {
-			if isComplete {
-				state.scrubResults.Store(id, size)
-			}
-		}
+		hasLoss := s.repairTiles(ctx, state)
 		if hasLoss {
 			interval = minScrubInterval
 		}
-		for elapsed := time.Duration(0); elapsed < interval && wait.SleepOrWake(ctx, minScrubInterval, state.scrubRequests); elapsed += minScrubInterval {
+		for elapsed := time.Duration(0); elapsed < interval && wait.Sleep(ctx, minScrubInterval); elapsed += minScrubInterval {
 			if state.mirror.TakeRegression() {
 				hasLoss, interval = true, minScrubInterval
-			}
-			if len(state.listPendingScrubs()) > 0 {
-				break
 			}
 		}
 		if !hasLoss {
 			interval = min(2*interval, maxScrubInterval)
 		}
 	}
-}
-
-// RequestMirrorScrub needs a shard with a mirror. The first call with scrubID requests a pass. Once one that began
-// later has left no tile or issuer missing, the result is the size of its tree, and until then 0.
-func (s *Service) RequestMirrorScrub(name ct.ShardName, scrubID string) ct.TreeSize {
-	state := s.shards.Get(name)
-	result, isRepeated := state.scrubResults.LoadOrStore(scrubID, ct.TreeSize(0))
-	if !isRepeated {
-		select {
-		case state.scrubRequests <- struct{}{}:
-		default:
-		}
-	}
-	size, _ := result.(ct.TreeSize)
-	return size
-}
-
-func (state *shard) listPendingScrubs() (scrubIDs []any) {
-	for id, size := range state.scrubResults.Range {
-		if size == ct.TreeSize(0) {
-			scrubIDs = append(scrubIDs, id)
-		}
-	}
-	return scrubIDs
 }
 
 // waitForUpload returns the next complete publication after publishInterval, or nil once ctx ends.
@@ -85,17 +46,17 @@ func (state *shard) waitForUpload(ctx context.Context) *publication {
 	return nil
 }
 
-// repairTiles makes one pass, at one directory per publishInterval, and reports whether a tile was missing, and whether none is now.
-func (s *Service) repairTiles(ctx context.Context, state *shard) (hasLoss, isComplete bool) {
+// repairTiles makes one pass, at one directory per publishInterval, and reports whether a tile was missing.
+func (s *Service) repairTiles(ctx context.Context, state *shard) (hasLoss bool) {
 	uploaded := state.waitForUpload(ctx)
 	if uploaded == nil {
-		return false, false
+		return false
 	}
 	var lastErr error
 	missingCount := 0
 	for firstTile := range mirror.IterateTileGroups(uploaded.checkpoint.Size) {
 		if uploaded = state.waitForUpload(ctx); uploaded == nil {
-			return false, false
+			return false
 		}
 		groupContext, cancel := context.WithTimeout(ctx, publishTimeout)
 		count, err := state.mirror.RepairTiles(groupContext, uploaded.checkpoint, firstTile)
@@ -110,5 +71,5 @@ func (s *Service) repairTiles(ctx context.Context, state *shard) (hasLoss, isCom
 	if lastErr != nil && ctx.Err() == nil {
 		s.options.Logger.Warn("cannot check the mirror's tiles", "shard", state.signer.Name, "error", lastErr)
 	}
-	return missingCount > 0, lastErr == nil
+	return missingCount > 0
 }

@@ -37,7 +37,7 @@ type uploadServer struct {
 	pairCount prometheus.Counter
 }
 
-// RegisterUploadServer lets sequencers have this node upload tiles.
+// RegisterUploadServer lets sequencers have this node upload tiles, and operators have it verify them.
 func RegisterUploadServer(server grpc.ServiceRegistrar, options UploadServerOptions) {
 	evidencepb.RegisterUploadsServer(server, &uploadServer{options: options, pairCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "tilelog_evidence_uploaded_tiles_total", Help: "Full data tiles that this node has uploaded to the mirror for other nodes' sequencers.",
@@ -62,11 +62,7 @@ func (s *uploadServer) UploadPair(ctx context.Context, request *evidencepb.Uploa
 		return nil, err
 	}
 	s.pairCount.Inc()
-	response := new(evidencepb.UploadPairResponse)
-	for _, fingerprint := range issuers {
-		response.Issuers = append(response.Issuers, fingerprint[:]...)
-	}
-	return response, nil
+	return &evidencepb.UploadPairResponse{Issuers: encodeFingerprints(issuers)}, nil
 }
 
 func (s *Service) listUploaders(log *ct.Log) (uploaders []mirror.Uploader) {
@@ -85,6 +81,13 @@ func (s *Service) listUploaders(log *ct.Log) (uploaders []mirror.Uploader) {
 		}})
 	}
 	return uploaders
+}
+
+func encodeFingerprints(fingerprints []ct.Fingerprint) (encoded []byte) {
+	for _, fingerprint := range fingerprints {
+		encoded = append(encoded, fingerprint[:]...)
+	}
+	return encoded
 }
 
 func parseFingerprints(encoded []byte) (fingerprints []ct.Fingerprint, _ error) {

@@ -27,7 +27,7 @@ func (n *node) openOperatorService(c *components) error {
 		DescribeNode: func() operatorpb.NodeDescription { return n.describeNode(c) },
 	}
 	if c.evidence != nil {
-		options.ReadMirrorSize, options.RequestMirrorScrub = c.evidence.ReadMirrorSize, c.evidence.RequestMirrorScrub
+		options.ReadMirrorSize, options.MirrorLocation = c.evidence.ReadMirrorSize, n.config.OutsideEvidence.GetLocation()
 		options.DescribeSources = func(ctx context.Context, shard ct.ShardName) (operatorpb.SourcesDescription, error) {
 			return n.describeSources(ctx, c, shard)
 		}

@@ -129,7 +129,7 @@ func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *c
 	if !description.Frozen {
 		return config.Retirement{}, errors.New("it is not frozen; run `tilelog shard freeze` first")
 	}
-	if err := c.waitUntilMirrored(ctx, progress, log, description.Checkpoint.Size, isMirrorAbandoned); err != nil {
+	if err := c.waitUntilMirrored(ctx, progress, log, description.Checkpoint.TreeHead, isMirrorAbandoned); err != nil {
 		return config.Retirement{}, err
 	}
 	err = retryCommand(ctx, progress, func(ctx context.Context) error { return c.Sequencer.Retire(ctx, log.Name) })
@@ -139,7 +139,7 @@ func (c *Connection) RetireShard(ctx context.Context, progress io.Writer, log *c
 
 // DeleteShard frees the storage of a retired shard that no running node has in its
 // configuration. It can be repeated for the nodes that were down.
-func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
+func (c *Connection) DeleteShard(ctx context.Context, progress io.Writer, log *ct.Log, isMirrorAbandoned bool) error {
 	record, err := c.ReadLockRecord(ctx, log)
 	if err != nil {
 		return err
@@ -150,6 +150,11 @@ func (c *Connection) DeleteShard(ctx context.Context, log *ct.Log) error {
 	nodes := c.describeNodes(ctx)
 	if index := slices.IndexFunc(nodes, func(node NodeStatus) bool { return node.hasLog(log) }); index >= 0 {
 		return fmt.Errorf("node %s still serves it, so nothing is deleted; run `tilelog apply`", nodes[index].Name)
+	}
+	if !isMirrorAbandoned {
+		if err := c.confirmMirrorBeforeDeletion(ctx, progress, log, record.Head); err != nil {
+			return err
+		}
 	}
 	errs := parallel.Map(maxConcurrentCalls, nodes, func(_ int, node NodeStatus) error {
 		_, err := connectNode(c.Pool, node.Name).RetireShard(ctx, &operatorpb.RetireShardRequest{Shard: string(log.Name), LogId: log.ID[:]})

@@ -234,6 +234,216 @@ func (x *UploadPairResponse) GetIssuers() []byte {
 	return nil
 }
 
+// A request has tiles or issuers. Without either, it reads the checkpoint.
+type VerifyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is set, a node with another endpoint, bucket or prefix answers FAILED_PRECONDITION.
+	Location string     `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	Shard    string     `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Tiles    *TileRange `protobuf:"bytes,3,opt,name=tiles,proto3" json:"tiles,omitempty"`
+	// Concatenated fingerprints.
+	Issuers       []byte `protobuf:"bytes,4,opt,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyRequest) Reset() {
+	*x = VerifyRequest{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyRequest) ProtoMessage() {}
+
+func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
+func (*VerifyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VerifyRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *VerifyRequest) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *VerifyRequest) GetTiles() *TileRange {
+	if x != nil {
+		return x.Tiles
+	}
+	return nil
+}
+
+func (x *VerifyRequest) GetIssuers() []byte {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
+// TileRange selects the tiles that hold a tree's entries from start to end.
+type TileRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TreeSize      uint64                 `protobuf:"varint,1,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TileRange) Reset() {
+	*x = TileRange{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TileRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TileRange) ProtoMessage() {}
+
+func (x *TileRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TileRange.ProtoReflect.Descriptor instead.
+func (*TileRange) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TileRange) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *TileRange) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *TileRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *TileRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+type VerifyResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location string                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The path and the fault of an object that the node cannot replace.
+	Damage     string `protobuf:"bytes,2,opt,name=damage,proto3" json:"damage,omitempty"`
+	Checkpoint []byte `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The concatenated fingerprints that the tiles name.
+	Issuers       []byte `protobuf:"bytes,4,opt,name=issuers,proto3" json:"issuers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyResponse) Reset() {
+	*x = VerifyResponse{}
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyResponse) ProtoMessage() {}
+
+func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_evidence_evidencepb_evidence_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
+func (*VerifyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VerifyResponse) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *VerifyResponse) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *VerifyResponse) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *VerifyResponse) GetIssuers() []byte {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
 var File_internal_evidence_evidencepb_evidence_proto protoreflect.FileDescriptor
 
 const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
@@ -251,12 +461,30 @@ const file_internal_evidence_evidencepb_evidence_proto_rawDesc = "" +
 	"tile_index\x18\x03 \x01(\x04R\ttileIndex\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\".\n" +
 	"\x12UploadPairResponse\x12\x18\n" +
-	"\aissuers\x18\x01 \x01(\fR\aissuers2y\n" +
+	"\aissuers\x18\x01 \x01(\fR\aissuers\"\x91\x01\n" +
+	"\rVerifyRequest\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\tR\x05shard\x124\n" +
+	"\x05tiles\x18\x03 \x01(\v2\x1e.tilelog.evidence.v1.TileRangeR\x05tiles\x12\x18\n" +
+	"\aissuers\x18\x04 \x01(\fR\aissuers\"d\n" +
+	"\tTileRange\x12\x1b\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\"~\n" +
+	"\x0eVerifyResponse\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\tR\blocation\x12\x16\n" +
+	"\x06damage\x18\x02 \x01(\tR\x06damage\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\fR\n" +
+	"checkpoint\x12\x18\n" +
+	"\aissuers\x18\x04 \x01(\fR\aissuers2y\n" +
 	"\fCosignatures\x12i\n" +
-	"\x0eReadCheckpoint\x12*.tilelog.evidence.v1.ReadCheckpointRequest\x1a+.tilelog.evidence.v1.ReadCheckpointResponse2h\n" +
+	"\x0eReadCheckpoint\x12*.tilelog.evidence.v1.ReadCheckpointRequest\x1a+.tilelog.evidence.v1.ReadCheckpointResponse2\xbb\x01\n" +
 	"\aUploads\x12]\n" +
 	"\n" +
-	"UploadPair\x12&.tilelog.evidence.v1.UploadPairRequest\x1a'.tilelog.evidence.v1.UploadPairResponseB;Z9navarretrust.example/tilelog/internal/evidence/evidencepbb\x06proto3"
+	"UploadPair\x12&.tilelog.evidence.v1.UploadPairRequest\x1a'.tilelog.evidence.v1.UploadPairResponse\x12Q\n" +
+	"\x06Verify\x12\".tilelog.evidence.v1.VerifyRequest\x1a#.tilelog.evidence.v1.VerifyResponseB;Z9navarretrust.example/tilelog/internal/evidence/evidencepbb\x06proto3"
 
 var (
 	file_internal_evidence_evidencepb_evidence_proto_rawDescOnce sync.Once
@@ -270,23 +498,29 @@ func file_internal_evidence_evidencepb_evidence_proto_rawDescGZIP() []byte {
 	return file_internal_evidence_evidencepb_evidence_proto_rawDescData
 }
 
-var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_evidence_evidencepb_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_evidence_evidencepb_evidence_proto_goTypes = []any{
 	(*ReadCheckpointRequest)(nil),  // 0: tilelog.evidence.v1.ReadCheckpointRequest
 	(*ReadCheckpointResponse)(nil), // 1: tilelog.evidence.v1.ReadCheckpointResponse
 	(*UploadPairRequest)(nil),      // 2: tilelog.evidence.v1.UploadPairRequest
 	(*UploadPairResponse)(nil),     // 3: tilelog.evidence.v1.UploadPairResponse
+	(*VerifyRequest)(nil),          // 4: tilelog.evidence.v1.VerifyRequest
+	(*TileRange)(nil),              // 5: tilelog.evidence.v1.TileRange
+	(*VerifyResponse)(nil),         // 6: tilelog.evidence.v1.VerifyResponse
 }
 var file_internal_evidence_evidencepb_evidence_proto_depIdxs = []int32{
-	0, // 0: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:input_type -> tilelog.evidence.v1.ReadCheckpointRequest
-	2, // 1: tilelog.evidence.v1.Uploads.UploadPair:input_type -> tilelog.evidence.v1.UploadPairRequest
-	1, // 2: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:output_type -> tilelog.evidence.v1.ReadCheckpointResponse
-	3, // 3: tilelog.evidence.v1.Uploads.UploadPair:output_type -> tilelog.evidence.v1.UploadPairResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: tilelog.evidence.v1.VerifyRequest.tiles:type_name -> tilelog.evidence.v1.TileRange
+	0, // 1: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:input_type -> tilelog.evidence.v1.ReadCheckpointRequest
+	2, // 2: tilelog.evidence.v1.Uploads.UploadPair:input_type -> tilelog.evidence.v1.UploadPairRequest
+	4, // 3: tilelog.evidence.v1.Uploads.Verify:input_type -> tilelog.evidence.v1.VerifyRequest
+	1, // 4: tilelog.evidence.v1.Cosignatures.ReadCheckpoint:output_type -> tilelog.evidence.v1.ReadCheckpointResponse
+	3, // 5: tilelog.evidence.v1.Uploads.UploadPair:output_type -> tilelog.evidence.v1.UploadPairResponse
+	6, // 6: tilelog.evidence.v1.Uploads.Verify:output_type -> tilelog.evidence.v1.VerifyResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_evidence_evidencepb_evidence_proto_init() }
@@ -300,7 +534,7 @@ func file_internal_evidence_evidencepb_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_evidence_evidencepb_evidence_proto_rawDesc), len(file_internal_evidence_evidencepb_evidence_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -126,16 +126,19 @@ var Cosignatures_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Uploads_UploadPair_FullMethodName = "/tilelog.evidence.v1.Uploads/UploadPair"
+	Uploads_Verify_FullMethodName     = "/tilelog.evidence.v1.Uploads/Verify"
 )
 
 // UploadsClient is the client API for Uploads service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Uploads is served by storage nodes that have a mirror, to sequencer nodes.
+// Uploads is served by storage nodes that have a mirror.
 type UploadsClient interface {
-	// UploadPair writes a full data tile and its hash tile to the bucket.
+	// UploadPair writes a full data tile and its hash tile to the bucket, for a sequencer.
 	UploadPair(ctx context.Context, in *UploadPairRequest, opts ...grpc.CallOption) (*UploadPairResponse, error)
+	// Verify reads objects from the bucket, for an operator. A node that has the shard uploads those that are wrong.
+	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 }
 
 type uploadsClient struct {
@@ -156,14 +159,26 @@ func (c *uploadsClient) UploadPair(ctx context.Context, in *UploadPairRequest, o
 	return out, nil
 }
 
+func (c *uploadsClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyResponse)
+	err := c.cc.Invoke(ctx, Uploads_Verify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // UploadsServer is the server API for Uploads service.
 // All implementations must embed UnimplementedUploadsServer
 // for forward compatibility.
 //
-// Uploads is served by storage nodes that have a mirror, to sequencer nodes.
+// Uploads is served by storage nodes that have a mirror.
 type UploadsServer interface {
-	// UploadPair writes a full data tile and its hash tile to the bucket.
+	// UploadPair writes a full data tile and its hash tile to the bucket, for a sequencer.
 	UploadPair(context.Context, *UploadPairRequest) (*UploadPairResponse, error)
+	// Verify reads objects from the bucket, for an operator. A node that has the shard uploads those that are wrong.
+	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	mustEmbedUnimplementedUploadsServer()
 }
 
@@ -176,6 +191,9 @@ type UnimplementedUploadsServer struct{}
 
 func (UnimplementedUploadsServer) UploadPair(context.Context, *UploadPairRequest) (*UploadPairResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UploadPair not implemented")
+}
+func (UnimplementedUploadsServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
 }
 func (UnimplementedUploadsServer) mustEmbedUnimplementedUploadsServer() {}
 func (UnimplementedUploadsServer) testEmbeddedByValue()                 {}
@@ -216,6 +234,24 @@ func _Uploads_UploadPair_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Uploads_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(UploadsServer).Verify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Uploads_Verify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(UploadsServer).Verify(ctx, req.(*VerifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Uploads_ServiceDesc is the grpc.ServiceDesc for Uploads service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -226,6 +262,10 @@ var Uploads_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UploadPair",
 			Handler:    _Uploads_UploadPair_Handler,
+		},
+		{
+			MethodName: "Verify",
+			Handler:    _Uploads_Verify_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/base/wait"
@@ -32,7 +34,7 @@ type TileWriter struct {
 	tiles  *tiles.Reader
 }
 
-// OpenTileWriter returns the writer of a shard, which reader must include.
+// OpenTileWriter returns the writer of a shard. Uploads require that reader includes it.
 func (b *Bucket) OpenTileWriter(name ct.ShardName, reader *tiles.Reader) TileWriter {
 	return TileWriter{bucket: b, name: name, tiles: reader}
 }
@@ -65,4 +67,25 @@ func (w TileWriter) writePair(ctx context.Context, pair TilePair) ([]ct.Fingerpr
 		return true
 	})
 	return slices.Collect(maps.Keys(issuers)), cmp.Or(err, hashUpload.Wait())
+}
+
+// uploadTile uploads only content that hashes authenticates. It returns the issuers of a data tile.
+func (w TileWriter) uploadTile(ctx context.Context, hashes tlog.HashReader, tile ct.Tile) ([]ct.Fingerprint, error) {
+	expected, err := readTileHashes(tile, hashes)
+	if err != nil {
+		return nil, err
+	}
+	if tile.Kind == ct.HashTile {
+		return nil, w.bucket.writeImmutableObject(ctx, w.formatKey(tile.Path()), expected, hashTileHeaders)
+	}
+	issuers, err := w.uploadDataTile(ctx, tile, func(leafHashes []ct.Hash) bool { return bytes.Equal(ct.EncodeHashes(leafHashes), expected) })
+	return slices.Collect(maps.Keys(issuers)), err
+}
+
+func (w TileWriter) writeIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
+	der, err := w.tiles.ReadIssuer(ctx, w.name, fingerprint)
+	if err != nil {
+		return err
+	}
+	return w.bucket.writeImmutableObject(ctx, w.formatKey(fingerprint.Path()), der, issuerHeaders)
 }

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"maps"
@@ -124,21 +123,13 @@ func (s *Shard) uploadTiles(ctx context.Context, hashes tlog.HashReader, list []
 	return issuers.uploadIssuers(ctx)
 }
 
-// uploadLocally uploads only content that hashes authenticates.
 func (s *Shard) uploadLocally(ctx context.Context, hashes tlog.HashReader, list []ct.Tile, issuers *issuerSet) error {
 	return parallel.Visit(ctx, workerCount, list, func(ctx context.Context, tile ct.Tile) error {
 		if err := s.bucket.Scheduler.WaitForTurn(ctx, scheduler.Mirror, countEntries(tile)); err != nil {
 			return err
 		}
-		expected, err := readTileHashes(tile, hashes)
-		if err != nil {
-			return err
-		}
-		if tile.Kind == ct.HashTile {
-			return s.bucket.writeImmutableObject(ctx, s.formatKey(tile.Path()), expected, hashTileHeaders)
-		}
-		fingerprints, err := s.uploadDataTile(ctx, tile, func(leafHashes []ct.Hash) bool { return bytes.Equal(ct.EncodeHashes(leafHashes), expected) })
-		issuers.addIssuers(slices.Collect(maps.Keys(fingerprints)))
+		fingerprints, err := s.uploadTile(ctx, hashes, tile)
+		issuers.addIssuers(fingerprints)
 		return err
 	})
 }
@@ -149,11 +140,7 @@ func readTileHashes(tile ct.Tile, hashes tlog.HashReader) ([]byte, error) {
 }
 
 func (s *Shard) uploadIssuer(ctx context.Context, fingerprint ct.Fingerprint) error {
-	der, err := s.tiles.ReadIssuer(ctx, s.signer.Name, fingerprint)
-	if err != nil {
-		return err
-	}
-	if err := s.bucket.writeImmutableObject(ctx, s.formatKey(fingerprint.Path()), der, issuerHeaders); err != nil {
+	if err := s.writeIssuer(ctx, fingerprint); err != nil {
 		return err
 	}
 	s.uploadedIssuers.Add(fingerprint, struct{}{})

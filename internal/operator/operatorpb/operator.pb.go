@@ -294,10 +294,8 @@ func (x *SourcesRequest) GetShard() string {
 }
 
 type MirrorSizeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The first request with a scrub_id starts a pass over the mirror's tiles and issuers.
-	ScrubId       string `protobuf:"bytes,2,opt,name=scrub_id,json=scrubId,proto3" json:"scrub_id,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,19 +337,12 @@ func (x *MirrorSizeRequest) GetShard() string {
 	return ""
 }
 
-func (x *MirrorSizeRequest) GetScrubId() string {
-	if x != nil {
-		return x.ScrubId
-	}
-	return ""
-}
-
 type MirrorSize struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	HasMirror bool                   `protobuf:"varint,1,opt,name=has_mirror,json=hasMirror,proto3" json:"has_mirror,omitempty"`
 	Size      uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// scrubbed_size is the size of the tree that the pass of scrub_id has left complete, or 0 until then.
-	ScrubbedSize  uint64 `protobuf:"varint,3,opt,name=scrubbed_size,json=scrubbedSize,proto3" json:"scrubbed_size,omitempty"`
+	// The endpoint, bucket and prefix. Earlier releases omit it.
+	Location      string `protobuf:"bytes,4,opt,name=location,proto3" json:"location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,11 +391,11 @@ func (x *MirrorSize) GetSize() uint64 {
 	return 0
 }
 
-func (x *MirrorSize) GetScrubbedSize() uint64 {
+func (x *MirrorSize) GetLocation() string {
 	if x != nil {
-		return x.ScrubbedSize
+		return x.Location
 	}
-	return 0
+	return ""
 }
 
 var File_internal_operator_operatorpb_operator_proto protoreflect.FileDescriptor
@@ -424,16 +415,15 @@ const file_internal_operator_operatorpb_operator_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"&\n" +
 	"\x0eSourcesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\"D\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\"/\n" +
 	"\x11MirrorSizeRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x19\n" +
-	"\bscrub_id\x18\x02 \x01(\tR\ascrubId\"d\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shardJ\x04\b\x02\x10\x03\"a\n" +
 	"\n" +
 	"MirrorSize\x12\x1d\n" +
 	"\n" +
 	"has_mirror\x18\x01 \x01(\bR\thasMirror\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\x12#\n" +
-	"\rscrubbed_size\x18\x03 \x01(\x04R\fscrubbedSize2\xc9\x04\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
+	"\blocation\x18\x04 \x01(\tR\blocationJ\x04\b\x03\x10\x042\xc9\x04\n" +
 	"\bOperator\x12F\n" +
 	"\tListNodes\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12I\n" +
 	"\fDescribeNode\x12\x1a.tilelog.operator.v1.Empty\x1a\x1d.tilelog.operator.v1.Document\x12R\n" +

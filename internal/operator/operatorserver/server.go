@@ -28,8 +28,7 @@ type ServerOptions struct {
 	RetireShard  func(ct.ShardName, ct.LogID) error
 	// ReadMirrorSize is nil on a node that publishes no outside evidence.
 	ReadMirrorSize func(context.Context, ct.ShardName) (size ct.TreeSize, hasMirror bool, _ error)
-	// RequestMirrorScrub is set together with ReadMirrorSize.
-	RequestMirrorScrub func(shard ct.ShardName, scrubID string) (scrubbedSize ct.TreeSize)
+	MirrorLocation string
 	// DescribeSources is set together with ReadMirrorSize.
 	DescribeSources func(context.Context, ct.ShardName) (operatorpb.SourcesDescription, error)
 	// Roots is nil on a node without the submit role.
@@ -118,9 +117,5 @@ func (s *server) ReadMirrorSize(ctx context.Context, request *operatorpb.MirrorS
 		return &operatorpb.MirrorSize{}, err
 	}
 	size, hasMirror, err := s.options.ReadMirrorSize(ctx, ct.ShardName(request.Shard))
-	response := &operatorpb.MirrorSize{HasMirror: hasMirror, Size: uint64(size)}
-	if hasMirror && request.ScrubId != "" {
-		response.ScrubbedSize = uint64(s.options.RequestMirrorScrub(ct.ShardName(request.Shard), request.ScrubId))
-	}
-	return response, err
+	return &operatorpb.MirrorSize{HasMirror: hasMirror, Size: uint64(size), Location: s.options.MirrorLocation}, err
 }
