@@ -17,7 +17,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness"
 )
 
-func TestSegmentsAndIndexOfAllNodesAreRestoredFromTheBucket(t *testing.T) {
+func TestSegmentsAndIndexAreRestoredFromTheBucket(t *testing.T) {
 	installServers(t)
 	cluster := startIdleCluster(t, harness.Options{NodeCount: 4, SkipCreation: true})
 	require.NoError(t, cluster.ImportSyntheticLogs(t.Context(), 2))
@@ -53,11 +53,12 @@ func TestSegmentsAndIndexOfAllNodesAreRestoredFromTheBucket(t *testing.T) {
 		expected[path] = cluster.readPath(cluster.Nodes[0], path)
 	}
 
-	cluster.logStep("all nodes lose their segments and their index, and the bucket loses the keys of segment 1")
+	cluster.logStep("all nodes lose their segments, all but one their index, and the bucket loses the keys of segment 1")
 	cluster.stopNodes(cluster.Nodes...)
 	for _, node := range cluster.Nodes {
-		for _, name := range []string{"segments", "dedup"} {
-			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, name)))
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "segments")))
+		if node != cluster.Nodes[0] {
+			require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "dedup")))
 		}
 	}
 	require.NoError(t, os.Remove(filepath.Join(cluster.Directory, "s3-data", "mirror", "logs", shard, archive.FormatObjectPath(1))))
@@ -87,4 +88,7 @@ func TestSegmentsAndIndexOfAllNodesAreRestoredFromTheBucket(t *testing.T) {
 	cluster.requireService()
 	waitForObjects()
 	require.NoError(t, cluster.VerifyStorage(t.Context()))
+	metrics, err := cluster.FetchBody(t.Context(), cluster.Nodes[0].AdminURL+"/metrics")
+	require.NoError(t, err)
+	require.Contains(t, string(metrics), "\ntilelog_dedup_discarded_stores_total 0\n", "the old index is reused")
 }

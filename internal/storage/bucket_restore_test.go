@@ -296,3 +296,24 @@ func TestTileOfSeveralPagesIsRestoredFromTheBucket(t *testing.T) {
 	requireTile(c.nodes[2].store)
 	require.Greater(t, testutil.Must(os.Stat(c.nodes[2].getPath(getID(0)))).Size(), int64(2*segment.PageBytes))
 }
+
+func TestSegmentIsRebuiltAfterTheRemovalOfAllItsHolders(t *testing.T) {
+	t.Parallel()
+	c, _ := newMirroredCluster(t, 6, 1, func(*storage.Options) {})
+	writeCopies(0, c.nodes[3:]...)
+	c.startAll()
+	for _, node := range c.nodes[3:] {
+		node.waitUntilCataloged()
+	}
+	// Without the root, repair copies nothing while the holders stop.
+	c.isWriteSetDown.Store(true)
+	for _, node := range c.nodes[3:] {
+		node.stop()
+	}
+	c.isWriteSetDown.Store(false)
+	c.waitForRedundancy(c.nodes[0].store, topology.Redundancy{0: 1})
+	table := c.Nodes()
+	defer c.table.Store(&table) // The cleanup updates each node's row.
+	c.table.Store(new(table[:3]))
+	c.waitForCopies(0, 3)
+}

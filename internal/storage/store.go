@@ -202,6 +202,11 @@ func Open(options Options) (*Store, error) {
 		Name: options.Name, Logs: options.Logs, IsRegistered: options.Registry.Synced, GetRequiredCopies: s.GetRequiredCopies,
 		ReadBounds: s.readBounds, LockNeverRollsBack: options.LockNeverRollsBack,
 		Delay: cmp.Or(options.RepairDelay, defaultRepairDelay), Etcd: options.Etcd, Client: s.client, Logger: logger,
+		ReportRemoval: func(logID ct.LogID) {
+			if options.Archive.Bucket != nil {
+				s.recovery.RequestAssessment(logID, 0)
+			}
+		},
 	})
 	storagepb.RegisterSegmentsServer(options.Server, server)
 	options.Server.RegisterLink(remote.TileLink, server.HandleTileLink)

@@ -170,7 +170,11 @@ func (s *shard) deriveObject(ctx context.Context, id segment.ID) ([]byte, error)
 	if actual != root {
 		return nil, fmt.Errorf("%w: the data tiles of %s give root %s, expected %s", segment.ErrWrongTile, id, actual, root)
 	}
-	storeFailure(&s.uploadFailure, s.writeObject(ctx, id, content))
+	if err := s.writeObject(ctx, id, content); err != nil {
+		s.warnings.Do(func() {
+			s.options.Logger.Warn("the index reads data tiles repeatedly", "shard", s.log.Name, "error", err)
+		})
+	}
 	return content, nil
 }
 

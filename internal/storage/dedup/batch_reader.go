@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxBuildReaders, over the bulk builds of a shard, sustains 8 million keys a second at a round trip of 30 ms.
-	maxBuildReaders = 64
+	// maxBuildReaders, over the builds of a shard, read 4 million keys a second from a bucket that answers in 130 ms on average.
+	maxBuildReaders = 128
 	warningInterval = time.Minute
 )
 
@@ -42,9 +42,7 @@ func (b *batchReader) readBatch(ctx context.Context, start, end ct.TreeSize) (ke
 	first := ct.LeafIndex(start).Segment()
 	lists := make(keystore.KeyLists, ct.LeafIndex(end).Segment()-first)
 	group, ctx := errgroup.WithContext(ctx)
-	// The builds that run in a shard share the readers.
-	state, _ := b.replica.getState()
-	group.SetLimit(maxBuildReaders / max(1, state.building.Len()))
+	group.SetLimit(maxBuildReaders)
 	for i := range lists {
 		group.Go(func() (err error) {
 			lists[i], err = b.readSegment(ctx, first+ct.SegmentIndex(i))
@@ -73,7 +71,11 @@ func (b *batchReader) readSegment(ctx context.Context, index ct.SegmentIndex) ([
 		if err := x.waitForTurn(ctx, buildWork, ct.SegmentSize/keystore.PartitionCount); err != nil {
 			return nil, err
 		}
+		if err := r.buildReaders.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
 		keys, err := x.options.Segments.ReadKeys(ctx, r.log.Name, index, b.partition.KeyRange())
+		r.buildReaders.Release(1)
 		if err == nil {
 			err = checkKeys(b.partition, index, keys)
 		}

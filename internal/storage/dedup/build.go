@@ -14,7 +14,7 @@ import (
 const (
 	// batchEntries of the log have about a million keys of one partition, which take 48 MiB.
 	batchEntries = 256 * ct.SegmentSize
-	// A build of over minBulkEntries is a bulk build. Smaller ones, as after a restart, wait for no other.
+	// A build of over minBulkEntries is a bulk build. Smaller ones, as after a restart, wait for no other, and take up to 100 MB together.
 	minBulkEntries = 32 * ct.SegmentSize
 	// maxBulkBuilds limits the bulk builds of a shard, and those of all shards that have a batch or a merge in memory.
 	maxBulkBuilds = 4
@@ -53,9 +53,16 @@ func (r *replica) maintainPartitions(ctx context.Context, store *keystore.Store)
 				})
 			}
 		case behind&state.listSearchable(watermarks) != 0:
-			if r.buildSmallRange(ctx, store, next, watermarks[next], state.sealedSize) == nil {
-				r.updateState(func(state *replicaState) { state.rewriteCount++ })
+			// A read from the bucket takes 100 ms, so the partitions do not wait for each other.
+			var smallBuilds sync.WaitGroup
+			for partition := range (behind & state.listSearchable(watermarks)).All() {
+				smallBuilds.Go(func() {
+					if r.buildSmallRange(ctx, store, partition, watermarks[partition], state.sealedSize) == nil {
+						r.updateState(func(state *replicaState) { state.rewriteCount++ })
+					}
+				})
 			}
+			smallBuilds.Wait()
 		case behind != 0 && state.building.Len() < maxBulkBuilds:
 			r.updateState(func(state *replicaState) { state.building |= next.Set() })
 			bulkBuilds.Go(func() {

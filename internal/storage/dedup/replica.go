@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"navarretrust.example/tilelog/internal/base/descriptors"
 	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/base/wait"
@@ -40,6 +42,8 @@ type replica struct {
 	// readRequested ends the pause before the next read from the write set.
 	readRequested chan struct{}
 	lookupCount   atomic.Int64
+	// buildReaders has maxBuildReaders slots.
+	buildReaders *semaphore.Weighted
 	// checkMutex admits one checkKey at a time.
 	checkMutex sync.Mutex
 
@@ -77,7 +81,7 @@ func newReplica(index *Index, log *ct.Log, state *logState) *replica {
 	r := &replica{
 		index: index, log: log, logState: state, writeSet: index.options.WriteSet, logger: index.options.Logger.With("shard", log.Name),
 		state: replicaState{unrecovered: keystore.AllPartitions}, formerHolders: map[topology.NodeName]formerHolder{},
-		readRequested: make(chan struct{}, 1),
+		readRequested: make(chan struct{}, 1), buildReaders: semaphore.NewWeighted(maxBuildReaders),
 	}
 	r.changed, r.signalChange = context.WithCancel(context.Background())
 	return r

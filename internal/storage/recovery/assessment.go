@@ -23,7 +23,7 @@ func (s *shard) runAssessment(ctx context.Context) {
 		// A shard that the lock has lost may seem to have no segments.
 		isExistenceKnown := s.options.IsExistenceKnown(s.log.Name)
 		if isExistenceKnown || !s.isAssessed.Load() {
-			if err := s.assessFirst(ctx, silentPeerDeadline); err != nil {
+			if err := s.markUnrecordedLosses(ctx, segment.MaxCount, silentPeerDeadline); err != nil {
 				return err
 			}
 			s.isAssessed.Store(true)
@@ -40,25 +40,9 @@ func (s *shard) runAssessment(ctx context.Context) {
 	}
 }
 
-// assessFirst also answers the earlier requests, such as the one for the start of the node's own WAL.
-func (s *shard) assessFirst(ctx context.Context, silentPeerDeadline time.Time) error {
-	limit, sealedSize := s.suspectedLimit.Load(), ct.TreeSize(0)
-	if limit > 0 {
-		sealedSize, _, _ = s.options.ReadBounds(ctx, s.log.Name) // After an error, the request remains.
-	}
-	err := s.markUnrecordedLosses(ctx, segment.MaxCount, silentPeerDeadline)
-	if err == nil && limit <= uint64(sealedSize/ct.SegmentSize) {
-		s.suspectedLimit.CompareAndSwap(limit, 0)
-	}
-	return err
-}
-
 // assessAgain ignores the segments that are being sealed, so it changes nothing in an intact cluster.
 func (s *shard) assessAgain(ctx context.Context, silentPeerDeadline time.Time) error {
 	limit := s.suspectedLimit.Load()
-	if limit == 0 {
-		return nil
-	}
 	sealedSize, _, err := s.options.ReadBounds(ctx, s.log.Name)
 	sealedCount := uint64(sealedSize / ct.SegmentSize)
 	if err == nil && sealedCount > 0 {
@@ -75,7 +59,7 @@ func (s *shard) assessAgain(ctx context.Context, silentPeerDeadline time.Time) e
 	return err
 }
 
-// RequestAssessment makes the node look for sealed segments without copies, until it has examined those below limit.
+// RequestAssessment makes the node look for sealed segments without copies, until those below limit are among the sealed ones.
 // A write set that continues from the bucket gains such segments while the node runs. It does not block.
 func (r *Recovery) RequestAssessment(logID ct.LogID, limit ct.SegmentIndex) {
 	s := r.shards.Find(logID)

@@ -94,7 +94,7 @@ type shard struct {
 	wasServing bool
 	// presumedLost has the losses without a record. Only the assessments replace it.
 	presumedLost atomic.Pointer[roaring.Bitmap]
-	// suspectedLimit is the segment below which the next assessment must find every segment sealed, or 0 if none is requested.
+	// suspectedLimit is the segment below which the next assessment must find every segment sealed.
 	suspectedLimit      atomic.Uint64
 	assessmentRequested chan struct{}
 	// unmirrored has a key for each lost ct.SegmentIndex whose last rebuild found a tile missing or damaged in the bucket.
@@ -132,7 +132,7 @@ func (f *lastFailure) annotateReason(reason string) string {
 // New returns a Recovery that is waiting until it has run.
 func New(options Options) *Recovery {
 	r := &Recovery{options: options, restoreSlots: semaphore.NewWeighted(restoreConcurrency), scanSlot: semaphore.NewWeighted(1)}
-	r.rebuildSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2)))
+	r.rebuildSlots = semaphore.NewWeighted(int64(max(2, runtime.GOMAXPROCS(0)/2)))
 	for _, log := range options.Logs {
 		r.AddShard(log, false)
 	}

@@ -58,7 +58,7 @@ func (s *shard) runRestorer(ctx context.Context) {
 					s.restoreFailure.Store(&err)
 				}
 				hasFailed.Store(true)
-				wait.Sleep(ctx, retryInterval)
+				wait.Sleep(ctx, retryInterval/2+rand.N(retryInterval))
 				return nil
 			})
 		}
@@ -89,7 +89,7 @@ func (s *shard) orderLostSegments() []ct.SegmentIndex {
 
 // isRebuiltElsewhere leaves a segment to another node, unless this one has restored nothing for restoreTransferTimeout.
 func (s *shard) isRebuiltElsewhere(copies []remote.Copy) bool {
-	isRebuilding := func(reply remote.Copy) bool { return reply.Value.GetIsRebuilding() }
+	isRebuilding := func(reply remote.Copy) bool { return reply.Value.GetIsRebuilding() && reply.Node != s.options.Name }
 	return slices.ContainsFunc(copies, isRebuilding) && time.Since(*s.restoredAt.Load()) < restoreTransferTimeout
 }
 
@@ -156,12 +156,12 @@ func (s *shard) rebuildSegment(ctx context.Context, id segment.ID, reportedCount
 		return err
 	}
 	defer s.rebuildSlots.Release(1)
-	// Another node may have started or finished during the wait for the slot.
+	// Another node may have started or finished during the wait for the slot. Of two that start at once, at least one yields.
+	s.rebuilding.Store(id, struct{}{})
 	copies := client.FindCopies(ctx, id, remote.StatTimeout)
 	if s.isRebuiltElsewhere(copies) || len(remote.ListHolders(copies)) > reportedCount {
 		return errRebuiltElsewhere
 	}
-	s.rebuilding.Store(id, struct{}{})
 	if id.Index >= s.options.Archive.CountMirroredSegments(ctx, s.log) || client.HasReadableCopy(ctx, id) {
 		// The damaged copies may be the only ones, so the rebuild is urgent.
 		return client.RebuildCopy(ctx, id, root, disk.UseReserve, func() error { return nil })

@@ -148,6 +148,9 @@ func (c *coordinator) readCatalog(ctx context.Context, table placement.Table) *p
 	}
 	current.assessSegments(previous)
 	c.latest.Store(current)
+	if previous != nil && len(table.Select(previous.table.Names())) < len(previous.table) {
+		c.options.ReportRemoval(c.log.ID)
+	}
 	return newPlanner(current)
 }
 

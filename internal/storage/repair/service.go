@@ -37,6 +37,8 @@ type Options struct {
 	ReadBounds func(context.Context, ct.ShardName) (sealed, published ct.TreeSize, err error)
 	// LockNeverRollsBack means that a catalog record is either current or absent.
 	LockNeverRollsBack bool
+	// ReportRemoval is called when a node has left the table, and with it perhaps the last copy of a segment. It must not block.
+	ReportRemoval func(ct.LogID)
 	// Delay is how long a node is down before the copies that topology.Node.KeepsCopy omits are replaced.
 	Delay  time.Duration
 	Etcd   clientv3.KV

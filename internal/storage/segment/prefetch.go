@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// maxPrefetchedTiles hide a latency of 100 ms for up to 80,000 entries/s.
-	maxPrefetchedTiles = 32
+	// maxPrefetchedTiles yield about 40,000 entries/s from a bucket whose slowest requests take 400 ms.
+	maxPrefetchedTiles = 64
 	// prefetchBytes lowers that number for large tiles.
-	prefetchBytes = 2 * PageBytes
+	prefetchBytes = 4 * PageBytes
 )
 
 // PrefetchDataTiles returns a function like openTile, which must be called for the segment's data tiles in
