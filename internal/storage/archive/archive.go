@@ -130,7 +130,7 @@ func New(options Options) *Archive {
 			Name: "tilelog_segment_objects_uploaded_total", Help: "Segment objects that this node has written to the bucket.",
 		}),
 		failedReads: factory.NewCounter(prometheus.CounterOpts{
-			Name: "tilelog_archive_failed_reads_total", Help: "Requests for an archived data tile that the bucket refused or did not answer.",
+			Name: "tilelog_archive_failed_reads_total", Help: "Reads of tiles or keys without a local copy that the bucket refused or did not answer.",
 		}),
 	}
 	for _, log := range options.Logs {

@@ -64,6 +64,7 @@ func (s *shard) finishRead(ctx context.Context, id segment.ID, path string, err 
 	if isDamage(err) {
 		return fmt.Errorf("%w: %s", remote.ErrBucketDamaged, path)
 	}
+	s.failedReads.Inc()
 	return errUnreadable
 }
 
