@@ -24,8 +24,10 @@ type injector struct {
 	staleSince map[topology.NodeName]protocol.Head
 	latestHead protocol.Head
 	// isPastF allows any number of stale disks, all of which the marker detects.
-	isPastF  bool
-	isHealed bool
+	isPastF bool
+	// hasIntactRing allows any number too, which nothing need detect.
+	hasIntactRing bool
+	isHealed      bool
 	// hasElections makes the sequencer the lock's leader, so that each of its faults stalls the lock.
 	hasElections bool
 }
@@ -156,7 +158,7 @@ func (i *injector) cutPower(h *host) {
 
 // markStale reports whether the fault model allows h's disk to become stale.
 func (i *injector) markStale(h *host) bool {
-	if _, isStale := i.staleSince[h.name]; !isStale && !i.isPastF && len(i.staleSince) >= i.writeSetSize/2 {
+	if _, isStale := i.staleSince[h.name]; !isStale && !i.isPastF && !i.hasIntactRing && len(i.staleSince) >= i.writeSetSize/2 {
 		return false
 	}
 	if i.latestHead.IsAfter(i.staleSince[h.name]) {

@@ -16,8 +16,9 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults and TestRandomOperations")
 	seedCount = flag.Uint64("seeds", 3000, "number of seeds of TestRandomFaults; a tenth with -short")
 
-	operationSeedCount = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
-	maxFailureCount    = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
+	operationSeedCount   = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
+	synchronousSeedCount = flag.Uint64("synchronous-seeds", 900, "number of seeds of TestRandomSynchronousFaults; a tenth with -short")
+	maxFailureCount      = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
 )
 
 // repeatRandomly runs action on a random host at random intervals until deadline.
@@ -30,16 +31,32 @@ func (w *world) repeatRandomly(maxInterval, deadline time.Duration, action func(
 	})
 }
 
-func runSeed(seed uint64) *world {
+func newSeedWorld(seed uint64) *world {
 	sizes := [][2]int{{3, 3}, {3, 3}, {4, 3}, {5, 5}, {3, 3}, {6, 3}, {3, 3}, {6, 5}}[seed%8]
 	w := newWorld(seed, sizes[0], sizes[1])
 	w.drawsCallers = true
 	w.exchangesReports = true
+	return w
+}
+
+func runSeed(seed uint64) *world {
+	w := newSeedWorld(seed)
 	defer w.close()
 	w.createShard()
 	i := newInjector(w)
 	i.hasElections = seed%3 == 0
-	duration := drawElement(w, []time.Duration{3 * time.Second, 6 * time.Second, 6 * time.Second, 16 * time.Second})
+	i.runFaults(drawElement(w, []time.Duration{3 * time.Second, 6 * time.Second, 6 * time.Second, 16 * time.Second}))
+	if i.isPastF {
+		w.obtainReceipts(3, 5*time.Second) // The shard may halt, but must not fork.
+	} else {
+		w.checker.checkProgress()
+	}
+	return w
+}
+
+// runFaults injects faults beside submissions and reads for duration, and then ends them.
+func (i *injector) runFaults(duration time.Duration) {
+	w := i.world
 	w.repeatRandomly(drawElement(w, []time.Duration{duration / 10, duration / 3, duration}), duration, func(h *host) {
 		if sequencer := w.findSequencer(); sequencer != nil && w.drawChance(0.3) {
 			h = sequencer
@@ -67,12 +84,6 @@ func runSeed(seed uint64) *world {
 	})
 	w.runFor(duration)
 	i.heal()
-	if i.isPastF {
-		w.obtainReceipts(3, 5*time.Second) // The shard may halt, but must not fork.
-	} else {
-		w.checker.checkProgress()
-	}
-	return w
 }
 
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, runSeed) }

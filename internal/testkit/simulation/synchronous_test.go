@@ -21,6 +21,12 @@ func startSynchronousWorld(t *testing.T, nodeCount, writeSetSize int) *world {
 			t.Error(w.violation)
 		}
 	})
+	w.createSynchronousShard()
+	w.expectReceipts(3)
+	return w
+}
+
+func (w *world) createSynchronousShard() {
 	w.mirror = &mirror{}
 	for i := range w.nodes {
 		w.nodes[i].ProtocolVersion = topology.ProtocolVersion
@@ -29,8 +35,6 @@ func startSynchronousWorld(t *testing.T, nodeCount, writeSetSize int) *world {
 	w.restartAllHosts()
 	w.createShard()
 	w.expectMode(protocol.Synchronous)
-	w.expectReceipts(3)
-	return w
 }
 
 func (w *world) proposeMirrorMode(waitsForMirror bool) {

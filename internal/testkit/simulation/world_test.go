@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -72,6 +73,8 @@ type world struct {
 	mirror *mirror
 	// ringNetwork is not shared with a copy of the cluster, which has its own events.
 	ringNetwork *ringtest.Network
+	// ringOptions apply to each process that starts.
+	ringOptions ring.Options
 	// violation is the first broken promise.
 	violation error
 }

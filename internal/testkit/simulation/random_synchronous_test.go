@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"navarretrust.example/tilelog/internal/commit/ring"
+	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
+)
+
+// bucketFaults cost time, and leave the bucket intact.
+var bucketFaults = []fault{
+	{"bucket outage", func(i *injector, _ *host) {
+		i.mirror.isDown = true
+		i.undoLater(func() { i.mirror.isDown = false })
+	}},
+	{"bucket unreachable", func(i *injector, h *host) {
+		h.isMirrorBlocked = true
+		i.undoLater(func() { h.isMirrorBlocked = false })
+	}},
+	{"tiles lag", func(i *injector, _ *host) {
+		i.mirror.areTilesBlocked = true
+		i.undoLater(func() { i.mirror.areTilesBlocked = false })
+	}},
+}
+
+// synchronousFaultModels each add faults to an injector, up to the edge of one fault model.
+var synchronousFaultModels = []func(*injector){
+	(*injector).allowAnyStaleDisks,
+	(*injector).allowModeChanges,
+	(*injector).allowBucketRestores,
+}
+
+func (i *injector) allowAnyStaleDisks() {
+	i.hasIntactRing = true
+	i.faults = append(i.faults, fault{"restore of every disk and the lock", func(i *injector, _ *host) {
+		for _, h := range i.hosts {
+			i.replaceDisk(h, drawElement(i.world, i.snapshots[h.name]))
+		}
+		i.lock.value = drawElement(i.world, i.lock.history)
+	}})
+}
+
+func (i *injector) allowModeChanges() {
+	change := fault{"change of the mode", func(i *injector, h *host) { i.proposeMirrorMode(!i.hosts[0].settings[shardName].WaitsForMirror) }}
+	i.faults = append(i.faults, change, change, change)
+}
+
+func (i *injector) allowBucketRestores() {
+	i.faults = slices.DeleteFunc(i.faults, func(f fault) bool { return slices.Contains([]string{"rollback", "wipe", "bit flip", "clone"}, f.name) })
+	bucket, snapshots := i.getRingBucket(shardName), []ringtest.Snapshot{nil}
+	restore := fault{"restore of the bucket", func(i *injector, _ *host) {
+		snapshots = append(snapshots, bucket.TakeSnapshot())
+		drawElement(i.world, []func(ringtest.Snapshot){bucket.RestoreVolume, bucket.RestoreByUpload})(drawElement(i.world, snapshots))
+	}}
+	i.faults = append(i.faults, restore, restore)
+}
+
+func runSynchronousSeed(seed uint64) *world {
+	w := newSeedWorld(seed)
+	defer w.close()
+	w.ringOptions = ring.Options{SlotCount: drawElement(w, []int{6, 16}), MinInterval: drawElement(w, []time.Duration{5 * time.Millisecond, 0})}
+	w.createSynchronousShard()
+	i := newInjector(w)
+	i.isPastF, i.hasElections = false, w.drawChance(0.3)
+	synchronousFaultModels[seed%uint64(len(synchronousFaultModels))](i)
+	i.faults = append(i.faults, drawElement(w, bucketFaults))
+	network := w.getRingNetwork()
+	network.MedianLatency = drawElement(w, []time.Duration{2 * time.Millisecond, 100 * time.Millisecond})
+	network.P99Latency, network.MaxDelay = 4*network.MedianLatency, 8*time.Second
+	network.LossChance, network.DelayChance = drawElement(w, []float64{0, 0.01, 0.1}), drawElement(w, []float64{0, 0.01, 0.1})
+	w.getRingBucket(shardName).LimitsWrites = w.drawChance(0.5)
+	i.runFaults(drawElement(w, []time.Duration{6 * time.Second, 16 * time.Second}))
+	network.LossChance, network.DelayChance = 0, 0
+	w.checker.checkProgress()
+	return w
+}
+
+func TestRandomSynchronousFaults(t *testing.T) {
+	runSeeds(t, *synchronousSeedCount, runSynchronousSeed)
+}
