@@ -25,7 +25,9 @@ type batch struct {
 	// frontier is that of head, if it needs a PUT. endsObject means that head was sent to the ring.
 	frontier   []byte
 	endsObject bool
-	requests   []*request
+	// isSwapped means that the lock has held head.
+	isSwapped bool
+	requests  []*request
 	// length is its cost, with the issuers and the overhead.
 	length int
 	times  BatchTimes

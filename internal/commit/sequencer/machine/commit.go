@@ -44,12 +44,10 @@ type committer struct {
 	isFlushing bool
 
 	// swaps are in the order of their heads.
-	swaps []*pendingSwap
-	// swappedTimestamp is that of the term's last head that the lock has confirmed.
-	swappedTimestamp ct.Timestamp
-	checkpoint       ct.Checkpoint
-	claim            generationClaim
-	gap              gapCheck
+	swaps      []*pendingSwap
+	checkpoint ct.Checkpoint
+	claim      generationClaim
+	gap        gapCheck
 	// isCommitWithheld is set during confirmImportedHead, and during a claim that follows the fences.
 	isCommitWithheld bool
 }
@@ -88,6 +86,7 @@ func (c *committer) listUnpublishedBatches() []*batch { return c.batches[c.publi
 // pendingSwap is a record that the term has sent to the lock, and that is after term.record.
 type pendingSwap struct {
 	record    protocol.LockRecord
+	batch     *batch
 	startTime time.Time
 }
 
@@ -105,7 +104,7 @@ func (c *committer) commitDurableBatches() {
 			if c.wasSuspendedAt(b.head) && !c.advanceGapCheck(c.head) {
 				return // The batch may have been only in memory, so another history may lack it.
 			}
-			swap := &pendingSwap{record: protocol.NewLockRecord(c.signer, c.getClaimedEpoch(), b.head), startTime: c.env.Now()}
+			swap := &pendingSwap{record: protocol.NewLockRecord(c.signer, c.getClaimedEpoch(), b.head), batch: b, startTime: c.env.Now()}
 			c.swaps = append(c.swaps, swap)
 			c.swapRecord(swap)
 			return
@@ -133,8 +132,8 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 		case index < 0:
 			c.fail(fmt.Errorf("%w, or the lock was rolled back: its record has changed", errSuperseded))
 		default:
+			c.swaps[index].batch.isSwapped = true
 			c.record, c.swaps = c.swaps[index].record, c.swaps[index+1:]
-			c.swappedTimestamp = c.record.Head.Timestamp
 			c.machine.swapDuration = c.env.Now().Sub(swap.startTime)
 			c.swapTime = c.env.Now()
 		}
@@ -142,13 +141,13 @@ func (c *committer) swapRecord(swap *pendingSwap) {
 	})
 }
 
-// signCommittedHead signs the newest head that the lock covers, and that its mode lets be signed.
+// signCommittedHead signs the newest head that the lock has held, and that its mode lets be signed.
 func (c *committer) signCommittedHead() {
 	for _, b := range slices.Backward(c.listUnpublishedBatches()) {
 		if b.head.Timestamp <= c.checkpoint.Timestamp {
 			return
 		}
-		if b.head.Timestamp <= c.swappedTimestamp && c.ring.maySign(b) {
+		if b.isSwapped && c.ring.maySign(b) {
 			c.checkpoint, c.err = b.head.SignCheckpoint(c.signer)
 			c.recordCommitTimes()
 			return

@@ -174,12 +174,9 @@ func (r *ringCommitter) confirmEpoch(f *follower) {
 	})
 }
 
-// maySign reports whether the mode of b, which the lock covers, lets its head be signed.
+// maySign reports whether the mode of b, which the lock has held, lets its head be signed.
 func (r *ringCommitter) maySign(b *batch) bool {
-	if !b.head.Mirror.Mode.NeedsPut() {
-		return true
-	}
-	return r.maySwap(b) && b.head.Membership.HasMajority(func(member topology.NodeName) bool {
+	return !b.head.Mirror.Mode.NeedsPut() || b.head.Membership.HasMajority(func(member topology.NodeName) bool {
 		f := r.replicator.findFollower(member)
 		return f != nil && f.epochTimestamp >= b.head.Timestamp
 	})
