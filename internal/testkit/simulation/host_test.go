@@ -121,11 +121,9 @@ func (h *host) start() {
 	}
 	h.process, h.wasCopied = p, false
 	h.setState(topology.StateReady)
-	limits := limits
-	limits.Ring = w.ringOptions
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, HasMirror: w.mirror != nil && !h.lacksMirror,
-		Limits: limits, Environment: p, Monitor: p.monitor, Logger: logger,
+		Limits: w.limits, Environment: p, Monitor: p.monitor, Logger: logger,
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},

@@ -60,7 +60,7 @@ func (i *injector) allowBucketRestores() {
 func runSynchronousSeed(seed uint64) *world {
 	w := newSeedWorld(seed)
 	defer w.close()
-	w.ringOptions = ring.Options{SlotCount: drawElement(w, []int{6, 16}), MinInterval: drawElement(w, []time.Duration{5 * time.Millisecond, 0})}
+	w.limits.Ring = ring.Options{SlotCount: drawElement(w, []int{6, 16}), MinInterval: drawElement(w, []time.Duration{5 * time.Millisecond, 0})}
 	w.createSynchronousShard()
 	i := newInjector(w)
 	i.isPastF, i.hasElections = false, w.drawChance(0.3)

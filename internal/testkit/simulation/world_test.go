@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -73,14 +72,14 @@ type world struct {
 	mirror *mirror
 	// ringNetwork is not shared with a copy of the cluster, which has its own events.
 	ringNetwork *ringtest.Network
-	// ringOptions apply to each process that starts.
-	ringOptions ring.Options
+	// limits apply to each process that starts.
+	limits machine.Limits
 	// violation is the first broken promise.
 	violation error
 }
 
 func newWorld(seed uint64, nodeCount, writeSetSize int, otherSigners ...*ct.Signer) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), writeSetSize: writeSetSize}
+	w := &world{random: rand.New(rand.NewPCG(seed, 0)), writeSetSize: writeSetSize, limits: limits}
 	w.network.isBlocked = map[[2]*host]bool{}
 	w.network.arrivalTimes = map[link]time.Duration{}
 	w.signers, w.otherLocks = append([]*ct.Signer{getSigner()}, otherSigners...), map[ct.LogID]*lock{}
