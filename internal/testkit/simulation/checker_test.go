@@ -39,6 +39,8 @@ type checker struct {
 	lastSigned        ct.TreeHead
 	// visible is the least that a checkpoint read starting now must return.
 	visible ct.TreeHead
+	// allowsStaleReads is set once two running majorities may exist. The ring keeps them from forking, but not from serving.
+	allowsStaleReads bool
 
 	serialCount, receiptCount, readCount int
 }
@@ -103,7 +105,7 @@ func (c *checker) checkPending() {
 func (c *checker) beginRead() func(ct.TreeHead) {
 	minimum := c.visible
 	return func(result ct.TreeHead) {
-		if result.Size < minimum.Size || result.Timestamp < minimum.Timestamp {
+		if !c.allowsStaleReads && (result.Size < minimum.Size || result.Timestamp < minimum.Timestamp) {
 			c.world.failf("P1: read size %d at timestamp %d after size %d and timestamp %d were visible",
 				result.Size, result.Timestamp, minimum.Size, minimum.Timestamp)
 		}

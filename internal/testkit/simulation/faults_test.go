@@ -194,6 +194,7 @@ func (i *injector) startClone(h *host) {
 	if i.isPastF || i.countCopies(h.name) > 1 || !i.markStale(h) {
 		return
 	}
+	i.checker.allowsStaleReads = i.hasIntactRing
 	clone := i.addClone(h)
 	for _, other := range i.hosts {
 		other.usesClones = other == clone || other != h && i.drawChance(0.5)

@@ -7,6 +7,8 @@ import (
 
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 )
 
 // bucketFaults cost time, and leave the bucket intact.
@@ -43,7 +45,7 @@ func (i *injector) allowAnyStaleDisks() {
 }
 
 func (i *injector) allowModeChanges() {
-	change := fault{"change of the mode", func(i *injector, h *host) { i.proposeMirrorMode(!i.hosts[0].settings[shardName].WaitsForMirror) }}
+	change := fault{"change of the mode", func(i *injector, _ *host) { i.proposeMirrorMode(!i.hosts[0].settings[shardName].WaitsForMirror) }}
 	i.faults = append(i.faults, change, change, change)
 }
 
@@ -73,6 +75,9 @@ func runSynchronousSeed(seed uint64) *world {
 	w.getRingBucket(shardName).LimitsWrites = w.drawChance(0.5)
 	i.runFaults(drawElement(w, []time.Duration{6 * time.Second, 16 * time.Second}))
 	network.LossChance, network.DelayChance = 0, 0
+	if !w.obtainReceipts(1, 10*time.Second) && w.hasReason(verdict.ReasonMembersEmpty) {
+		w.repeatUntil(10*time.Second, func() bool { return w.findSequencer() != nil }, func() { _ = w.hosts[0].recoverFromMirror(machine.MirrorRecovery{}) })
+	}
 	w.checker.checkProgress()
 	return w
 }

@@ -52,10 +52,12 @@ func (w *world) expectMode(mode protocol.MirrorMode) {
 	}), "the mode "+mode.String())
 }
 
+func (w *world) hasReason(reason verdict.Reason) bool {
+	return slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isRunning() && h.getStatus().Reason == reason })
+}
+
 func (w *world) expectReason(reason verdict.Reason) {
-	w.expect(w.runUntil(30*time.Second, func() bool {
-		return slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isRunning() && h.getStatus().Reason == reason })
-	}), "the reason "+string(reason))
+	w.expect(w.runUntil(30*time.Second, func() bool { return w.hasReason(reason) }), "the reason "+string(reason))
 }
 
 func TestSynchronousShardSurvivesFailoversAndRestarts(t *testing.T) {
