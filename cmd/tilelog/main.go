@@ -29,6 +29,7 @@ func newRootCommand() *cobra.Command {
 		newConfigCommand(),
 		newStatusCommand(),
 		newShardCommand(),
+		newMirrorCommand(),
 		newNodeCommand(),
 		newRecoverCommand(),
 		newImportCommand(),

@@ -1,8 +1,12 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +17,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
@@ -78,12 +87,48 @@ func installRevision(t *testing.T, revision, version string) (binary string) {
 	return filepath.Join(binaryDirectory, "tilelog")
 }
 
+// addMirror restarts the nodes with a mirror whose section has no mode.
+func addMirror(t *testing.T, dev *harness.Dev) {
+	mirror, _, err := dev.StartMirror(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, dev.EditConfigurations(func(node *config.Node) { node.OutsideEvidence = config.OutsideEvidence{Mirror: mirror} }))
+	for _, node := range dev.Nodes {
+		require.NoError(t, node.Stop(t.Context()))
+		require.NoError(t, node.Start())
+		require.NoError(t, harness.WaitUntilReady(t.Context(), dev.Nodes...))
+	}
+}
+
+// requireAsynchronousMajority expects that an upgraded sequencer, whose settings ask for the synchronous mode, waits for the outdated node.
+func requireAsynchronousMajority(t *testing.T, dev *harness.Dev, outdated *harness.Node) {
+	connection, err := operator.Connect(t.Context(), filepath.Join(dev.Supervisor.DataDirectory, "config/operator"))
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, log := range connection.Logs {
+		require.NoError(t, connection.MoveShard(t.Context(), io.Discard, log, topology.NodeName(dev.Nodes[0].Name)))
+	}
+	var firstTimestamp ct.Timestamp
+	require.NoError(t, harness.WaitUntil(t.Context(), func() error {
+		record, err := connection.ReadLockRecord(t.Context(), connection.Logs[0])
+		if err != nil || !record.Head.Settings.WaitsForMirror {
+			return errors.Join(errors.New("the settings do not ask for the synchronous mode"), err)
+		}
+		require.Equal(t, protocol.Asynchronous, record.Head.Mirror.Mode, "%s runs the previous release", outdated)
+		firstTimestamp = cmp.Or(firstTimestamp, record.Head.Timestamp)
+		if duration := record.Head.Timestamp.Time().Sub(firstTimestamp.Time()); duration < 3*time.Second {
+			return fmt.Errorf("the shard has committed with these settings for only %s", duration)
+		}
+		return nil
+	}))
+}
+
 // It is serial, because a node that lacks CPU time refuses submissions.
 func TestRollingUpgrade(t *testing.T) {
 	requireProgram(t, "haproxy")
 	previousBinary := installRevision(t, *previousRevision, "v0.0.1")
 	require.Contains(t, runProgram(t, "", previousBinary, "version"), "tilelog v0.0.1 ")
 	dev := startDev(t, previousBinary)
+	addMirror(t, dev)
 	_, err := dev.StartHAProxy(t.Context(), false)
 	require.NoError(t, err)
 	traffic, err := dev.StartLoad(t.Context(), harness.NewLoadOptions(3*submissionRate))
@@ -91,12 +136,19 @@ func TestRollingUpgrade(t *testing.T) {
 
 	binary := binaries[harness.Tilelog]
 	version := findCaptures(t, `^tilelog (\S+)`, runProgram(t, "", binary, "version"))[0]
-	for _, node := range dev.Nodes {
+	for index, node := range dev.Nodes {
+		if index == len(dev.Nodes)-1 {
+			requireAsynchronousMajority(t, dev, node)
+		}
 		require.NoError(t, node.Stop(t.Context()))
 		node.Command[0] = binary
 		require.NoError(t, node.Start())
 		runProgram(t, dev.Supervisor.DataDirectory, binary, "node", "wait", node.Name, "--operator", "config/operator")
 		waitForMetrics(t, dev.Cluster, node, `tilelog_build_info{.*version="`+regexp.QuoteMeta(version)+`"} 1`)
+	}
+
+	for _, log := range dev.Target.Logs {
+		waitForMetrics(t, dev.Cluster, dev.Nodes[0], `tilelog_shard_synchronous{shard="`+log.Name+`"} 1`)
 	}
 
 	report, err := traffic.Stop()

@@ -12,7 +12,7 @@ func TestMirrorIsRemovedOnlyAfterTheLocalCopiesAreBack(t *testing.T) {
 	s.deployCluster()
 	original := s.clusterFile
 	// Nothing listens on this port. A mirror that only lags stops no shard.
-	mirror := fmt.Sprintf("  mirror: {endpoint: \"http://127.0.0.1:%d\", region: us-east-1, bucket: first, credentials_file: s3-credentials}\n", s.reservePorts(1))
+	mirror := fmt.Sprintf("  mirror: {endpoint: \"http://127.0.0.1:%d\", region: us-east-1, bucket: first, mode: asynchronous, credentials_file: s3-credentials}\n", s.reservePorts(1))
 	withSetting := strings.Replace(original, "  none\n", mirror, 1) + "\nold_data_tiles: {local_copies: 0, min_age_days: 30}\n"
 	s.setClusterFile(withSetting)
 	s.runScript(applyCommand)

@@ -58,6 +58,12 @@ func (c *Client) RecoverFromMirror(ctx context.Context, shard ct.ShardName, reco
 	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: &sequencerpb.Command_RecoverFromMirror_{RecoverFromMirror: arguments}})
 }
 
+// DetachMirror makes a synchronous shard asynchronous without its bucket. It fails like Recover.
+func (c *Client) DetachMirror(ctx context.Context, shard ct.ShardName) error {
+	action := &sequencerpb.Command_DetachMirror_{DetachMirror: &sequencerpb.Command_DetachMirror{}}
+	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action})
+}
+
 // Freeze makes the shard refuse new entries permanently. On return, the published
 // tree contains every receipt.
 func (c *Client) Freeze(ctx context.Context, shard ct.ShardName) error {

@@ -122,6 +122,8 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 		m.Retire(shard, done)
 	case *sequencerpb.Command_SuspendSubmissions:
 		m.SuspendSubmissions(shard, action.SuspendSubmissions, done)
+	case *sequencerpb.Command_DetachMirror_:
+		m.DetachMirror(shard, done)
 	case *sequencerpb.Command_HaltReason:
 		m.Halt(shard, action.HaltReason, done)
 	case *sequencerpb.Command_MoveTo:

@@ -39,6 +39,9 @@ func (r *rollout) runActions(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.changesMirrorMode {
+		return r.waitForMirrorMode(ctx)
+	}
 	return nil
 }
 

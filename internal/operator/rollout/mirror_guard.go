@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/operator"
 )
 
@@ -18,19 +19,10 @@ func (r *rollout) checkMirrorChange() error {
 	if !isDependent {
 		return nil
 	}
-	// One host may lack the mirror for its roles, or have an outdated one, so the newest installed location counts.
-	var installed *host
-	var nextLocation string
-	for _, h := range r.hosts {
-		if h.installedConfig.OutsideEvidence.HasMirror() && (installed == nil || h.installed.Revision.Number > installed.installed.Revision.Number) {
-			installed = h
-		}
-		nextLocation = max(nextLocation, h.nextConfig.OutsideEvidence.GetLocation())
-	}
 	removesSection := slices.ContainsFunc(r.hosts, func(h *host) bool {
 		return !h.installedConfig.OldDataTiles.IsZero() && h.nextConfig.OldDataTiles.IsZero()
 	})
-	if !removesSection && (installed == nil || installed.installedConfig.OutsideEvidence.GetLocation() == nextLocation) {
+	if _, isChanged := r.compareMirrorLocations(); !removesSection && !isChanged {
 		return nil
 	}
 	for _, member := range r.members {
@@ -44,6 +36,20 @@ func (r *rollout) checkMirrorChange() error {
 			"first apply old_data_tiles.local_copies: %d with the present mirror, and wait until every node is ready", err, topology.CopyCount)
 	}
 	return nil
+}
+
+// compareMirrorLocations returns the installed evidence, and whether the cluster file removes or redirects its mirror.
+// One host may lack the mirror for its roles, or have an outdated one, so the newest installed location counts.
+func (r *rollout) compareMirrorLocations() (installed config.OutsideEvidence, isChanged bool) {
+	var installedRevision config.Revision
+	var nextLocation string
+	for _, h := range r.hosts {
+		if h.installedConfig.OutsideEvidence.HasMirror() && (!installed.HasMirror() || h.installed.Revision.Number > installedRevision) {
+			installed, installedRevision = h.installedConfig.OutsideEvidence, h.installed.Revision.Number
+		}
+		nextLocation = max(nextLocation, h.nextConfig.OutsideEvidence.GetLocation())
+	}
+	return installed, installed.HasMirror() && installed.GetLocation() != nextLocation
 }
 
 // checkLocalDataTiles returns an error unless every storage node has shown that it has all of its data tiles, and keeps them.

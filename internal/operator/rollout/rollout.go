@@ -51,6 +51,8 @@ type rollout struct {
 	cluster *operator.Connection
 	// members is from the last call of refreshMembers.
 	members []operator.NodeStatus
+	// changesMirrorMode means that a shard's mode in force is not that of the cluster file.
+	changesMirrorMode bool
 }
 
 // Apply makes the hosts run the cluster file. It stops at the first failure.
@@ -110,8 +112,10 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 			return false, err
 		}
 	}
+	modes, modesErr := r.readMirrorModes(ctx)
 	replaced, err := r.checkRevisions()
-	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), r.checkMirrorChange(), ctx.Err()); err != nil {
+	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), r.checkMirrorChange(),
+		r.checkSynchronousMirror(modes, modesErr), ctx.Err()); err != nil {
 		return false, err
 	}
 	if len(replaced) == 0 {
@@ -122,7 +126,8 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	if err := r.supersedeAmbiguousRoots(plan); err != nil {
 		return false, err
 	}
-	if !r.printActions() {
+	hasActions = r.printActions()
+	if r.changesMirrorMode = r.printModeChange(modes); !hasActions && !r.changesMirrorMode {
 		fmt.Fprintln(r.Output, "The hosts already run this configuration.")
 		return false, nil
 	}

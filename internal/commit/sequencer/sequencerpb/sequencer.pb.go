@@ -238,6 +238,7 @@ type Command struct {
 	//	*Command_HaltReason
 	//	*Command_SuspendSubmissions
 	//	*Command_RecoverFromMirror_
+	//	*Command_DetachMirror_
 	Action isCommand_Action `protobuf_oneof:"action"`
 	// For take_over_from: no operator chose the successor, so the shard may follow the others again.
 	IsAutomatic bool `protobuf:"varint,14,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
@@ -392,6 +393,15 @@ func (x *Command) GetRecoverFromMirror() *Command_RecoverFromMirror {
 	return nil
 }
 
+func (x *Command) GetDetachMirror() *Command_DetachMirror {
+	if x != nil {
+		if x, ok := x.Action.(*Command_DetachMirror_); ok {
+			return x.DetachMirror
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetIsAutomatic() bool {
 	if x != nil {
 		return x.IsAutomatic
@@ -463,6 +473,10 @@ type Command_RecoverFromMirror_ struct {
 	RecoverFromMirror *Command_RecoverFromMirror `protobuf:"bytes,50,opt,name=recover_from_mirror,json=recoverFromMirror,proto3,oneof"`
 }
 
+type Command_DetachMirror_ struct {
+	DetachMirror *Command_DetachMirror `protobuf:"bytes,41,opt,name=detach_mirror,json=detachMirror,proto3,oneof"`
+}
+
 func (*Command_Create_) isCommand_Action() {}
 
 func (*Command_ReserveImport_) isCommand_Action() {}
@@ -484,6 +498,8 @@ func (*Command_HaltReason) isCommand_Action() {}
 func (*Command_SuspendSubmissions) isCommand_Action() {}
 
 func (*Command_RecoverFromMirror_) isCommand_Action() {}
+
+func (*Command_DetachMirror_) isCommand_Action() {}
 
 type CommandResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1056,6 +1072,42 @@ func (*Command_Retire) Descriptor() ([]byte, []int) {
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 5}
 }
 
+type Command_DetachMirror struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command_DetachMirror) Reset() {
+	*x = Command_DetachMirror{}
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command_DetachMirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command_DetachMirror) ProtoMessage() {}
+
+func (x *Command_DetachMirror) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command_DetachMirror.ProtoReflect.Descriptor instead.
+func (*Command_DetachMirror) Descriptor() ([]byte, []int) {
+	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2, 6}
+}
+
 var File_internal_commit_sequencer_sequencerpb_sequencer_proto protoreflect.FileDescriptor
 
 const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
@@ -1084,7 +1136,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x17queue_delay_nanoseconds\x18\t \x01(\x03R\x15queueDelayNanosecondsB\f\n" +
 	"\n" +
 	"_sequencerB\x18\n" +
-	"\x16_residence_nanoseconds\"\x92\b\n" +
+	"\x16_residence_nanoseconds\"\xf5\b\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -1099,7 +1151,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\vhalt_reason\x18\r \x01(\tH\x00R\n" +
 	"haltReason\x121\n" +
 	"\x13suspend_submissions\x18( \x01(\bH\x00R\x12suspendSubmissions\x12a\n" +
-	"\x13recover_from_mirror\x182 \x01(\v2/.tilelog.sequencer.v1.Command.RecoverFromMirrorH\x00R\x11recoverFromMirror\x12!\n" +
+	"\x13recover_from_mirror\x182 \x01(\v2/.tilelog.sequencer.v1.Command.RecoverFromMirrorH\x00R\x11recoverFromMirror\x12Q\n" +
+	"\rdetach_mirror\x18) \x01(\v2*.tilelog.sequencer.v1.Command.DetachMirrorH\x00R\fdetachMirror\x12!\n" +
 	"\fis_automatic\x18\x0e \x01(\bR\visAutomatic\x12'\n" +
 	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x120\n" +
 	"\x14last_entry_timestamp\x18\x15 \x01(\x04R\x12lastEntryTimestamp\x1a\b\n" +
@@ -1117,7 +1170,8 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x1a\b\n" +
 	"\x06Freeze\x1a\b\n" +
-	"\x06RetireB\b\n" +
+	"\x06Retire\x1a\x0e\n" +
+	"\fDetachMirrorB\b\n" +
 	"\x06action\"\x11\n" +
 	"\x0fCommandResponse\"\x13\n" +
 	"\x11NodeStatusRequest\"\xd4\x04\n" +
@@ -1166,7 +1220,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() []
 	return file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_commit_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*SubmitRequest)(nil),             // 0: tilelog.sequencer.v1.SubmitRequest
 	(*SubmitResponse)(nil),            // 1: tilelog.sequencer.v1.SubmitResponse
@@ -1182,36 +1236,38 @@ var file_internal_commit_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*Command_RecoverFromMirror)(nil), // 11: tilelog.sequencer.v1.Command.RecoverFromMirror
 	(*Command_Freeze)(nil),            // 12: tilelog.sequencer.v1.Command.Freeze
 	(*Command_Retire)(nil),            // 13: tilelog.sequencer.v1.Command.Retire
-	nil,                               // 14: tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
-	(*protocolpb.Request)(nil),        // 15: tilelog.protocol.v1.Request
-	(*protocolpb.Epoch)(nil),          // 16: tilelog.protocol.v1.Epoch
-	(*protocolpb.Checkpoint)(nil),     // 17: tilelog.protocol.v1.Checkpoint
-	(*protocolpb.Chunk)(nil),          // 18: tilelog.protocol.v1.Chunk
+	(*Command_DetachMirror)(nil),      // 14: tilelog.sequencer.v1.Command.DetachMirror
+	nil,                               // 15: tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	(*protocolpb.Request)(nil),        // 16: tilelog.protocol.v1.Request
+	(*protocolpb.Epoch)(nil),          // 17: tilelog.protocol.v1.Epoch
+	(*protocolpb.Checkpoint)(nil),     // 18: tilelog.protocol.v1.Checkpoint
+	(*protocolpb.Chunk)(nil),          // 19: tilelog.protocol.v1.Chunk
 }
 var file_internal_commit_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	15, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
+	16, // 0: tilelog.sequencer.v1.SubmitResponse.publication:type_name -> tilelog.protocol.v1.Request
 	8,  // 1: tilelog.sequencer.v1.Command.create:type_name -> tilelog.sequencer.v1.Command.Create
 	9,  // 2: tilelog.sequencer.v1.Command.reserve_import:type_name -> tilelog.sequencer.v1.Command.ReserveImport
 	10, // 3: tilelog.sequencer.v1.Command.recover:type_name -> tilelog.sequencer.v1.Command.Recover
 	12, // 4: tilelog.sequencer.v1.Command.freeze:type_name -> tilelog.sequencer.v1.Command.Freeze
 	13, // 5: tilelog.sequencer.v1.Command.retire:type_name -> tilelog.sequencer.v1.Command.Retire
-	16, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
+	17, // 6: tilelog.sequencer.v1.Command.take_over_from:type_name -> tilelog.protocol.v1.Epoch
 	11, // 7: tilelog.sequencer.v1.Command.recover_from_mirror:type_name -> tilelog.sequencer.v1.Command.RecoverFromMirror
-	6,  // 8: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
-	14, // 9: tilelog.sequencer.v1.NodeStatus.observed_commit_sizes:type_name -> tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
-	17, // 10: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
-	18, // 11: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
-	2,  // 12: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
-	7,  // 13: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
-	4,  // 14: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
-	3,  // 15: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
-	3,  // 16: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
-	5,  // 17: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 8: tilelog.sequencer.v1.Command.detach_mirror:type_name -> tilelog.sequencer.v1.Command.DetachMirror
+	6,  // 9: tilelog.sequencer.v1.NodeStatus.evidence_sources:type_name -> tilelog.sequencer.v1.EvidenceSources
+	15, // 10: tilelog.sequencer.v1.NodeStatus.observed_commit_sizes:type_name -> tilelog.sequencer.v1.NodeStatus.ObservedCommitSizesEntry
+	18, // 11: tilelog.sequencer.v1.ImportRequest.final:type_name -> tilelog.protocol.v1.Checkpoint
+	19, // 12: tilelog.sequencer.v1.ImportRequest.chunk:type_name -> tilelog.protocol.v1.Chunk
+	2,  // 13: tilelog.sequencer.v1.Sequencer.RunCommand:input_type -> tilelog.sequencer.v1.Command
+	7,  // 14: tilelog.sequencer.v1.Sequencer.Import:input_type -> tilelog.sequencer.v1.ImportRequest
+	4,  // 15: tilelog.sequencer.v1.Sequencer.GetNodeStatus:input_type -> tilelog.sequencer.v1.NodeStatusRequest
+	3,  // 16: tilelog.sequencer.v1.Sequencer.RunCommand:output_type -> tilelog.sequencer.v1.CommandResponse
+	3,  // 17: tilelog.sequencer.v1.Sequencer.Import:output_type -> tilelog.sequencer.v1.CommandResponse
+	5,  // 18: tilelog.sequencer.v1.Sequencer.GetNodeStatus:output_type -> tilelog.sequencer.v1.NodeStatus
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() }
@@ -1232,6 +1288,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 		(*Command_HaltReason)(nil),
 		(*Command_SuspendSubmissions)(nil),
 		(*Command_RecoverFromMirror_)(nil),
+		(*Command_DetachMirror_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1239,7 +1296,7 @@ func file_internal_commit_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
