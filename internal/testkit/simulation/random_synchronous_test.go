@@ -76,7 +76,10 @@ func runSynchronousSeed(seed uint64) *world {
 	i.runFaults(drawElement(w, []time.Duration{6 * time.Second, 16 * time.Second}))
 	network.LossChance, network.DelayChance = 0, 0
 	if !w.obtainReceipts(1, 10*time.Second) && w.hasReason(verdict.ReasonMembersEmpty) {
-		w.repeatUntil(10*time.Second, func() bool { return w.findSequencer() != nil }, func() { _ = w.hosts[0].recoverFromMirror(machine.MirrorRecovery{}) })
+		for index := range w.nodes {
+			w.nodes[index].Draining = false // A new write set needs its full size.
+		}
+		w.repeatUntil(10*time.Second, func() bool { return w.findSequencer() != nil }, func() { w.tracef("recovery: %v", w.hosts[0].recoverFromMirror(machine.MirrorRecovery{})) })
 	}
 	w.checker.checkProgress()
 	return w
