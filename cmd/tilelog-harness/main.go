@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringVar(&space.nodeBinary, "node-binary", "", "binary built from ./"+string(harness.FaultNode))
 	flags.StringVar(&space.etcdBinary, "etcd-binary", "", "etcd binary for the external lock")
 	root.AddCommand(newFailoverCommand(space), newRollingRestartCommand(space), newFaultsCommand(space),
-		newColdStartsCommand(space), newWorstDayCommand(space), newSaturateCommand(space), newIdleCommand(space),
+		newColdStartsCommand(space), newDrillsCommand(space), newWorstDayCommand(space), newSaturateCommand(space), newIdleCommand(space),
 		newBenchmarkCommand(space), newSyntheticLogCommand(), newStressCommand(space), newThroughputCommand(space), newS3Command())
 	return root
 }

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/client/staticlog/synthetic"
@@ -30,6 +32,11 @@ const certificateInterval = 512
 
 // ImportSyntheticLogs creates each shard of a cluster with Options.SkipCreation by importing segmentCount sealed segments.
 func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount int) error {
+	return cluster.ImportSyntheticEntries(ctx, ct.TreeSize(segmentCount*ct.SegmentSize))
+}
+
+// ImportSyntheticEntries is ImportSyntheticLogs for any tree size.
+func (cluster *Cluster) ImportSyntheticEntries(ctx context.Context, treeSize ct.TreeSize) error {
 	node, err := config.Load(cluster.Nodes[0].GetConfigFile())
 	if err != nil {
 		return err
@@ -42,7 +49,7 @@ func (cluster *Cluster) ImportSyntheticLogs(ctx context.Context, segmentCount in
 	defer os.RemoveAll(sources)
 	for index, log := range cluster.Target.Logs {
 		source, err := synthetic.New(ctx, synthetic.Options{
-			Signer: keys.Signers[index], Size: ct.TreeSize(segmentCount * ct.SegmentSize), CheckpointTimestamp: ct.NewTimestamp(time.Now()),
+			Signer: keys.Signers[index], Size: treeSize, CheckpointTimestamp: ct.NewTimestamp(time.Now()),
 			CertificateInterval: certificateInterval, CA: cluster.authority, NotAfter: log.NotAfterLimit.Add(-time.Hour),
 		})
 		if err != nil {
@@ -97,4 +104,21 @@ func (cluster *Cluster) VerifyStorage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// WaitUntilSynchronous waits until every shard's commits wait for the mirror, and the bucket has all of their entries.
+func (cluster *Cluster) WaitUntilSynchronous(ctx context.Context) error {
+	err := WaitForStatus(ctx, cluster.Nodes[:1], "synchronous shards", func(status Status) bool {
+		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard ShardStatus) bool { return shard.MirrorMode != "synchronous" })
+	})
+	if err != nil {
+		return err
+	}
+	return WaitUntil(ctx, func() error {
+		output, err := cluster.RunOperatorCommand(ctx, "recover", "--dry-run")
+		if strings.Contains(output, "the bucket is incomplete") {
+			return errors.New(output)
+		}
+		return err
+	})
 }

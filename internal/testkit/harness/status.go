@@ -26,11 +26,12 @@ type Status struct {
 
 // ShardStatus is one node's view of a shard.
 type ShardStatus struct {
-	Name      string   `json:"name"`
-	Sequencer string   `json:"sequencer"`
-	Epoch     uint64   `json:"epoch"`
-	TreeSize  int64    `json:"tree_size"`
-	WriteSet  []string `json:"write_set"`
+	Name       string   `json:"name"`
+	Sequencer  string   `json:"sequencer"`
+	Epoch      uint64   `json:"epoch"`
+	TreeSize   int64    `json:"tree_size"`
+	WriteSet   []string `json:"write_set"`
+	MirrorMode string   `json:"mirror_mode"`
 }
 
 // NodeStatus is one node's view of a node.

@@ -1,0 +1,90 @@
+package manual
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"navarretrust.example/tilelog/internal/testkit/harness/s3"
+)
+
+// deploySynchronousCluster gives the manual's cluster a mirror, and the further shards.
+func (s *site) deploySynchronousCluster(shards ...string) {
+	server := httptest.NewServer(new(s3.MemoryServer))
+	s.t.Cleanup(server.Close)
+	s.replaceLine("  none", fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: example-ct, credentials_file: s3-credentials}\n", server.URL))
+	for _, shard := range shards {
+		s.replaceLine("name: 2027h2", "${0}  - {name: "+shard+"}\n")
+	}
+	s.deployCluster()
+}
+
+func (s *site) readTree(node, shard string) []string {
+	return strings.Split(s.readPath(node, "/"+shard+"/checkpoint"), "\n")[:3]
+}
+
+func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
+	s := newSite(t)
+	const frozen, active, empty, retired, uncreated = "2027h1", "2027h2", "2028h1", "2028h2", "2029h1"
+	s.deploySynchronousCluster(empty, retired, uncreated)
+	s.runScript("tilelog shard create " + empty + " " + retired)
+	s.runSection("Back up the keys")
+	for _, shard := range []string{frozen, retired, active} {
+		require.Positive(t, s.submitChains(shard, "n1").Receipts)
+	}
+	s.runScript(fmt.Sprintf("for shard in %s %s; do tilelog shard freeze $shard --confirm $shard; done; tilelog shard retire %[2]s --confirm %[2]s", frozen, retired))
+	trees := map[string][]string{}
+	for _, shard := range []string{frozen, active, empty} {
+		trees[shard] = s.readTree("n1", shard)
+	}
+
+	s.controlNodes("kill", "n1 n2 n3")
+	s.runScript("mkdir ../restored; mv tilelog-backup.tar.gpg ../restored; rm -r ca log-keys nodes operator")
+	s.workstation = s.join("restored")
+	procedure := s.readBlocks("Every machine is lost", "sh")
+	s.runScript(procedure[0])
+	s.replaceLine("name: n1", "  - {name: m1, address: 192.0.2.11}\n  - {name: m2, address: 192.0.2.12}\n")
+	s.replaceLine("name: n2", "  - {name: m3, address: 192.0.2.13}\n  - {name: m4, address: 192.0.2.14}\n")
+	s.replaceLine("name: n3", "  - {name: m5, address: 192.0.2.15}\n")
+	s.replaceLine("version: 1", "${0}write_set_size: 5\n")
+	s.runScript(procedure[1])
+	s.waitForProblem("recover --from-mirror")
+	s.requireRefusal("tilelog shard create "+empty+" --confirm "+empty, "recover --from-mirror")
+	require.Contains(t, s.runScript(procedure[2]), "no trace of shard "+uncreated)
+
+	for shard, tree := range trees {
+		require.Equal(t, tree, s.readTree("m4", shard))
+	}
+	shardList := s.runScript("tilelog shard list")
+	require.Regexp(t, frozen+".*frozen", shardList)
+	require.Regexp(t, retired+".*retired", shardList)
+	require.Positive(t, s.submitChains(frozen, "m1").FinalErrors)
+	require.Positive(t, s.submitChains(empty, "m2").Receipts)
+
+	// The old machines return with their credentials, and find that the ring names other members.
+	s.requireNoLoss("m1 m2 m3 m4 m5", func() {
+		s.controlNodes("start", "n1 n2 n3")
+		s.runScript("tilelog recover --from-mirror; tilelog shard create " + uncreated + " --confirm " + uncreated)
+		s.waitUntil(func() error {
+			_, err := s.tryScript("sleep 0.5; grep -l 'cannot take over.*m1' ../hosts/n?/log")
+			return err
+		})
+		s.runScript("tilelog status --wait 1m")
+	})
+	_, err := s.fetchPath("n1", "/"+active+"/checkpoint")
+	require.ErrorContains(t, err, "503")
+}
+
+func TestEveryDirectoryIsRestoredFromABackup(t *testing.T) {
+	s := newSite(t)
+	s.deploySynchronousCluster()
+	s.runScript("for node in n1 n2 n3; do ssh $node 'systemctl stop; cp -a /var/lib/tilelog /var/lib/tilelog.backup; systemctl start'; tilelog node wait $node; done")
+	s.requireNoLoss("n1 n2 n3", func() {
+		s.controlNodes("kill", "n1 n2 n3")
+		s.runScript("for node in n1 n2 n3; do ssh $node 'rm -r /var/lib/tilelog; mv /var/lib/tilelog.backup /var/lib/tilelog'; done")
+		s.runSection("Every directory is restored")
+	})
+}
