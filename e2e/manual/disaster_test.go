@@ -11,16 +11,15 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/s3"
 )
 
-// deploySynchronousCluster gives the manual's cluster a mirror, and the further shards.
-func (s *site) deploySynchronousCluster(shards ...string) {
+// deploySynchronousCluster gives the manual's cluster a mirror.
+func (s *site) deploySynchronousCluster() {
 	server := httptest.NewServer(new(s3.MemoryServer))
 	s.t.Cleanup(server.Close)
 	s.replaceLine("  none", fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: example-ct, credentials_file: s3-credentials}\n", server.URL))
-	for _, shard := range shards {
-		s.replaceLine("name: 2027h2", "${0}  - {name: "+shard+"}\n")
-	}
 	s.deployCluster()
 }
+
+func (s *site) listShard(name string) { s.replaceLine("name: 2027h2", "${0}  - {name: "+name+"}\n") }
 
 func (s *site) readTree(node, shard string) []string {
 	return strings.Split(s.readPath(node, "/"+shard+"/checkpoint"), "\n")[:3]
@@ -29,8 +28,10 @@ func (s *site) readTree(node, shard string) []string {
 func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	s := newSite(t)
 	const frozen, active, empty, retired, uncreated = "2027h1", "2027h2", "2028h1", "2028h2", "2029h1"
-	s.deploySynchronousCluster(empty, retired, uncreated)
-	s.runScript("tilelog shard create " + empty + " " + retired)
+	s.deploySynchronousCluster()
+	s.listShard(empty)
+	s.listShard(retired)
+	s.runScript(applyCommand + "; tilelog shard create " + empty + " " + retired)
 	s.runSection("Back up the keys")
 	for _, shard := range []string{frozen, retired, active} {
 		require.Positive(t, s.submitChains(shard, "n1").Receipts)
@@ -53,7 +54,7 @@ func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	s.runScript(procedure[1])
 	s.waitForProblem("recover --from-mirror")
 	s.requireRefusal("tilelog shard create "+empty+" --confirm "+empty, "recover --from-mirror")
-	require.Contains(t, s.runScript(procedure[2]), "no trace of shard "+uncreated)
+	s.runScript(procedure[2])
 
 	for shard, tree := range trees {
 		require.Equal(t, tree, s.readTree("m4", shard))
@@ -67,7 +68,8 @@ func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	// The old machines return with their credentials, and find that the ring names other members.
 	s.requireNoLoss("m1 m2 m3 m4 m5", func() {
 		s.controlNodes("start", "n1 n2 n3")
-		s.runScript("tilelog recover --from-mirror; tilelog shard create " + uncreated + " --confirm " + uncreated)
+		s.listShard(uncreated)
+		require.Contains(t, s.runScript(applyCommand+"; tilelog recover --from-mirror; tilelog shard create "+uncreated), "no trace of shard "+uncreated)
 		s.waitUntil(func() error {
 			_, err := s.tryScript("sleep 0.5; grep -l 'cannot take over.*m1' ../hosts/n?/log")
 			return err
