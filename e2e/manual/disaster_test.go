@@ -27,16 +27,23 @@ func (s *site) readTree(node, shard string) []string {
 
 func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	s := newSite(t)
-	const frozen, active, empty, retired, uncreated = "2027h1", "2027h2", "2028h1", "2028h2", "2029h1"
+	const frozen, active, empty, retired, deleted, uncreated = "2027h1", "2027h2", "2028h1", "2028h2", "2029h1", "2029h2"
 	s.deploySynchronousCluster()
 	s.listShard(empty)
 	s.listShard(retired)
-	s.runScript(applyCommand + "; tilelog shard create " + empty + " " + retired)
-	s.runSection("Back up the keys")
+	s.listShard(deleted)
+	s.runScript(applyCommand + "; tilelog shard create " + strings.Join([]string{empty, retired, deleted}, " "))
 	for _, shard := range []string{frozen, retired, active} {
 		require.Positive(t, s.submitChains(shard, "n1").Receipts)
 	}
-	s.runScript(fmt.Sprintf("for shard in %s %s; do tilelog shard freeze $shard --confirm $shard; done; tilelog shard retire %[2]s --confirm %[2]s", frozen, retired))
+	runCommand := func(action string, shards ...string) {
+		s.runScript(fmt.Sprintf("for shard in %s; do tilelog shard %s $shard --confirm $shard; done", strings.Join(shards, " "), action))
+	}
+	runCommand("freeze", frozen, retired, deleted)
+	runCommand("retire", retired, deleted)
+	s.replaceLine("name: "+deleted, "  - {name: "+deleted+", retired: true}\n")
+	s.runScript(applyCommand)
+	s.runSection("Back up the keys")
 	trees := map[string][]string{}
 	for _, shard := range []string{frozen, active, empty} {
 		trees[shard] = s.readTree("n1", shard)
@@ -62,6 +69,7 @@ func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	shardList := s.runScript("tilelog shard list")
 	require.Regexp(t, frozen+".*frozen", shardList)
 	require.Regexp(t, retired+".*retired", shardList)
+	require.Contains(t, s.readPath("m1", "/"+deleted+"/log.v3.json"), "inactive")
 	require.Positive(t, s.submitChains(frozen, "m1").FinalErrors)
 	require.Positive(t, s.submitChains(empty, "m2").Receipts)
 

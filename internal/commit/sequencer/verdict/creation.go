@@ -22,7 +22,7 @@ func JudgeCreation(f Facts) Verdict {
 		return Verdict{Refusal: NewHalt(ReasonCopiedDirectories, "%v", conflict)}
 	}
 	if conflict := f.Outside.CheckCoveredBy(head); conflict != nil {
-		return Verdict{Refusal: NewHalt(ReasonEvidenceAhead, "it cannot start at tree size %d: %v", head.Size, conflict)}
+		return Verdict{Refusal: NewHalt(ReasonEvidenceAhead, "it cannot start at tree size %d: %v; if every data directory is lost, run `tilelog recover --from-mirror`", head.Size, conflict)}
 	}
 	if conflict := f.Outside.CheckGeneration(head); conflict != nil {
 		return Verdict{Refusal: NewHalt(ReasonGenerationSuperseded, "it cannot start at tree size %d: %v", head.Size, conflict)}
