@@ -197,6 +197,11 @@ func (r *Registry) SetState(state topology.State) {
 	r.updateSelf(func(self *topology.Node) { self.State = state })
 }
 
+// SetLogIDPrefixes replaces that field of Options.Self. Nodes has the new value when it returns.
+func (r *Registry) SetLogIDPrefixes(prefixes []uint32) {
+	r.updateSelf(func(self *topology.Node) { self.LogIDPrefixes = prefixes })
+}
+
 // SetFreeBytes reports the free space of the data directory. Every node receives
 // each published value, so small changes are ignored: under 2% in a small
 // cluster, rising to 25% at 1,150 nodes.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/shardcheck/shardcheckpb"
@@ -63,20 +64,29 @@ type LogState struct {
 	Members  []topology.NodeName
 }
 
-// Checker compares this node's shards with its peers'. One success in each boot suffices,
+// Checker compares this node's shards with its peers'. One success suffices until a shard is removed,
 // because the disk cannot have lost anything of a shard that is created later.
 type Checker struct {
 	shardcheckpb.UnimplementedShardCheckServer
-	options    Options
-	sampleSeed maphash.Seed
-	last       atomic.Pointer[comparison]
-	// proofs has an element for each of Options.Logs.
-	proofs []sharedProof
+	options      Options
+	sampleSeed   maphash.Seed
+	last         atomic.Pointer[comparison]
+	shards       table.Table[ct.LogID, *shard]
+	removalCount atomic.Uint64
+	// changes receives a value after each addition or removal of a shard.
+	changes chan struct{}
 	// failedProvers maps a ct.LogID to the topology.NodeName whose proof the last RequestProof failed to get.
 	failedProvers sync.Map
 }
 
+type shard struct {
+	log   *ct.Log
+	proof sharedProof
+}
+
 type comparison struct {
+	// removalCount is that of the Checker before the comparison.
+	removalCount uint64
 	// faultCount is the f for which the comparison holds.
 	faultCount int
 	// reasons keep the node from being ready. They include waits, which also keep it from serving.
@@ -92,15 +102,38 @@ type peerKnowledge struct {
 
 // New returns a Checker and registers its service.
 func New(options Options) *Checker {
-	c := &Checker{options: options, sampleSeed: maphash.MakeSeed(), proofs: make([]sharedProof, len(options.Logs))}
+	c := &Checker{options: options, sampleSeed: maphash.MakeSeed(), changes: make(chan struct{}, 1)}
+	for _, log := range options.Logs {
+		c.shards.Add(log.ID, &shard{log: log})
+	}
 	shardcheckpb.RegisterShardCheckServer(options.Server, c)
 	return c
+}
+
+// AddShard adds to Options.Logs. The components that recover the shard must already report what they lack.
+func (c *Checker) AddShard(log *ct.Log) {
+	c.shards.Add(log.ID, &shard{log: log})
+	wait.Signal(c.changes)
+}
+
+// RemoveShard requires another comparison, because other nodes may still need this one for the shard.
+func (c *Checker) RemoveShard(log *ct.Log) {
+	c.shards.Remove(log.ID)
+	c.removalCount.Add(1)
+	wait.Signal(c.changes)
+}
+
+func (c *Checker) listLogs() (logs []*ct.Log) {
+	for _, s := range c.shards.List() {
+		logs = append(logs, s.log)
+	}
+	return logs
 }
 
 // ListShards implements the ShardCheck service.
 func (c *Checker) ListShards(context.Context, *shardcheckpb.ListShardsRequest) (*shardcheckpb.ListShardsResponse, error) {
 	var response shardcheckpb.ListShardsResponse
-	for _, log := range c.options.Logs {
+	for _, log := range c.listLogs() {
 		response.Shards = append(response.Shards, &shardcheckpb.Shard{Name: string(log.Name), LogId: log.ID[:]})
 	}
 	for _, node := range topology.SelectByRole(c.options.Nodes(), topology.RoleStorage) {
@@ -112,7 +145,7 @@ func (c *Checker) ListShards(context.Context, *shardcheckpb.ListShardsRequest) (
 // Unverified is empty once f other hosts have answered, and each of their shards that
 // this node lacks has provably ended or is provably not created.
 func (c *Checker) Unverified() []string {
-	if last := c.last.Load(); last != nil && last.faultCount >= c.options.GetFaultCount() {
+	if last := c.last.Load(); last != nil && last.faultCount >= c.options.GetFaultCount() && last.removalCount == c.removalCount.Load() {
 		return last.reasons
 	}
 	return []string{"its list of shards"}
@@ -138,7 +171,7 @@ func (c *Checker) Run(ctx context.Context) error {
 		if len(c.Waiting()) > 0 {
 			interval = min(interval, maxWaitingInterval)
 		}
-		if !wait.Sleep(ctx, interval) {
+		if !wait.SleepOrWake(ctx, interval, c.changes) {
 			return nil
 		}
 	}
@@ -152,7 +185,7 @@ func (c *Checker) ListStorageNodes(ctx context.Context) ([]topology.Node, error)
 }
 
 func (c *Checker) compareShards(ctx context.Context) *comparison {
-	result := &comparison{faultCount: c.options.GetFaultCount()}
+	result := &comparison{removalCount: c.removalCount.Load(), faultCount: c.options.GetFaultCount()}
 	knowledge, err := c.queryPeers(ctx, result.faultCount)
 	if err != nil {
 		result.reasons = append(result.reasons, fmt.Sprintf("its list of shards (%v)", err))
@@ -160,10 +193,10 @@ func (c *Checker) compareShards(ctx context.Context) *comparison {
 	if err != nil && c.options.Self.HasRole(topology.RoleStorage) {
 		result.waits = append(result.waits, peerWait)
 	}
-	const advice = "install its current bundle and restart it"
+	const advice = "install its current bundle"
 	unstoredLogs := knowledge.missingLogs
 	if !c.options.Self.HasRole(topology.RoleStorage) && err == nil {
-		unstoredLogs = slices.Concat(unstoredLogs, c.options.Logs)
+		unstoredLogs = slices.Concat(unstoredLogs, c.listLogs())
 	}
 	var unprovenLogs []*ct.Log
 	// Concurrent reads share one call to the lock.
@@ -247,7 +280,7 @@ func (c *Checker) samplePeers(nodes []topology.Node) []topology.Node {
 
 func (c *Checker) listMissingLogs(responses []*shardcheckpb.ListShardsResponse) (missing []*ct.Log) {
 	isListed := map[ct.LogID]bool{}
-	for _, log := range c.options.Logs {
+	for _, log := range c.listLogs() {
 		isListed[log.ID] = true
 	}
 	for _, response := range responses {

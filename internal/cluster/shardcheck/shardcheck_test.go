@@ -42,10 +42,15 @@ func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 
 	faultCount = 2
 	require.NotEmpty(t, restored.Unverified(), "the node has learned that write_set_size is larger than in its file")
-	restored.options.Logs = logs[:1]
+	faultCount = 1
+	for _, log := range logs[1:] {
+		restored.RemoveShard(log)
+	}
+	require.NotEmpty(t, restored.Unverified(), "other nodes may still have the removed shards")
+	faultCount = 2
 	require.Equal(t, []string{
 		"its list of shards (1 other hosts answer, expected at least 2)",
-		"shard added, which its configuration lacks; install its current bundle and restart it",
+		"shard added, which its configuration lacks; install its current bundle",
 	}, restored.compareShards(t.Context()).reasons)
 
 	faultCount = 1
@@ -54,8 +59,9 @@ func TestComparisonNamesMissingShardsAndAnswers(t *testing.T) {
 	require.Len(t, restored.compareShards(t.Context()).waits, 2, "the write set has shrunk without this node")
 	members = append(members, "n1")
 	require.Len(t, restored.compareShards(t.Context()).waits, 2, "a member that lacks a shard has failed")
-	restored.options.Logs, restored.options.Self.Roles = logs, nil
-	require.Len(t, restored.compareShards(t.Context()).reasons, 3, "the restored file lacks the storage role")
+	withoutStorage := checkers[1]
+	withoutStorage.options.Self.Roles, members = nil, []topology.NodeName{"n1", "n2", "n3"}
+	require.Len(t, withoutStorage.compareShards(t.Context()).reasons, 3, "the restored file lacks the storage role")
 }
 
 func TestStorageNodesIncludeThoseThatOnlyPeersKnow(t *testing.T) {

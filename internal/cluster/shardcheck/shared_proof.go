@@ -71,14 +71,15 @@ func (c *Checker) selectOtherProver(failed topology.NodeName) topology.NodeName 
 
 // ProveAbsence implements the ShardCheck service. Concurrent callers share a proof that starts after their calls.
 func (c *Checker) ProveAbsence(ctx context.Context, request *shardcheckpb.ProveAbsenceRequest) (*shardcheckpb.ProveAbsenceResponse, error) {
-	callTime, shard := time.Now(), request.GetShard()
-	index := slices.IndexFunc(c.options.Logs, func(log *ct.Log) bool {
-		return string(log.Name) == shard.GetName() && bytes.Equal(log.ID[:], shard.GetLogId())
+	callTime, requested := time.Now(), request.GetShard()
+	shards := c.shards.List()
+	index := slices.IndexFunc(shards, func(s *shard) bool {
+		return string(s.log.Name) == requested.GetName() && bytes.Equal(s.log.ID[:], requested.GetLogId())
 	})
 	if index < 0 || !c.hasFaultCount(int(request.GetFaultCount())) {
-		return nil, status.Errorf(codes.Unimplemented, "this node lacks shard %.100q with a fault count of %d", shard.GetName(), request.GetFaultCount())
+		return nil, status.Errorf(codes.Unimplemented, "this node lacks shard %.100q with a fault count of %d", requested.GetName(), request.GetFaultCount())
 	}
-	proof := &c.proofs[index]
+	proof := &shards[index].proof
 	proof.mutex.Lock()
 	defer proof.mutex.Unlock()
 	if ctx.Err() != nil {
@@ -89,7 +90,7 @@ func (c *Checker) ProveAbsence(ctx context.Context, request *shardcheckpb.ProveA
 		proof.startTime = time.Now()
 		storageNodes, err := c.ListStorageNodes(ctx)
 		if proof.err = err; err == nil {
-			proof.err = c.options.ProveAbsence(ctx, c.options.Logs[index], storageNodes)
+			proof.err = c.options.ProveAbsence(ctx, shards[index].log, storageNodes)
 		}
 	}
 	return &shardcheckpb.ProveAbsenceResponse{}, proof.err

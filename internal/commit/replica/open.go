@@ -74,7 +74,7 @@ func (s *Set) detachFormerShards() error {
 	names, err := s.listShardDirectories()
 	slices.Sort(names)
 	for _, name := range names {
-		if s.Get(name) != nil {
+		if s.replicas.Find(name) != nil {
 			continue
 		}
 		r, err := s.openReplica(&ct.Log{Name: name}, s.options.WasCopied)

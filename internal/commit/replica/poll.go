@@ -24,7 +24,7 @@ func (s *Set) answerPoll(poll *protocolpb.Poll) (reports []*protocolpb.Report) {
 	suspensions := s.DetectSuspension()
 	for _, shard := range poll.Shards {
 		current, suspicionCount, settings := state{}, 0, protocol.Settings{}
-		if replica := s.Get(ct.ShardName(shard.Name)); replica != nil {
+		if replica := s.replicas.Find(ct.ShardName(shard.Name)); replica != nil {
 			if shard.Heartbeat != nil {
 				replica.recordHeartbeat(protocol.ParseEpoch(shard.Heartbeat))
 			}

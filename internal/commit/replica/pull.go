@@ -63,7 +63,7 @@ type readPlan struct {
 
 // HandlePull executes a request with a Pull. respond runs once, on any goroutine, and must not block.
 func (s *Set) HandlePull(request *protocolpb.Request, callMember CallMember, respond func(*protocolpb.Response, error)) {
-	replica := s.Get(ct.ShardName(request.Shard))
+	replica := s.replicas.Find(ct.ShardName(request.Shard))
 	switch {
 	case request.BootId != uint64(s.options.BootID):
 		respond(&protocolpb.Response{BootId: uint64(s.options.BootID), Refusal: protocolpb.Refusal_REFUSAL_BOOT_ID}, nil)

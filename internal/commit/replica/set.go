@@ -81,8 +81,9 @@ type Set struct {
 // Name returns the name of the local node.
 func (s *Set) Name() topology.NodeName { return s.options.Name }
 
-// Get returns the shard's replica, or nil if the shard is not configured.
-func (s *Set) Get(shard ct.ShardName) *Replica { return s.replicas.Find(shard) }
+// Get returns the shard's replica, or nil if the shard was never configured in this boot.
+// A removed replica is unrecovered, and accepts no write.
+func (s *Set) Get(shard ct.ShardName) *Replica { return s.replicas.Get(shard) }
 
 // dispatchRequest leaves the report of a fence or append to finishRound.
 func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.Response) (err error) {
@@ -94,7 +95,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		response.Reports, response.AcceptsBlocks = s.answerPoll(poll), true
 		return nil
 	}
-	replica := s.Get(ct.ShardName(request.Shard))
+	replica := s.replicas.Find(ct.ShardName(request.Shard))
 	if replica == nil && !s.storedShards.Find(ct.ShardName(request.Shard)) && request.GetQuery() != nil {
 		response.Reports = []*protocolpb.Report{{}} // The first node to be configured with a shard asks whether it exists.
 		return nil

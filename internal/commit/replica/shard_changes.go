@@ -29,7 +29,7 @@ func (s *Set) CheckAddition(name ct.ShardName) error {
 // ListUnconfiguredShards returns the shards that have a directory, but no replica.
 func (s *Set) ListUnconfiguredShards() ([]ct.ShardName, error) {
 	names, err := s.listShardDirectories()
-	return slices.DeleteFunc(names, func(name ct.ShardName) bool { return s.Get(name) != nil }), err
+	return slices.DeleteFunc(names, func(name ct.ShardName) bool { return s.replicas.Find(name) != nil }), err
 }
 
 // AddShard adds an empty, unrecovered replica, which is suspect if Options.WasCopied. The proposed settings
@@ -58,7 +58,7 @@ func (s *Set) AddShard(log *ct.Log) error {
 // RemoveShard closes a configured shard's replica, and leaves its directory as an Open without the
 // shard would: complete without the journal. An error is a disk fault.
 func (s *Set) RemoveShard(name ct.ShardName) error {
-	r := s.Get(name)
+	r := s.replicas.Find(name)
 	r.writeMutex.Lock()
 	r.isRemoved.Store(true)
 	r.writeMutex.Unlock()

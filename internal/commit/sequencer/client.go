@@ -88,7 +88,7 @@ type Submission struct {
 type ClientOptions struct {
 	Pool  *peer.Pool
 	Nodes func() []topology.Node
-	// Shards lists the configured shards.
+	// Shards lists the configured shards. Only an operator's commands need it.
 	Shards []ct.ShardName
 	// WriteSets locates sequencers. Create and Recover do not need it.
 	WriteSets *writeset.Client

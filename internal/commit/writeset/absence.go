@@ -61,7 +61,7 @@ func (c *Client) ProveAbsence(ctx context.Context, log *ct.Log, storageNodes []t
 		return fmt.Errorf("all but %d of at least %d storage hosts must confirm that, and %d nodes do not: %v",
 			writeSetSize/2, writeSetSize, len(names), names[:min(len(names), absenceGroupSize)])
 	}
-	if s := c.shards[log.Name]; s != nil && s.log.ID == log.ID {
+	if s := c.shards.Get(log.Name); s != nil && s.log.ID == log.ID {
 		s.wasProvenAbsent.Store(true)
 	}
 	return nil
@@ -71,7 +71,7 @@ func (c *Client) ProveAbsence(ctx context.Context, log *ct.Log, storageNodes []t
 // its absence. Until then, a conclusion from ErrNotCreated must not make a node ready.
 func (c *Client) IsExistenceKnown(name ct.ShardName) bool {
 	head, _ := c.GetCommittedHead(name)
-	return head != (ct.TreeHead{}) || c.shards[name].wasProvenAbsent.Load()
+	return head != (ct.TreeHead{}) || c.shards.Get(name).wasProvenAbsent.Load()
 }
 
 func isDown(node topology.Node) bool { return node.State == topology.StateDown }
@@ -89,7 +89,7 @@ func (c *Client) queryNode(ctx context.Context, node topology.NodeName, shard ct
 // which may be an old one, and in the latest heads that it has seen.
 func (c *Client) GetLargestWriteSetSize() int {
 	size := c.options.WriteSetSize
-	for _, s := range c.shards {
+	for _, s := range c.shards.List() {
 		size = max(size, s.getLockHead().Settings.WriteSetSize, s.getLastResult().head.Settings.WriteSetSize)
 		if s.local != nil {
 			size = max(size, s.local.Head().Settings.WriteSetSize)

@@ -28,7 +28,7 @@ func (t *tileServer) CheckFiles(ctx context.Context, request *writesetpb.CheckRe
 		return nil, err
 	}
 	response := &writesetpb.CheckResponse{}
-	if s := t.shards[ct.ShardName(request.Shard)]; s == nil || s.local == nil {
+	if s := t.shards.Find(ct.ShardName(request.Shard)); s == nil || s.local == nil {
 		return nil, fmt.Errorf("shard %q is not stored on this node", request.Shard)
 	} else if err := s.local.CheckFiles(ctx); err != nil {
 		response.Problem = err.Error()

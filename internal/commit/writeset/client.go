@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -56,11 +57,12 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	options    Options
-	shards     map[ct.ShardName]*shard
-	tiles      *tileServer
-	promises   promiseWatcher
-	sampleSeed maphash.Seed
+	options            Options
+	shards             table.Table[ct.ShardName, *shard]
+	tiles              *tileServer
+	promises           promiseWatcher
+	sampleSeed         maphash.Seed
+	queryingShardCount atomic.Int64
 }
 
 type shard struct {
@@ -99,25 +101,32 @@ func NewClient(options Options) *Client {
 	if options.Monitor == nil {
 		options.Monitor = monitor.New("", time.Now)
 	}
-	c := &Client{options: options, shards: map[ct.ShardName]*shard{}, sampleSeed: maphash.MakeSeed()}
-	c.tiles = newTileServer(c.shards, c.readPage)
+	c := &Client{options: options, sampleSeed: maphash.MakeSeed()}
+	c.tiles = newTileServer(&c.shards, c.readPage)
 	c.promises = promiseWatcher{transport: options.Transport, watches: map[topology.NodeName]*promiseWatch{}}
-	queryingShardCount := new(atomic.Int64)
 	for _, log := range options.Logs {
-		s := &shard{
-			Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: queryingShardCount,
-			issuerVerification: rate.Sometimes{Interval: time.Minute},
-		}
-		if replicas := options.Transport.Replicas; replicas != nil {
-			s.local = replicas.Get(log.Name)
-		}
-		c.shards[log.Name] = s
+		c.AddShard(log)
 	}
 	return c
 }
 
+// AddShard adds to Options.Logs. Transport.Replicas, if set, must have the shard.
+func (c *Client) AddShard(log *ct.Log) {
+	s := &shard{
+		Options: &c.options, log: log, sampleSeed: c.sampleSeed, queryingShardCount: &c.queryingShardCount,
+		issuerVerification: rate.Sometimes{Interval: time.Minute},
+	}
+	if replicas := c.options.Transport.Replicas; replicas != nil {
+		s.local = replicas.Get(log.Name)
+	}
+	c.shards.Add(log.Name, s)
+}
+
+// RemoveShard makes later reads of the shard fail.
+func (c *Client) RemoveShard(name ct.ShardName) { c.shards.Remove(name) }
+
 func (c *Client) findShard(name ct.ShardName) (*shard, error) {
-	if s := c.shards[name]; s != nil {
+	if s := c.shards.Find(name); s != nil {
 		return s, nil
 	}
 	return nil, fmt.Errorf("shard %q is not configured", name)
@@ -202,7 +211,7 @@ func (c *Client) ReadCheckpointForSize(ctx context.Context, name ct.ShardName, s
 // LatestCheckpoint returns the newest checkpoint seen on this node, without I/O.
 // It is zero if there is none.
 func (c *Client) LatestCheckpoint(name ct.ShardName) ct.Checkpoint {
-	s := c.shards[name]
+	s := c.shards.Get(name)
 	if s == nil {
 		return ct.Checkpoint{}
 	}

@@ -67,7 +67,7 @@ func (c *Client) GetCommittedSize(name ct.ShardName) ct.TreeSize {
 // GetCommittedHead returns the newest tree that this node knows to be committed, without
 // I/O. It is zero if there is none. isFinal says that a committed head has frozen that tree.
 func (c *Client) GetCommittedHead(name ct.ShardName) (head ct.TreeHead, isFinal bool) {
-	s := c.shards[name]
+	s := c.shards.Get(name)
 	if s == nil {
 		return ct.TreeHead{}, false
 	}

@@ -50,7 +50,7 @@ func (c *Client) FindIssuers(ctx context.Context, name ct.ShardName, subject []b
 
 // FindIssuers implements the Tiles service.
 func (t *tileServer) FindIssuers(ctx context.Context, request *writesetpb.FindIssuersRequest) (*writesetpb.FindIssuersResponse, error) {
-	s := t.shards[ct.ShardName(request.Shard)]
+	s := t.shards.Find(ct.ShardName(request.Shard))
 	if s == nil || s.local == nil {
 		return nil, fmt.Errorf("the node does not store shard %q", request.Shard)
 	}

@@ -35,7 +35,7 @@ func TestSuccessorIsFoundWhileOnlySilentMemberIsWatched(t *testing.T) {
 	cluster.Start()
 	log := &ct.Log{Name: "shard"}
 	client := NewClient(Options{Transport: Transport{Pool: cluster.Peers[3].Pool}, Logs: []*ct.Log{log}, Nodes: cluster.Nodes})
-	client.shards[log.Name].last.head.Membership.Current = protocol.WriteSet{"n1", "n2", "n3"}
+	client.shards.Get(log.Name).last.head.Membership.Current = protocol.WriteSet{"n1", "n2", "n3"}
 
 	ctx, cancel := context.WithTimeout(t.Context(), watchDuration/2)
 	defer cancel()

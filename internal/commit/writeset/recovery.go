@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/parallel"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -44,8 +45,16 @@ type RecoveryWatcher struct {
 	client           *Client
 	listStorageNodes func(context.Context) ([]topology.Node, error)
 	lastCheck        atomic.Pointer[recoveryCheck]
-	// proofs has an element for each of Options.Logs.
-	proofs []shardProof
+	shards           table.Table[ct.ShardName, *watchedShard]
+}
+
+type watchedShard struct {
+	*shard
+	proof shardProof
+	// awaitsCheck is set until lastCheck covers a shard that was added while the node was not serving.
+	awaitsCheck atomic.Bool
+	// status belongs to Run.
+	status membershipStatus
 }
 
 // shardProof records whether this boot has shown that its disk lacks nothing of a shard.
@@ -54,7 +63,9 @@ type shardProof struct {
 	isProven atomic.Bool
 	// lacksRecord is the result of the last successful read of the lock.
 	lacksRecord atomic.Bool
-	absenceErr  atomic.Pointer[error]
+	// firstAbsence receives a value when lacksRecord is set.
+	firstAbsence chan struct{}
+	absenceErr   atomic.Pointer[error]
 }
 
 type recoveryCheck struct {
@@ -65,14 +76,28 @@ type recoveryCheck struct {
 // NewRecoveryWatcher needs a client with Options.Lock and local replicas.
 // listStorageNodes supplies the argument of ProveAbsence.
 func NewRecoveryWatcher(client *Client, listStorageNodes func(context.Context) ([]topology.Node, error)) *RecoveryWatcher {
-	watcher := &RecoveryWatcher{client: client, listStorageNodes: listStorageNodes, proofs: make([]shardProof, len(client.options.Logs))}
+	watcher := &RecoveryWatcher{client: client, listStorageNodes: listStorageNodes}
 	watcher.lastCheck.Store(&recoveryCheck{})
+	for _, s := range client.shards.List() {
+		watcher.AddShard(s.log.Name, true) // Waiting covers the first check.
+	}
 	return watcher
 }
 
+// AddShard watches a shard that the client has. If the node is serving, the shard only keeps it from being ready until its first check.
+func (w *RecoveryWatcher) AddShard(name ct.ShardName, isServing bool) {
+	s := &watchedShard{shard: w.client.shards.Get(name), proof: shardProof{firstAbsence: make(chan struct{}, 1)}}
+	s.awaitsCheck.Store(!isServing)
+	w.shards.Add(name, s)
+}
+
+// RemoveShard takes effect with the next check.
+func (w *RecoveryWatcher) RemoveShard(name ct.ShardName) { w.shards.Remove(name) }
+
 // Waiting lists the shards that have yet to recover this node.
 func (w *RecoveryWatcher) Waiting() []string {
-	if check := w.lastCheck.Load(); time.Since(check.startTime) < maxCheckAge {
+	awaitsCheck := slices.ContainsFunc(w.shards.List(), func(s *watchedShard) bool { return s.awaitsCheck.Load() })
+	if check := w.lastCheck.Load(); time.Since(check.startTime) < maxCheckAge && !awaitsCheck {
 		return check.reasons
 	}
 	return []string{"the lock, to learn the write sets"}
@@ -81,8 +106,8 @@ func (w *RecoveryWatcher) Waiting() []string {
 // Unverified lists the shards for which this boot has neither been confirmed by the write set,
 // nor proved that the shard is not created.
 func (w *RecoveryWatcher) Unverified() (subjects []string) {
-	for index, log := range w.client.options.Logs {
-		switch proof := &w.proofs[index]; {
+	for _, s := range w.shards.List() {
+		switch log, proof := s.log, &s.proof; {
 		case proof.isProven.Load():
 		case proof.lacksRecord.Load() && proof.absenceErr.Load() != nil:
 			subjects = append(subjects, fmt.Sprintf("the absence of shard %s (%v)", log.Name, *proof.absenceErr.Load()))
@@ -94,8 +119,12 @@ func (w *RecoveryWatcher) Unverified() (subjects []string) {
 }
 
 // runAbsenceProof repeats ProveAbsence while the lock lacks the shard, until proof.isProven or ctx ends.
-func (w *RecoveryWatcher) runAbsenceProof(ctx context.Context, log *ct.Log, proof *shardProof) {
+func (w *RecoveryWatcher) runAbsenceProof(ctx context.Context, s *watchedShard) {
+	log, proof := s.log, &s.proof
 	const minInterval, maxInterval, intervalPerNode = 50 * time.Millisecond, time.Second, 20 * time.Millisecond
+	if !wait.Receive(ctx, proof.firstAbsence) {
+		return
+	}
 	for interval := minInterval; !proof.isProven.Load() && wait.Sleep(ctx, interval); {
 		if !proof.lacksRecord.Load() {
 			continue
@@ -115,7 +144,7 @@ func (w *RecoveryWatcher) proveAbsence(ctx context.Context, log *ct.Log) error {
 	if w.RequestProof != nil && len(w.client.options.Nodes()) > absenceGroupSize {
 		err := w.RequestProof(ctx, log)
 		if err == nil {
-			w.client.shards[log.Name].wasProvenAbsent.Store(true)
+			w.client.shards.Get(log.Name).wasProvenAbsent.Store(true)
 		}
 		if !errors.Is(err, errors.ErrUnsupported) {
 			return err
@@ -133,39 +162,39 @@ func (w *RecoveryWatcher) proveAbsence(ctx context.Context, log *ct.Log) error {
 func (w *RecoveryWatcher) Run(ctx context.Context) error {
 	// intervalPerNode bounds the load of a whole cluster that waits for one shard.
 	const unconfirmedInterval, confirmedInterval, intervalPerNode = 50 * time.Millisecond, 250 * time.Millisecond, 2 * time.Millisecond
-	logs := w.client.options.Logs
-	statuses := make([]membershipStatus, len(logs))
 	var absenceProofs sync.WaitGroup
 	defer absenceProofs.Wait()
-	hasStartedProof := make([]bool, len(logs))
+	absenceProofs.Go(func() { w.shards.Run(ctx, w.runAbsenceProof) })
 	for interval := confirmedInterval; ; {
 		check := &recoveryCheck{startTime: time.Now()}
 		wasPaused := check.startTime.Sub(w.lastCheck.Load().startTime) >= maxCheckAge+max(0, interval-confirmedInterval)
 		interval = confirmedInterval
-		var dueIndexes []int
-		for index, log := range logs {
-			if wasPaused || !w.isStatusCurrent(log.Name, statuses[index]) {
-				dueIndexes = append(dueIndexes, index)
+		var due []*watchedShard
+		for _, s := range w.shards.List() {
+			if wasPaused || !w.isStatusCurrent(s.log.Name, s.status) {
+				due = append(due, s)
 			}
 		}
-		reasons := parallel.Map(len(logs), dueIndexes, func(_, index int) (reason string) {
-			statuses[index], reason = w.confirmMembership(ctx, w.client.shards[logs[index].Name], statuses[index], &w.proofs[index])
-			if statuses[index] != unconfirmed && statuses[index] != confirmedNotCreated {
-				w.proofs[index].isProven.Store(true)
+		reasons := parallel.Map(len(due), due, func(_ int, s *watchedShard) (reason string) {
+			s.status, reason = w.confirmMembership(ctx, s.shard, s.status, &s.proof)
+			if s.status != unconfirmed && s.status != confirmedNotCreated {
+				s.proof.isProven.Store(true)
 			}
-			if w.proofs[index].lacksRecord.Load() && !hasStartedProof[index] {
-				hasStartedProof[index] = true
-				absenceProofs.Go(func() { w.runAbsenceProof(ctx, logs[index], &w.proofs[index]) })
+			if s.proof.lacksRecord.Load() {
+				wait.Signal(s.proof.firstAbsence)
 			}
 			return reason
 		})
 		for i, reason := range reasons {
 			if reason != "" {
-				check.reasons = append(check.reasons, fmt.Sprintf("shard %s: %s", logs[dueIndexes[i]].Name, reason))
+				check.reasons = append(check.reasons, fmt.Sprintf("shard %s: %s", due[i].log.Name, reason))
 				interval = min(max(unconfirmedInterval, intervalPerNode*time.Duration(len(w.client.options.Nodes()))), maxCheckAge)
 			}
 		}
 		w.lastCheck.Store(check)
+		for _, s := range due {
+			s.awaitsCheck.Store(false)
+		}
 		if !wait.Sleep(ctx, interval) {
 			return nil
 		}
@@ -176,7 +205,7 @@ func (w *RecoveryWatcher) isStatusCurrent(name ct.ShardName, status membershipSt
 	if status == confirmedNotCreated {
 		return w.client.LatestCheckpoint(name).Note == nil
 	}
-	return status == confirmedForked || status != unconfirmed && w.client.shards[name].local.IsFollowing() == (status == confirmedMember)
+	return status == confirmedForked || status != unconfirmed && w.client.shards.Get(name).local.IsFollowing() == (status == confirmedMember)
 }
 
 func (w *RecoveryWatcher) confirmMembership(ctx context.Context, s *shard, previous membershipStatus, proof *shardProof) (_ membershipStatus, reason string) {

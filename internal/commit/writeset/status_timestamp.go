@@ -7,7 +7,7 @@ import (
 
 // GetStatusTimestamp returns, without I/O, the StatusTimestamp of a head that this node has seen and that is frozen if isFrozen, and otherwise active. It is zero if there is none.
 func (c *Client) GetStatusTimestamp(name ct.ShardName, isFrozen bool) ct.Timestamp {
-	s := c.shards[name]
+	s := c.shards.Get(name)
 	if s == nil {
 		return 0
 	}

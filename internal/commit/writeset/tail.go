@@ -198,7 +198,7 @@ func (c *Client) EstimateSize(name ct.ShardName) (size ct.TreeSize, isKnown bool
 	if checkpoint.Timestamp == 0 {
 		return 0, false
 	}
-	return max(checkpoint.Size, ct.TreeSize(c.shards[name].keyEnd.Load())), true
+	return max(checkpoint.Size, ct.TreeSize(c.shards.Get(name).keyEnd.Load())), true
 }
 
 // ReadBounds returns the size below which a member has trimmed its entries, which
@@ -206,7 +206,7 @@ func (c *Client) EstimateSize(name ct.ShardName) (size ct.TreeSize, isKnown bool
 // that has none never gets another, so only its sealed entries count as published.
 func (c *Client) ReadBounds(ctx context.Context, name ct.ShardName) (sealed, published ct.TreeSize, err error) {
 	checkpoint, err := c.ReadCheckpoint(ctx, name)
-	if s := c.shards[name]; err != nil && s != nil && s.hasForked.Load() {
+	if s := c.shards.Get(name); err != nil && s != nil && s.hasForked.Load() {
 		_, sealed, err = s.readSealed(ctx, "")
 		return sealed, sealed, err
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/base/cache"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/cluster/pagelink"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
@@ -30,7 +31,7 @@ const maxPrefetchCount = 8
 // nodes read it. Partial tiles are left to the readers, because few ask for the same width.
 type tileServer struct {
 	writesetpb.UnimplementedTilesServer
-	shards map[ct.ShardName]*shard
+	shards *table.Table[ct.ShardName, *shard]
 	// readPage reads from any member.
 	readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error)
 	// compressed has nil for a tile of several pages.
@@ -48,7 +49,7 @@ type tileKey struct {
 	tile  ct.Tile
 }
 
-func newTileServer(shards map[ct.ShardName]*shard, readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error)) *tileServer {
+func newTileServer(shards *table.Table[ct.ShardName, *shard], readPage func(context.Context, *writesetpb.PageRequest) (TilePage, error)) *tileServer {
 	return &tileServer{
 		shards: shards, readPage: readPage, compressed: cache.NewBytes[tileKey](compressedCacheBytes),
 		compressors: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))), compressorQueue: semaphore.NewWeighted(maxDiskReadCount),
@@ -59,7 +60,7 @@ func newTileServer(shards map[ct.ShardName]*shard, readPage func(context.Context
 
 // ReadPage implements the Tiles service.
 func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
-	s := t.shards[ct.ShardName(request.Shard)]
+	s := t.shards.Find(ct.ShardName(request.Shard))
 	if s == nil {
 		return nil, fmt.Errorf("shard %q is not configured", request.Shard)
 	}

@@ -42,7 +42,7 @@ func (c *Client) ReadMemberTile(ctx context.Context, member topology.NodeName, n
 // ReadTilePage is like ReadTile for the page that begins at entry startOffset of tile.
 func (c *Client) ReadTilePage(ctx context.Context, name ct.ShardName, tile ct.Tile, startOffset int) (TilePage, error) {
 	request := &writesetpb.PageRequest{Shard: string(name), TilePath: tile.Path(), StartOffset: uint32(startOffset), AcceptsGzip: tile.Kind == ct.DataTile}
-	if s := c.shards[name]; s != nil && isFullDataTile(tile) && startOffset == 0 {
+	if s := c.shards.Get(name); s != nil && isFullDataTile(tile) && startOffset == 0 {
 		return c.readFullDataTile(ctx, s, tile, request)
 	}
 	return c.readPage(ctx, request)

@@ -29,13 +29,14 @@ type HealthOptions struct {
 
 // getWeight may precede SetHandlers. A starting node asks for the least traffic.
 func (r *router) getWeight() int {
-	if !r.hasHandlers.Load() {
+	handlers := r.handlers.Load()
+	if handlers == nil {
 		return weight.Min
 	}
-	if r.Health.GetWeight == nil {
+	if handlers.Health.GetWeight == nil {
 		return weight.Max
 	}
-	return r.Health.GetWeight()
+	return handlers.Health.GetWeight()
 }
 
 func isHealthPath(path string) bool {
@@ -44,16 +45,17 @@ func isHealthPath(path string) bool {
 
 // serveHealth requires that the node has the role that path checks.
 func (r *router) serveHealth(response http.ResponseWriter, request *http.Request, path string) {
-	if r.Health.ObserveCheck != nil {
-		r.Health.ObserveCheck(request)
+	handlers := r.handlers.Load()
+	if handlers.Health.ObserveCheck != nil {
+		handlers.Health.ObserveCheck(request)
 	}
 	response.Header().Set(weightField, strconv.Itoa(r.getWeight()))
 	var err error
 	switch path {
 	case submitHealthPath:
-		err = r.Submit.CheckHealth(request.Context())
+		err = handlers.Submit.CheckHealth(request.Context())
 	case readHealthPath:
-		err = r.Read.CheckHealth(request.Context())
+		err = handlers.Read.CheckHealth(request.Context())
 	}
 	if err != nil {
 		r.refusals.Write(response, healthEndpoint, err)

@@ -65,5 +65,5 @@ func (p Prefixes) ResolvePath(host, path string) string {
 	return path
 }
 
-// SetPrefixes must precede Serve.
-func (s *Server) SetPrefixes(prefixes Prefixes) { s.router.prefixes = prefixes }
+// SetPrefixes replaces the prefixes for later requests.
+func (s *Server) SetPrefixes(prefixes Prefixes) { s.router.prefixes.Store(&prefixes) }

@@ -88,11 +88,8 @@ func NewServer(refusals *refusal.Writer) *Server {
 	return s
 }
 
-// SetHandlers must be called at most once.
-func (s *Server) SetHandlers(handlers Handlers) {
-	s.router.Handlers = handlers
-	s.router.hasHandlers.Store(true)
-}
+// SetHandlers replaces the handlers for later requests.
+func (s *Server) SetHandlers(handlers Handlers) { s.router.handlers.Store(&handlers) }
 
 // recordSubmission reports whether the connection is throttled.
 func (s *Server) recordSubmission(client *socket, status int) bool {
@@ -116,18 +113,20 @@ func (s *Server) RefuseSubmissions(reason error) { s.router.submissionRefusal.St
 // router replaces http.ServeMux, which redirects non-canonical paths. Some
 // monitors refuse redirects.
 type router struct {
-	Handlers
 	refusals *refusal.Writer
-	prefixes Prefixes
-	// Setting hasHandlers publishes Handlers.
-	hasHandlers atomic.Bool
+	// prefixes and handlers are nil until they are set.
+	prefixes atomic.Pointer[Prefixes]
+	handlers atomic.Pointer[Handlers]
 
 	submissionRefusal atomic.Pointer[error]
 }
 
 func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot, timing admission.Timing) {
 	allowAnyOrigin(response)
-	fullPath := r.prefixes.ResolvePath(request.Host, request.URL.Path)
+	fullPath, handlers := request.URL.Path, r.handlers.Load()
+	if prefixes := r.prefixes.Load(); prefixes != nil {
+		fullPath = prefixes.ResolvePath(request.Host, fullPath)
+	}
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
 	isSubmission, isHealthCheck := submit.IsEndpoint(path) || fullPath == submitHealthPath, isHealthPath(fullPath)
 	switch {
@@ -144,10 +143,10 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		return
 	}
 	var err error
-	if !r.hasHandlers.Load() {
+	if handlers == nil {
 		err = errStarting
 	} else if !isHealthCheck {
-		err = r.admitRequest(request, fullPath, timing)
+		err = handlers.admitRequest(request, fullPath, timing)
 	}
 	if err != nil {
 		r.refusals.Write(response, refusal.OtherEndpoint, err)
@@ -157,33 +156,33 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 	// OPTIONS is the default method of HAProxy's checks.
 	case request.Method == http.MethodOptions && !isHealthCheck:
 		servePreflight(response)
-	case r.Routes[fullPath] != nil:
-		r.Routes[fullPath].ServeHTTP(response, request)
-	case isSubmission && r.Submit == nil:
+	case handlers.Routes[fullPath] != nil:
+		handlers.Routes[fullPath].ServeHTTP(response, request)
+	case isSubmission && handlers.Submit == nil:
 		r.refusals.Write(response, refusal.OtherEndpoint, errNoSubmitRole)
-	case !isSubmission && r.Read == nil:
+	case !isSubmission && handlers.Read == nil:
 		r.refusals.Write(response, refusal.OtherEndpoint, errNoReadRole)
 	case isHealthCheck:
 		r.serveHealth(response, request, fullPath)
 	case isSubmission:
-		r.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
+		handlers.Submit.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	default:
-		r.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
+		handlers.Read.ServeShard(response, request, ct.ShardName(shard), path, timing)
 	}
 }
 
 // admitRequest applies the checks that belong to no single handler.
-func (r *router) admitRequest(request *http.Request, fullPath string, timing admission.Timing) error {
+func (h *Handlers) admitRequest(request *http.Request, fullPath string, timing admission.Timing) error {
 	shard, path, _ := strings.Cut(strings.TrimPrefix(fullPath, "/"), "/")
-	if r.Read != nil && (submit.IsReadEndpoint(path) || r.Routes[fullPath] != nil) {
-		if err := r.Read.AdmitRequest(request, ct.ShardName(shard), timing); err != nil {
+	if h.Read != nil && (submit.IsReadEndpoint(path) || h.Routes[fullPath] != nil) {
+		if err := h.Read.AdmitRequest(request, ct.ShardName(shard), timing); err != nil {
 			return err
 		}
 	}
-	if r.CheckShard == nil || path == "" {
+	if h.CheckShard == nil || path == "" {
 		return nil
 	}
-	return r.CheckShard(request.Context(), ct.ShardName(shard))
+	return h.CheckShard(request.Context(), ct.ShardName(shard))
 }
 
 // submissionBody protects its slot only once all of it has arrived, so that clients

@@ -16,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
 	"navarretrust.example/tilelog/internal/base/scheduler"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/format/names"
@@ -47,7 +48,7 @@ type Handler struct {
 	clients   admission.Identifier
 	traffic   traffic.Meter
 	refusals  *refusal.Writer
-	shards    map[ct.ShardName]*ct.Log
+	shards    table.Table[ct.ShardName, *ct.Log]
 	prober    *tiles.Prober
 	converted *cache.Cache[convertedKey, []byte]
 
@@ -67,7 +68,6 @@ func NewHandler(options Options) *Handler {
 		traffic:     traffic.Meter{Limit: options.ClientLimit},
 		refusals:    options.Refusals,
 		batchMemory: semaphore.NewWeighted(batchMemoryBytes),
-		shards:      map[ct.ShardName]*ct.Log{},
 		converted:   cache.NewBytes[convertedKey](convertedCacheBytes),
 		prober:      options.Tiles.NewProber(func(context.Context, ct.ShardName, ct.Checkpoint) error { return nil }),
 		responses: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -82,10 +82,16 @@ func NewHandler(options Options) *Handler {
 	})
 	h.budgets = newBudgets(options.Scheduler, options.BulkBytesPerSecond)
 	for _, log := range options.Logs {
-		h.shards[log.Name] = log
+		h.AddShard(log)
 	}
 	return h
 }
+
+// AddShard adds to Options.Logs. Options.Tiles must have the shard.
+func (h *Handler) AddShard(log *ct.Log) { h.shards.Add(log.Name, log) }
+
+// RemoveShard makes the shard unknown to later requests.
+func (h *Handler) RemoveShard(name ct.ShardName) { h.shards.Remove(name) }
 
 // CheckHealth returns nil if a majority answers for the checkpoint of any shard.
 func (h *Handler) CheckHealth(ctx context.Context) error { return h.prober.ProbeShards(ctx) }
@@ -222,7 +228,7 @@ func findRoute(path string) route {
 // ServeShard answers a request for path, which is relative to the shard's prefix.
 func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request, shard ct.ShardName, path string, timing admission.Timing) {
 	matched := findRoute(path)
-	if h.shards[shard] == nil {
+	if h.shards.Find(shard) == nil {
 		h.refusals.Write(response, matched.endpoint, refusal.NewUnknownShard(shard))
 		return
 	}

@@ -52,7 +52,7 @@ func (h *Handler) getSTH(ctx context.Context, q query) (resource, error) {
 	if err != nil {
 		return resource{}, err
 	}
-	signature, err := extractSignature(checkpoint, h.shards[q.shard].Origin)
+	signature, err := extractSignature(checkpoint, h.shards.Get(q.shard).Origin)
 	if err != nil {
 		return resource{}, err
 	}

@@ -69,7 +69,7 @@ func (m *Manager) mergePublished(ctx context.Context) (puts []clientv3.Op, err e
 	current, digest := m.getRecords()
 	for _, key := range slices.Sorted(maps.Keys(current)) {
 		if !bytes.Equal(current[key], published[key]) {
-			puts = append(puts, clientv3.OpPut(lockRecordPrefix+key, string(m.authenticator.seal(key, current[key]))))
+			puts = append(puts, clientv3.OpPut(lockRecordPrefix+key, string(m.authenticator.Load().seal(key, current[key]))))
 		}
 	}
 	return append(puts, clientv3.OpPut(LockDigestKey, digest)), nil
@@ -113,7 +113,7 @@ func (m *Manager) readPublished(ctx context.Context) (records, error) {
 	for _, pair := range response.Kvs {
 		sealed[strings.TrimPrefix(string(pair.Key), lockRecordPrefix)] = pair.Value
 	}
-	published := m.authenticator.openAll(sealed)
+	published := m.authenticator.Load().openAll(sealed)
 	if count := len(sealed) - len(published); count > 0 {
 		m.options.Logger.Warn("ignoring root records in the lock that no configured log key authenticates", "count", count)
 	}

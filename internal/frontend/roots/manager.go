@@ -81,7 +81,7 @@ const (
 // the keys that any such node blocks. An update that fails leaves the accepted roots unchanged.
 type Manager struct {
 	options       Options
-	authenticator authenticator
+	authenticator atomic.Pointer[authenticator]
 	store         *Store
 	hasExchanged  atomic.Bool
 	hasTriedCCADB atomic.Bool
@@ -93,6 +93,7 @@ type Manager struct {
 	polledFiles, loadedFiles       [sha256.Size]byte
 	polledRevision, loadedRevision ConfigurationRevision
 	savedDigest                    string
+	savedAuthenticator             *authenticator
 	firstExchangeTime              time.Time
 	// deferralCount is the number of consecutive polls that left records unpublished.
 	deferralCount int
@@ -128,7 +129,8 @@ func NewManager(options Options) (*Manager, error) {
 	if options.ListNodes == nil {
 		options.ListNodes, options.IsRegistered = func() []topology.Node { return nil }, func() bool { return true }
 	}
-	m := &Manager{options: options, authenticator: options.Signers, store: &Store{synchronized: make(chan struct{})}, records: records{}}
+	m := &Manager{options: options, store: &Store{synchronized: make(chan struct{})}, records: records{}}
+	m.SetSigners(options.Signers)
 	m.polledRevision = options.ReadRevision()
 	if err := m.loadFiles(); err != nil {
 		return nil, err
@@ -145,6 +147,11 @@ func NewManager(options Options) (*Manager, error) {
 	}, []string{"step"})
 	m.mergeRecords(saved)
 	return m, nil
+}
+
+// SetSigners replaces Options.Signers by at least one signer. The next poll seals the state file with them.
+func (m *Manager) SetSigners(signers []*ct.Signer) {
+	m.authenticator.Store(new(authenticator(signers)))
 }
 
 // Store returns the store that the manager updates.

@@ -82,6 +82,6 @@ func (m *Manager) hasUnauthenticatedPeer(ctx context.Context) bool {
 	response, err := m.options.Lock.Get(ctx, lockRecordPrefix+nodePrefix, clientv3.WithPrefix())
 	return err == nil && slices.ContainsFunc(response.Kvs, func(pair *mvccpb.KeyValue) bool {
 		key := strings.TrimPrefix(string(pair.Key), lockRecordPrefix)
-		return key != nodePrefix+string(m.options.Node) && len(m.authenticator.openAll(map[string][]byte{key: pair.Value})) == 0
+		return key != nodePrefix+string(m.options.Node) && len(m.authenticator.Load().openAll(map[string][]byte{key: pair.Value})) == 0
 	})
 }

@@ -35,17 +35,18 @@ func (m *Manager) loadState() (records, error) {
 	if err != nil {
 		m.options.Logger.Warn("ignoring the damaged root state file", "path", m.options.StatePath, "error", err)
 	}
-	return m.authenticator.openAll(state.Sealed), nil
+	return m.authenticator.Load().openAll(state.Sealed), nil
 }
 
 func (m *Manager) saveState() error {
 	current, digest := m.getRecords()
-	if digest == m.savedDigest {
+	sealer := m.authenticator.Load()
+	if digest == m.savedDigest && sealer == m.savedAuthenticator {
 		return nil
 	}
 	state := stateFile{Version: stateVersion, Sealed: map[string][]byte{}}
 	for key, value := range current {
-		state.Sealed[key] = m.authenticator.seal(key, value)
+		state.Sealed[key] = sealer.seal(key, value)
 	}
 	content, err := json.Marshal(state)
 	if err != nil {
@@ -54,6 +55,6 @@ func (m *Manager) saveState() error {
 	if err := durable.WritePrivateFile(m.options.StatePath, content); err != nil {
 		return err
 	}
-	m.savedDigest = digest
+	m.savedDigest, m.savedAuthenticator = digest, sealer
 	return nil
 }

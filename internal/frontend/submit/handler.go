@@ -8,12 +8,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
 	"navarretrust.example/tilelog/internal/base/sigverify"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/writeset"
@@ -94,7 +96,8 @@ type Options struct {
 type Handler struct {
 	*HealthChecker
 	services
-	shards        map[ct.ShardName]*shardState
+	shards        table.Table[ct.ShardName, *shardState]
+	newShardState func(*ct.Signer) *shardState
 	policy        chainPolicy
 	rootsEndpoint rootsEndpoint
 	clients       admission.Identifier
@@ -114,9 +117,11 @@ type services struct {
 }
 
 type shardState struct {
-	Shard
-	finder   *entryFinder
-	receipts *receiptSigner
+	Signer *ct.Signer
+	// configured is the latest argument of SetShard.
+	configured atomic.Pointer[Shard]
+	finder     *entryFinder
+	receipts   *receiptSigner
 }
 
 // NewHandler registers the handler's metrics.
@@ -129,7 +134,6 @@ func NewHandler(options Options) *Handler {
 	h := &Handler{
 		HealthChecker: newHealthChecker(options),
 		services:      services{sequencer: options.Sequencer, findIssuers: options.FindIssuers, scheduler: options.Scheduler},
-		shards:        map[ct.ShardName]*shardState{},
 		policy: chainPolicy{
 			roots: options.Roots, validator: validator, tiles: options.Tiles,
 			getSettings: options.GetSettings, getLatestCheckpoint: options.GetLatestCheckpoint,
@@ -144,13 +148,32 @@ func NewHandler(options Options) *Handler {
 	h.pipeline.scheduler = options.Scheduler
 	h.metrics = newMetrics(options.Registerer, h.memory, h.pipeline)
 	scanner := newEntryScanner()
+	h.newShardState = func(signer *ct.Signer) *shardState {
+		return &shardState{Signer: signer, finder: newEntryFinder(signer.Name, options, scanner), receipts: newReceiptSigner(signer, verifier)}
+	}
 	for _, shard := range options.Shards {
-		h.shards[shard.Signer.Name] = &shardState{
-			Shard: shard, finder: newEntryFinder(shard.Signer.Name, options, scanner),
-			receipts: newReceiptSigner(shard.Signer, verifier),
-		}
+		h.SetShard(shard)
 	}
 	return h
+}
+
+// SetShard adds to Options.Shards, or replaces a shard's settings. Calls of SetShard and RemoveShard must not overlap.
+func (h *Handler) SetShard(shard Shard) {
+	name := shard.Signer.Name
+	if state := h.shards.Find(name); state != nil {
+		state.configured.Store(&shard)
+		return
+	}
+	state := h.newShardState(shard.Signer)
+	state.configured.Store(&shard)
+	h.HealthChecker.shards.Add(name, &shardHealth{name: name})
+	h.shards.Add(name, state)
+}
+
+// RemoveShard makes the shard unknown to later requests.
+func (h *Handler) RemoveShard(name ct.ShardName) {
+	h.shards.Remove(name)
+	h.HealthChecker.shards.Remove(name)
 }
 
 // IsEndpoint reports whether path, relative to a shard's prefix, is served here.
@@ -166,7 +189,7 @@ func (h *Handler) ServeShard(response http.ResponseWriter, request *http.Request
 	client := h.clients.IdentifyClient(request)
 	var err error
 	lacksReport := h.policy.roots.LacksReport() // It must be read before the roots.
-	switch shard := h.shards[name]; {
+	switch shard := h.shards.Find(name); {
 	case shard == nil:
 		err = refusal.NewUnknownShard(name)
 	case path == getRootsPath:
@@ -239,7 +262,7 @@ func (h *Handler) admitRequest(pending *submission, headerTime time.Time) error 
 
 // parseChain selects the first step and the priority of pending, and sheds it by that priority.
 func (h *Handler) parseChain(ctx context.Context, pending *submission, headerTime time.Time) (err error) {
-	pending.parsed, err = h.policy.validateChain(ctx, pending.shard.Shard, pending.certificates, pending.isPrecertificate)
+	pending.parsed, err = h.policy.validateChain(ctx, *pending.shard.configured.Load(), pending.certificates, pending.isPrecertificate)
 	switch {
 	case err == nil:
 		pending.priority = selectPriority(pending.isPrecertificate, headerTime.Sub(pending.parsed.NotBefore()), h.reputation.IsSuspect(pending.client))

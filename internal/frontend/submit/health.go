@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -24,7 +25,7 @@ type HealthChecker struct {
 	sequencer     Sequencer
 	prober        *tiles.Prober
 	describeShard func(context.Context, ct.ShardName) (writeset.Description, error)
-	shards        map[ct.ShardName]*shardHealth
+	shards        table.Table[ct.ShardName, *shardHealth]
 	isDraining    atomic.Bool
 }
 
@@ -35,11 +36,8 @@ type shardHealth struct {
 }
 
 func newHealthChecker(options Options) *HealthChecker {
-	h := &HealthChecker{roots: options.Roots, sequencer: options.Sequencer, describeShard: options.DescribeShard, shards: map[ct.ShardName]*shardHealth{}}
+	h := &HealthChecker{roots: options.Roots, sequencer: options.Sequencer, describeShard: options.DescribeShard}
 	h.prober = options.Tiles.NewProber(h.checkProbedProgress)
-	for _, shard := range options.Shards {
-		h.shards[shard.Signer.Name] = &shardHealth{name: shard.Signer.Name}
-	}
 	return h
 }
 
@@ -56,7 +54,7 @@ func (h *HealthChecker) CheckHealth(ctx context.Context) error {
 		return roots.ErrNotSynchronized
 	}
 	var probes []*sequencerProbe
-	for _, shard := range h.shards {
+	for _, shard := range h.shards.List() {
 		if probe := h.startProbe(shard); probe != nil {
 			probes = append(probes, probe)
 		}
@@ -73,7 +71,11 @@ func (h *HealthChecker) CheckHealth(ctx context.Context) error {
 }
 
 func (h *HealthChecker) checkProgress(name ct.ShardName, checkpoint ct.Checkpoint, mode protocol.MirrorMode) error {
-	if gap := h.shards[name].progress.measureGap(checkpoint.Timestamp, time.Now()); gap > mode.GetIdleInterval()+maxCommitDelay {
+	shard := h.shards.Find(name)
+	if shard == nil {
+		return refusal.NewUnknownShard(name) // The prober's shards change at another moment.
+	}
+	if gap := shard.progress.measureGap(checkpoint.Timestamp, time.Now()); gap > mode.GetIdleInterval()+maxCommitDelay {
 		return refusal.SequencerUnavailable.Errorf("shard %s: no commit for %s", name, gap.Round(time.Second))
 	}
 	return nil

@@ -77,7 +77,7 @@ func newLogJob(t *testing.T, signer *receiptSigner, parsed *chain.Submission) *j
 func newTestSubmission(t *testing.T, target Sequencer, parsed *chain.Submission) *submission {
 	return &submission{
 		services: &services{pipeline: newTestPipeline(target), sequencer: target}, clientContext: t.Context(),
-		shard:    &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}, receipts: newTestSigner(t)},
+		shard:    &shardState{Signer: tilestest.NewLog(t).Signer, receipts: newTestSigner(t)},
 		priority: priorityPrecertificate, step: stepLog, parsed: parsed, clock: phaseClock{startTime: time.Now()},
 	}
 }

@@ -16,7 +16,7 @@ func TestSheddingOrderAsMemoryFills(t *testing.T) {
 		"certificate":    selectPriority(false, time.Hour, false),
 		"precertificate": selectPriority(true, 48*time.Hour, false),
 	}
-	shared, shard := &services{pipeline: newTestPipeline(nil)}, &shardState{Shard: Shard{Signer: tilestest.NewLog(t).Signer}}
+	shared, shard := &services{pipeline: newTestPipeline(nil)}, &shardState{Signer: tilestest.NewLog(t).Signer}
 	reservation := admission.NewMemory(memoryBytes).NewReservation(admission.Client{})
 	var shed []string
 	for reservation.Grow(requestBytes, 100) == nil {

@@ -99,7 +99,7 @@ func (r *Reader) fetchEdge(ctx context.Context, shard ct.ShardName, previous *ed
 	if err != nil {
 		return nil, err
 	}
-	if checkpoint, err = r.shards[shard].log.VerifyCheckpoint(checkpoint.Note); err != nil {
+	if checkpoint, err = r.shards.Get(shard).log.VerifyCheckpoint(checkpoint.Note); err != nil {
 		return nil, err
 	}
 	next := &edge{size: checkpoint.Size}

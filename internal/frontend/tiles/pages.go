@@ -192,7 +192,7 @@ func (c *cursor) fetchPage(ctx context.Context) (fetchedPage, error) {
 	type source func(context.Context) (fetchedPage, error)
 	sources, delay := []source{position.fetchUnsealedPage, position.fetchSealedPage}, unlikelySourceDelay
 	read, segmentEnd := hedge.Read[source, fetchedPage], c.tile.Start().Segment().End()
-	if uint64(segmentEnd) <= c.reader.shards[c.shard].sealedSize.Load() {
+	if uint64(segmentEnd) <= c.reader.shards.Get(c.shard).sealedSize.Load() {
 		slices.Reverse(sources)
 		read = hedge.ReadInline
 	} else if knownSize := c.reader.GetKnownSize(c.shard); knownSize < c.tile.End() || knownSize >= segmentEnd {
@@ -226,7 +226,7 @@ func (c *cursor) fetchSealedPage(ctx context.Context) (fetchedPage, error) {
 	if err != nil {
 		return fetchedPage{}, fmt.Errorf("segments: %w", err)
 	}
-	sealedSize := &c.reader.shards[c.shard].sealedSize
+	sealedSize := &c.reader.shards.Get(c.shard).sealedSize
 	sealedSize.Store(max(uint64(c.tile.Start().Segment().End()), sealedSize.Load()))
 	page := fetchedPage{TilePage: writeset.TilePage{Content: content, IsCompressed: c.tile.Kind == ct.DataTile}, isSealed: true}
 	if !isLast {

@@ -33,9 +33,10 @@ func (r *Reader) NewProber(checkCheckpoint func(context.Context, ct.ShardName, c
 func (p *Prober) ProbeShards(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	results := make(chan error, len(p.reader.shards))
+	shards := p.reader.shards.List()
+	results := make(chan error, len(shards))
 	lastHealthy := p.lastHealthy.Load()
-	for _, shard := range p.reader.shards {
+	for _, shard := range shards {
 		delay := probeHedgeDelay
 		if lastHealthy == nil || lastHealthy == shard {
 			delay = 0
@@ -43,7 +44,7 @@ func (p *Prober) ProbeShards(ctx context.Context) error {
 		defer time.AfterFunc(delay, func() { results <- p.probeShard(ctx, shard) }).Stop()
 	}
 	var errs []error
-	for range p.reader.shards {
+	for range shards {
 		err := <-results
 		if err == nil {
 			return nil

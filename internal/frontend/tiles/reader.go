@@ -14,6 +14,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/base/cache"
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/base/table"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
@@ -71,7 +72,7 @@ type Options struct {
 type Reader struct {
 	writeSet WriteSet
 	segments Segments
-	shards   map[ct.ShardName]*shardState
+	shards   table.Table[ct.ShardName, *shardState]
 
 	// compressors bounds the CPU that pollers of partial tiles can use.
 	compressors *semaphore.Weighted
@@ -109,7 +110,6 @@ func NewReader(options Options) *Reader {
 		requested:     newRequestHistory(),
 		writeSet:      options.WriteSet,
 		segments:      options.Segments,
-		shards:        map[ct.ShardName]*shardState{},
 		recent:        cache.NewBytes[tileKey](recentCacheBytes),
 		sealed:        cache.NewBytes[tileKey](sealedCacheBytes),
 		partial:       cache.NewBytes[tileKey](partialCacheBytes),
@@ -119,10 +119,16 @@ func NewReader(options Options) *Reader {
 		issuers:       cache.NewBytes[issuerKey](issuerCacheBytes),
 	}
 	for _, log := range options.Logs {
-		reader.shards[log.Name] = &shardState{log: log}
+		reader.AddShard(log)
 	}
 	return reader
 }
+
+// AddShard adds to Options.Logs.
+func (r *Reader) AddShard(log *ct.Log) { r.shards.Add(log.Name, &shardState{log: log}) }
+
+// RemoveShard ends the probes of the shard. Its reads fail as those of Options.WriteSet and Options.Segments do.
+func (r *Reader) RemoveShard(name ct.ShardName) { r.shards.Remove(name) }
 
 // ReadCheckpoint returns a checkpoint that covers every receipt returned before
 // the call.
@@ -153,7 +159,7 @@ func (r *Reader) IsRecent(shard ct.ShardName, tile ct.Tile) bool {
 }
 
 func (r *Reader) isKnownToReach(shard ct.ShardName, size ct.TreeSize) bool {
-	earlierSize := &r.shards[shard].earlierSize
+	earlierSize := &r.shards.Get(shard).earlierSize
 	if uint64(size) <= earlierSize.Load() {
 		return true
 	}
@@ -165,7 +171,7 @@ func (r *Reader) isKnownToReach(shard ct.ShardName, size ct.TreeSize) bool {
 // CheckExistence returns ErrNotFound if tile is provably beyond the tree, writeset.ErrNotCreated if
 // there is no tree, and otherwise nil: without a majority, a committed tile may still be readable.
 func (r *Reader) CheckExistence(ctx context.Context, shard ct.ShardName, tile ct.Tile) error {
-	if uint64(tile.End()) <= r.shards[shard].sealedSize.Load() || r.isKnownToReach(shard, tile.End()) {
+	if uint64(tile.End()) <= r.shards.Get(shard).sealedSize.Load() || r.isKnownToReach(shard, tile.End()) {
 		return nil
 	}
 	if checkpoint, err := r.ReadCheckpointForSize(ctx, shard, tile.End()); err == nil && checkpoint.Size < tile.End() {
