@@ -69,7 +69,7 @@ func TestApplyComparesShardsWithTheCluster(t *testing.T) {
 	s.setClusterFile(original)
 	s.replaceLine("name: 2027h2", "  - {name: 2027h2, freeze_at: 2020-01-01}\n")
 	s.runScript(applyCommand + " --confirm 2027h2 --skip n3; until tilelog shard list | grep frozen; do sleep 0.2; done")
-	require.Contains(t, s.runScript(applyCommand), "Restarting n3")
+	require.Contains(t, s.runScript(applyCommand), "To change the shards without a restart: n3\n")
 }
 
 func TestOperatorDirectoryWithoutAShardIsRefused(t *testing.T) {

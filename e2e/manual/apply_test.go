@@ -72,7 +72,7 @@ func TestClusterGrowsToFiveNodes(t *testing.T) {
 	})
 	s.controlNodes("kill", "n1 n2")
 	require.Positive(t, s.submitChains("2027h1", "n5").Receipts)
-	s.replaceLine("name: 2027h2", "${0}  - {name: 2028h1}\n")
+	s.replaceLine("version: 1", "${0}bulk_read_bytes_per_second: 1000000000\n")
 	s.requireRefusal(applyCommand+" --skip n1,n2", "could interrupt the log")
 	require.Contains(t, s.runScript(applyCommand+" --skip n1,n2 --allow-outage"), "Restarting n5")
 }

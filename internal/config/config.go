@@ -16,7 +16,6 @@ const Version = 1
 
 // Node is the configuration of one node. docs/configuration.md describes each field.
 type Node struct {
-	Version       int               `json:"version"`
 	Name          topology.NodeName `json:"name"`
 	Host          string            `json:"host"`
 	Zone          string            `json:"zone,omitempty"`
@@ -32,6 +31,8 @@ type Node struct {
 	AgeRecipient  AgeRecipient   `json:"age_recipient,omitempty"`
 	Shards        []Shard        `json:"shards"`
 	RetiredShards []RetiredShard `json:"retired_shards,omitempty"`
+	// Version is required and written last, so that a truncated file is invalid.
+	Version int `json:"version"`
 }
 
 // Shared holds the settings that are the same on every node. A cluster file has

@@ -11,7 +11,7 @@ import (
 	"github.com/goccy/go-yaml"
 )
 
-// RestartDigest identifies all that a node reads only when it starts.
+// RestartDigest identifies all that a node reads only when it starts, and its shards.
 type RestartDigest string
 
 // reloadedFieldPattern matches the files that a running node reads again, and the private
@@ -21,6 +21,10 @@ var reloadedFieldPattern = regexp.MustCompile(`^(roots_files|blocked_keys_files)
 // ComputeRestartDigest gives the same result for a bundle and for its installed copy.
 // It omits files with absolute paths, which only the host has.
 func ComputeRestartDigest(configFile string) (RestartDigest, error) {
+	return computeDigest(configFile, true)
+}
+
+func computeDigest(configFile string, includesShards bool) (RestartDigest, error) {
 	var node Node
 	content, err := DecodeFile(configFile, &node)
 	if err != nil {
@@ -37,6 +41,11 @@ func ComputeRestartDigest(configFile string) (RestartDigest, error) {
 	// A running node has the membership table instead of seeds.
 	delete(fields, "seeds")
 	delete(fields, "revision")
+	if !includesShards {
+		delete(fields, "shards")
+		delete(fields, "retired_shards")
+		node.Shards = nil
+	}
 	hash := sha256.New()
 	if err := json.NewEncoder(hash).Encode(fields); err != nil {
 		return "", err

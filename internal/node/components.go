@@ -16,6 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/peer"
+	"navarretrust.example/tilelog/internal/cluster/shardcheck"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/lock/member"
@@ -70,6 +71,9 @@ type components struct {
 	roots       *roots.Manager
 	submissions *submit.Handler
 
+	shardCheck      *shardcheck.Checker
+	recoveryWatcher *writeset.RecoveryWatcher
+
 	scheduler      *scheduler.Scheduler
 	refusals       *refusal.Writer
 	publicServer   *public.Server
@@ -119,8 +123,9 @@ func (n *node) openComponents(ctx context.Context) (*components, error) {
 	n.setStartupStep("the data directory to be read")
 	for _, open := range []func(*components) error{
 		n.startPublicServer, n.openScheduler,
-		n.checkTombstones, n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openUploadServer, n.openIndex, n.openRoots, n.openPublicAPI,
-		n.openVerification, n.openOperatorService, n.openActivityService,
+		func(*components) error { return n.checkTombstones(n.getFile().Logs) },
+		n.openReplicas, n.openWriteSets, n.openMonitorExchange, n.openSegments, n.openEvidence, n.openUploadServer, n.openIndex, n.openRoots, n.openPublicAPI,
+		n.openVerification, n.openOperatorService, n.openActivityService, n.openReload,
 	} {
 		if err := open(c); err != nil {
 			return nil, err
@@ -170,10 +175,10 @@ func (n *node) openReplicas(c *components) error {
 	n.copyMarker.Store(copyMarker)
 	c.replicas, err = replica.Open(replica.Options{
 		Name:      n.config.Name,
-		Logs:      n.keys.Logs,
+		Logs:      n.getFile().Logs,
 		FS:        n.newWALFileSystem(c),
 		Directory: n.joinDataPath(walDirectory),
-		Settings:  n.listSettings(),
+		Settings:  n.getFile().listSettings(),
 		WasCopied: copyMarker.WasCopied,
 		WallClock: n.options.Now,
 		Fail:      n.reportDiskFault,
@@ -188,7 +193,6 @@ func (n *node) openReplicas(c *components) error {
 		return fmt.Errorf("%w: %w", errDiskFault, err)
 	}
 	c.tasks["write-ahead log"], c.verificationLists = c.replicas.Run, append(c.verificationLists, c.replicas.Unverified)
-	c.tasks["revision of the settings"] = func(ctx context.Context) error { return n.followRevision(ctx, c.replicas) }
 	c.tasks["copy marker"] = func(ctx context.Context) error {
 		if err := copyMarker.Run(ctx); err != nil {
 			return fmt.Errorf("%w: %w", errDiskFault, err)
@@ -202,24 +206,25 @@ func (n *node) openWriteSets(c *components) error {
 	transport := writeset.Transport{Pool: c.pool, Replicas: c.replicas, Scheduler: c.scheduler}
 	records := lock.NewSharedReader(c.lock)
 	c.writeSets = writeset.NewClient(writeset.Options{
-		Transport: transport, Monitor: c.monitor, Logs: n.keys.Logs, Lock: records, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
+		Transport: transport, Monitor: c.monitor, Logs: n.getFile().Logs, Lock: records, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
 		GetRelayedRecord: func(id ct.LogID) []byte { return c.registry.GetRelayedValue(lock.FormatKey(id)) },
 	})
-	checker := n.openShardCheck(c, records)
+	c.shardCheck = n.openShardCheck(c, records)
 	if c.replicas != nil {
 		c.writeSets.RegisterServer(c.peerServer)
-		watcher := writeset.NewRecoveryWatcher(c.writeSets, checker.ListStorageNodes)
+		watcher := writeset.NewRecoveryWatcher(c.writeSets, c.shardCheck.ListStorageNodes)
 		watcher.RequestProof = func(ctx context.Context, log *ct.Log) error {
-			return checker.RequestProof(ctx, log, c.lock.SelectMember(""))
+			return c.shardCheck.RequestProof(ctx, log, c.lock.SelectMember(""))
 		}
+		c.recoveryWatcher = watcher
 		c.addComponent("write set recovery", watcher)
 		c.verificationLists = append(c.verificationLists, watcher.Unverified)
 	}
 	if n.config.HasRole(topology.RoleSequencer) {
 		c.sequencer = sequencer.NewService(sequencer.Options{
 			Name:            n.config.Name,
-			Signers:         n.keys.Signers,
-			Settings:        n.listSettings(),
+			Signers:         n.getFile().Signers,
+			Settings:        n.getFile().listSettings(),
 			Lock:            c.lock.WithHedging(),
 			Transport:       transport,
 			Monitor:         c.monitor,
@@ -248,7 +253,7 @@ func (n *node) openSegments(c *components) (err error) {
 	options := storage.Options{
 		Monitor:            c.monitor,
 		Name:               n.config.Name,
-		Logs:               n.keys.Logs,
+		Logs:               n.getFile().Logs,
 		Registry:           c.registry,
 		Pool:               c.pool,
 		Server:             c.peerServer,
@@ -276,7 +281,7 @@ func (n *node) openSegments(c *components) (err error) {
 		return fmt.Errorf("open segments: %w", err)
 	}
 	c.addComponent("segments", c.segments)
-	c.tiles = tiles.NewReader(tiles.Options{Logs: n.keys.Logs, WriteSet: c.writeSets, Segments: c.segments})
+	c.tiles = tiles.NewReader(tiles.Options{Logs: n.getFile().Logs, WriteSet: c.writeSets, Segments: c.segments})
 	return nil
 }
 
@@ -285,7 +290,7 @@ func (n *node) openIndex(c *components) (err error) {
 		Monitor:           c.monitor,
 		Name:              n.config.Name,
 		Zone:              n.config.Zone,
-		Logs:              n.keys.Logs,
+		Logs:              n.getFile().Logs,
 		Registry:          c.registry,
 		Pool:              c.pool,
 		Server:            c.peerServer,
@@ -320,7 +325,7 @@ func (n *node) openRoots(c *components) (err error) {
 		StatePath:          n.joinDataPath(rootsFile),
 		Lock:               c.lock.Etcd(),
 		GetRelayedValue:    c.registry.GetRelayedValue,
-		Signers:            n.keys.Signers,
+		Signers:            n.getFile().Signers,
 		DefersWrites:       !slices.ContainsFunc(n.config.Seeds, func(seed config.Seed) bool { return seed.Name == n.config.Name }),
 		CCADBURL:           n.config.CCADBURL,
 		CCADBApplicantsURL: n.config.CCADBApplicantsURL,
@@ -359,7 +364,7 @@ func (n *node) openPublicAPI(c *components) error {
 	var reads *read.Handler
 	if n.config.HasRole(topology.RoleRead) {
 		reads = read.NewHandler(read.Options{
-			Logs:               n.keys.Logs,
+			Logs:               n.getFile().Logs,
 			Tiles:              c.tiles,
 			Clients:            clients,
 			Refusals:           c.refusals,
@@ -371,12 +376,12 @@ func (n *node) openPublicAPI(c *components) error {
 	}
 	if n.config.HasRole(topology.RoleSubmit) {
 		sequencers := sequencer.NewClient(sequencer.ClientOptions{
-			Pool: c.pool, Nodes: c.registry.Nodes, Shards: n.config.ShardNames(), WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
+			Pool: c.pool, Nodes: c.registry.Nodes, WriteSets: c.writeSets, Local: c.sequencer, Replicas: c.replicas,
 		})
 		c.tasks["open links"] = func(ctx context.Context) error { return c.keepLinksOpen(ctx, n.config.Name, sequencers) }
 		c.submissions = submit.NewHandler(submit.Options{
 			GetNodeCount:  sequencers.CountSubmitNodes,
-			Shards:        n.listSubmitShards(),
+			Shards:        n.getFile().listSubmitShards(),
 			Roots:         c.roots.Store(),
 			Index:         c.index,
 			Sequencer:     sequencers,
@@ -401,9 +406,9 @@ func (n *node) openPublicAPI(c *components) error {
 	return nil
 }
 
-func (n *node) listSubmitShards() (shards []submit.Shard) {
-	settings := n.listSettings()
-	for _, signer := range n.keys.Signers {
+func (f *loadedFile) listSubmitShards() (shards []submit.Shard) {
+	settings := f.listSettings()
+	for _, signer := range f.Signers {
 		shards = append(shards, submit.Shard{Signer: signer, Settings: settings[signer.Name]})
 	}
 	return shards

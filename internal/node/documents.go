@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"path"
 	"slices"
@@ -26,10 +27,11 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		document := public.Document{Endpoint: refusal.Endpoint(name), ContentType: contentType, Build: build}
 		routes[path.Join("/", directory, name)] = document.NewHandler(c.refusals)
 	}
-	builder := n.newMetadataBuilder(c)
+	file := n.getFile()
+	builder := file.newMetadataBuilder(c)
 	cosigned := evidence.CosignedReader{Pool: c.pool, WriteSets: c.writeSets, HasWitnesses: len(n.config.OutsideEvidence.Witnesses) > 0}
 	addRoute("", metadata.OperatorListPath, jsonType, builder.BuildOperatorList)
-	for _, shard := range n.config.RetiredShards {
+	for _, shard := range file.RetiredShards {
 		addRoute(string(shard.Name), metadata.LogPath, jsonType, func(context.Context) ([]byte, error) { return builder.BuildRetiredLog(shard) })
 	}
 	addIndexPage := func(pagePath string, start, end int) {
@@ -38,8 +40,8 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 		}
 		routes[pagePath] = public.Document{Endpoint: "index", ContentType: "text/html; charset=utf-8", Build: build}.NewHandler(c.refusals)
 	}
-	addIndexPage("/", 0, len(n.keys.Logs))
-	for i, log := range n.keys.Logs {
+	addIndexPage("/", 0, len(file.Logs))
+	for i, log := range file.Logs {
 		addIndexPage("/"+string(log.Name)+"/", i, i+1)
 		routes["/"+string(log.Name)] = routes["/"+string(log.Name)+"/"]
 		addRoute(string(log.Name), metadata.LogPath, jsonType, func(ctx context.Context) ([]byte, error) { return builder.BuildLog(ctx, i) })
@@ -51,21 +53,25 @@ func (n *node) listDocumentRoutes(c *components) map[string]http.Handler {
 	return routes
 }
 
-func (n *node) newMetadataBuilder(c *components) metadata.Builder {
+func (f *loadedFile) newMetadataBuilder(c *components) metadata.Builder {
 	return metadata.Builder{
-		Settings: n.config.Metadata, Shards: n.config.Shards, RetiredShards: n.config.RetiredShards, Logs: n.keys.Logs, ReadEntry: c.tiles.ReadEntry,
+		Settings: f.Metadata, Shards: f.Shards, RetiredShards: f.RetiredShards, Logs: f.Logs, ReadEntry: c.tiles.ReadEntry,
 		ReadState: c.readShardState,
 	}
 }
 
 // buildMirroredMetadata returns a shard's metadata file as of a head whose lifecycle is committed.
 func (n *node) buildMirroredMetadata(ctx context.Context, c *components, name ct.ShardName, head protocol.Head) ([]byte, error) {
-	index := slices.Index(n.config.ShardNames(), name)
-	state := metadata.ShardState{Shard: n.config.Shards[index], Head: head.TreeHead, IsFrozen: head.Lifecycle != protocol.Active, StatusTimestamp: head.StatusTimestamp}
+	file := n.getFile()
+	index := slices.Index(file.ShardNames(), name)
+	if index < 0 {
+		return nil, fmt.Errorf("shard %q is not configured", name)
+	}
+	state := metadata.ShardState{Shard: file.Shards[index], Head: head.TreeHead, IsFrozen: head.Lifecycle != protocol.Active, StatusTimestamp: head.StatusTimestamp}
 	if head.Settings.Exists() {
 		state.Shard = applySettings(state.Shard, head.Settings)
 	}
-	return n.newMetadataBuilder(c).BuildLogInState(ctx, index, state)
+	return file.newMetadataBuilder(c).BuildLogInState(ctx, index, state)
 }
 
 func (c *components) readShardState(ctx context.Context, shard config.Shard) metadata.ShardState {

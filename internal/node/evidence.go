@@ -24,7 +24,7 @@ func (n *node) openEvidence(c *components) (err error) {
 	c.evidence, err = evidence.NewService(evidence.Options{
 		Name:      n.config.Name,
 		Sources:   n.config.OutsideEvidence,
-		Signers:   n.keys.Signers,
+		Signers:   n.getFile().Signers,
 		Tiles:     c.tiles,
 		Scheduler: c.scheduler,
 		GetServedHead: func(shard ct.ShardName) (protocol.Head, bool) {

@@ -8,8 +8,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"navarretrust.example/tilelog/internal/base/hostmetrics"
+	"navarretrust.example/tilelog/internal/base/shardmetrics"
 	"navarretrust.example/tilelog/internal/base/version"
 	"navarretrust.example/tilelog/internal/cluster/topology"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 func (n *node) registerMetrics() {
@@ -29,15 +31,16 @@ func (n *node) registerMetrics() {
 	addGauge("tilelog_node_serving", "1 if this node is serving or ready.", nil, func() float64 {
 		return n.countNodes(func(member topology.Node) bool { return member.Name == n.config.Name && member.State.IsServing() })
 	})
-	for _, name := range n.config.ShardNames() {
-		const help = "1 if this node has accepted a head of the shard since its start. As a member, it then counts in majorities."
-		addGauge("tilelog_shard_member_recovered", help, prometheus.Labels{"shard": string(name)}, func() float64 {
-			if c := n.components.Load(); c != nil && c.replicas != nil && n.queryOwnReplica(c, name).Recovered {
-				return 1
-			}
-			return 0
-		})
-	}
+	const recoveredHelp = "1 if this node has accepted a head of the shard since its start. As a member, it then counts in majorities."
+	listShards := func() []ct.ShardName { return n.getFile().ShardNames() }
+	shardmetrics.RegisterGauge(n.metrics, "tilelog_shard_member_recovered", recoveredHelp, listShards, func(name ct.ShardName) (ct.ShardName, float64) {
+		c := n.components.Load()
+		return name, convertFlag(c != nil && c.replicas != nil && n.queryOwnReplica(c, name).Recovered)
+	})
+	addGauge("tilelog_config_reload_failing", "1 while this node's file is invalid, or has changes that need a restart.", nil, func() float64 {
+		status := n.reloadStatus.Load()
+		return convertFlag(status != nil && status.problem != "")
+	})
 	for _, state := range []topology.State{topology.StateReady, topology.StateServing, topology.StateRecovering, topology.StateDown} {
 		addGauge("tilelog_cluster_nodes", "Nodes in the membership table.", prometheus.Labels{"state": string(state)}, func() float64 {
 			return n.countNodes(func(member topology.Node) bool { return member.State == state })

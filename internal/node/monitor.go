@@ -58,7 +58,7 @@ func (n *node) listColleagues(c *components) (names []topology.NodeName) {
 	if c.lockMember != nil {
 		names = lock.ListNodes(c.registry.Nodes())
 	}
-	for _, shard := range n.config.ShardNames() {
+	for _, shard := range n.getFile().ShardNames() {
 		if c.replicas != nil && c.replicas.Get(shard) != nil {
 			if members := c.replicas.Get(shard).Head().Membership.Current; slices.Contains(members, n.config.Name) {
 				names = append(names, members...)

@@ -37,12 +37,16 @@ const (
 
 // node is one boot of a node.
 type node struct {
-	options       Options
-	config        *config.Node
-	restartDigest config.RestartDigest
-	keys          config.Keys
-	credentials   *peer.Credentials
-	metrics       *prometheus.Registry
+	options Options
+	// config is the file of the start. Its shards may be outdated; getFile has the current ones.
+	config      *config.Node
+	credentials *peer.Credentials
+	metrics     *prometheus.Registry
+
+	// reloadMutex is held while the shards change.
+	reloadMutex  sync.Mutex
+	file         atomic.Pointer[loadedFile]
+	reloadStatus atomic.Pointer[reloadStatus]
 
 	// hasReadOnlySegments makes a node without the storage role read the segments in its data directory.
 	hasReadOnlySegments bool
@@ -68,16 +72,12 @@ type node struct {
 // loadNode reads and checks the configuration, the keys and the certificate.
 func loadNode(options Options) (n *node, err error) {
 	n = &node{options: options, metrics: prometheus.NewRegistry(), outcome: make(chan error), bootTime: time.Now()}
-	// If the files change meanwhile, an earlier digest can only cause another restart.
-	if n.restartDigest, err = config.ComputeRestartDigest(options.ConfigFile); err != nil {
+	file, err := loadFile(options.ConfigFile)
+	if err != nil {
 		return nil, err
 	}
-	if n.config, err = config.Load(options.ConfigFile); err != nil {
-		return nil, err
-	}
-	if n.keys, err = n.config.LoadKeys(); err != nil {
-		return nil, err
-	}
+	n.config = file.Node
+	n.file.Store(file)
 	if n.credentials, err = peer.LoadCredentials(n.config.ClusterTLS); err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.checkShardDirectories(); err != nil {
 		return err
 	}
-	if err := checkDirectoryOwner(n.config.DataDirectory, n.getClusterIdentity()); err != nil {
+	if err := checkDirectoryOwner(n.config.DataDirectory, n.getClusterIdentity(n.getFile())); err != nil {
 		return err
 	}
 

@@ -44,13 +44,14 @@ func (n *node) getHealthCheckAge() (age time.Duration, hasCheck bool) {
 }
 
 func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDescription) {
-	proposals, statuses := n.listSettings(), map[ct.ShardName]machine.ShardStatus{}
+	file := n.getFile()
+	proposals, statuses := file.listSettings(), map[ct.ShardName]machine.ShardStatus{}
 	if c.sequencer != nil {
 		for _, status := range c.sequencer.Status() {
 			statuses[status.Name] = status
 		}
 	}
-	for _, name := range n.config.ShardNames() {
+	for _, name := range file.ShardNames() {
 		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
 		description.MirrorStatus = convertMirrorStatus(statuses[name])
 		description.Mirrored, description.IsMirrorUnread = n.getLostShard(c, statuses[name])

@@ -46,13 +46,15 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	archived := c.segments.GetArchiveStatus() // Its count is complete if the earlier Unverified is empty.
 	description.ArchivedSegmentCount, description.ArchiveDamage, description.ArchiveProblems = archived.SegmentCount, archived.Damage, archived.Problems
 	description.MirroredLossCount = c.segments.CountMirroredLosses()
-	for _, log := range n.keys.Logs {
+	file, reload := n.getFile(), n.reloadStatus.Load()
+	for _, log := range file.Logs {
 		description.LogIDs = append(description.LogIDs, log.ID[:])
 	}
 	if c.sequencer != nil {
 		description.EvidenceSourceCount = new(n.config.OutsideEvidence.CountSources())
 	}
-	description.RestartDigest, description.ShardDigests = n.restartDigest, n.config.Metadata.ComputeShardDigests(n.config.Shards)
+	description.RestartDigest, description.ShardDigests = reload.restartDigest, n.config.Metadata.ComputeShardDigests(file.Shards)
+	description.ReloadState, description.ReloadError = reload.state, reload.problem
 	description.ClockTime = n.options.Now()
 	if c.roots != nil {
 		description.AmbiguousRootsRevision = config.Revision(c.roots.GetAmbiguousRevision())
@@ -75,7 +77,9 @@ func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
 	if !config.IsShardName(name) {
 		return fmt.Errorf("%q is not a shard name", name)
 	}
-	if slices.ContainsFunc(n.keys.Logs, func(log *ct.Log) bool { return log.Name == name || log.ID == logID }) {
+	n.reloadMutex.Lock()
+	defer n.reloadMutex.Unlock()
+	if slices.ContainsFunc(n.getFile().Logs, func(log *ct.Log) bool { return log.Name == name || log.ID == logID }) {
 		return fmt.Errorf("shard %s is still in the node's configuration", name)
 	}
 	if err := durable.WriteFile(n.getTombstonePath(logID), nil); err != nil {
@@ -94,8 +98,8 @@ func (n *node) retireShard(name ct.ShardName, logID ct.LogID) error {
 }
 
 // checkTombstones keeps a retired key from signing a second tree, even if the lock has lost its record.
-func (n *node) checkTombstones(*components) error {
-	for _, log := range n.keys.Logs {
+func (n *node) checkTombstones(logs []*ct.Log) error {
+	for _, log := range logs {
 		if _, err := os.Stat(n.getTombstonePath(log.ID)); err == nil {
 			return fmt.Errorf("shard %s has the key of a shard that was retired and deleted; set retired: true for it in the cluster file", log.Name)
 		}

@@ -14,6 +14,7 @@ import (
 
 func TestRetirementDeletesTheDamagedWALOfItsShard(t *testing.T) {
 	n := &node{config: &config.Node{DataDirectory: t.TempDir()}}
+	n.file.Store(&loadedFile{Node: n.config})
 	directory := n.joinDataPath(walDirectory)
 	for _, name := range []string{"a", "a.damaged", "b.damaged"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, name), 0o700))

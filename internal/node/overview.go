@@ -59,14 +59,15 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 	}
 	var group sync.WaitGroup
 	var shards []diagnosis.Shard
+	file := n.getFile()
 	var lockErr error
 	var lockAlarms []*etcdserverpb.AlarmMember
 	group.Go(func() { overview.Activity = n.collectActivity(ctx, c) })
-	group.Go(func() { shards = n.readStorageRedundancy(ctx, c) })
+	group.Go(func() { shards = n.readStorageRedundancy(ctx, c, file) })
 	group.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		_, lockErr = c.lock.Get(ctx, n.keys.Logs[0].ID)
+		_, lockErr = c.lock.Get(ctx, file.Logs[0].ID)
 	})
 	if len(n.config.ExternalLock.Endpoints) > 0 { // The embedded lock clears its own alarms.
 		group.Go(func() {
@@ -75,9 +76,9 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 			lockAlarms, _ = c.lock.ListAlarms(ctx) // lockErr reports a lock that does not answer.
 		})
 	}
-	overview.Status = n.readStatus(ctx)
+	overview.Status = n.readFileStatus(ctx, file)
 	group.Wait()
-	cluster := n.newCluster(now, overview.Status, overview.Activity, shards)
+	cluster := file.newCluster(now, overview.Status, overview.Activity, shards)
 	cluster.LockError, cluster.LockAlarms = lockErr, lockAlarms
 	overview.Report, overview.Redundancy = cluster.BuildReport(), n.listRedundancy(overview.Status, shards)
 	for i, shard := range overview.Shards {
@@ -87,9 +88,9 @@ func (n *node) readOverview(ctx context.Context) (overview admin.Overview) {
 	return overview
 }
 
-// newCluster completes shards, which is in the order of status.Shards.
-func (n *node) newCluster(now time.Time, status admin.Status, activities []admin.Activity, shards []diagnosis.Shard) diagnosis.Cluster {
-	cluster := diagnosis.Cluster{Time: now, WriteSetSize: n.config.WriteSetSize, Shards: shards}
+// newCluster completes shards, which is in the order of status.Shards and f.Shards.
+func (f *loadedFile) newCluster(now time.Time, status admin.Status, activities []admin.Activity, shards []diagnosis.Shard) diagnosis.Cluster {
+	cluster := diagnosis.Cluster{Time: now, WriteSetSize: f.WriteSetSize, Shards: shards}
 	byName := map[topology.NodeName]admin.Activity{}
 	for _, activity := range activities {
 		byName[activity.Node] = activity
@@ -99,7 +100,7 @@ func (n *node) newCluster(now time.Time, status admin.Status, activities []admin
 	}
 	for i, queried := range status.Shards {
 		shard := &shards[i]
-		shard.Name, shard.LogID, shard.IsNotCreated, shard.WriteSet = queried.Name, n.keys.Logs[i].ID[:], queried.NotCreated, queried.WriteSet
+		shard.Name, shard.LogID, shard.IsNotCreated, shard.WriteSet = queried.Name, f.Logs[i].ID[:], queried.NotCreated, queried.WriteSet
 		if queried.Error == "" {
 			shard.CheckpointTime, shard.MirrorMode, shard.IsSuspended = queried.Timestamp.Time(), queried.MirrorMode, queried.Suspended
 		}
@@ -153,17 +154,17 @@ func (n *node) listRedundancy(status admin.Status, shards []diagnosis.Shard) (re
 }
 
 // readStorageRedundancy sets only the counts of segments and partitions, for each configured shard.
-func (n *node) readStorageRedundancy(ctx context.Context, c *components) []diagnosis.Shard {
+func (n *node) readStorageRedundancy(ctx context.Context, c *components, file *loadedFile) []diagnosis.Shard {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	shards := make([]diagnosis.Shard, len(n.config.Shards))
+	shards := make([]diagnosis.Shard, len(file.Shards))
 	var group sync.WaitGroup
-	for i, shard := range n.config.Shards {
+	for i, shard := range file.Shards {
 		group.Go(func() { shards[i].Partitions, _ = c.index.ReadRedundancy(ctx, shard.Name) }) // It fails only for an unknown shard.
 	}
 	segmentsByShard, _ := c.segments.ReadRedundancy(ctx) // After an error, it lacks some shards.
 	group.Wait()
-	for i, shard := range n.config.Shards {
+	for i, shard := range file.Shards {
 		shards[i].Segments, shards[i].HasSegmentCounts = segmentsByShard[shard.Name]
 	}
 	return shards

@@ -23,9 +23,9 @@ type clusterIdentity struct {
 	LogIDs         []string `json:"log_ids"`
 }
 
-func (n *node) getClusterIdentity() clusterIdentity {
+func (n *node) getClusterIdentity(file *loadedFile) clusterIdentity {
 	identity := clusterIdentity{AuthorityKeyID: hex.EncodeToString(n.credentials.Certificate().AuthorityKeyId)}
-	for _, log := range n.keys.Logs {
+	for _, log := range file.Logs {
 		identity.LogIDs = append(identity.LogIDs, hex.EncodeToString(log.ID[:]))
 	}
 	return identity

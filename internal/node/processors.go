@@ -82,7 +82,7 @@ func (n *node) isOnCommitPath(c *components) bool {
 }
 
 func (n *node) isWriteSetMember(c *components) bool {
-	return c.replicas != nil && slices.ContainsFunc(n.config.ShardNames(), func(shard ct.ShardName) bool {
+	return c.replicas != nil && slices.ContainsFunc(n.getFile().ShardNames(), func(shard ct.ShardName) bool {
 		return c.replicas.Get(shard) != nil && c.replicas.Get(shard).IsFollowing()
 	})
 }

@@ -81,7 +81,8 @@ func (n *node) setDiskStep(err error) { n.setStartupStep(fmt.Sprintf("a working 
 func (n *node) serveFromPeers(ctx context.Context, fault error) error {
 	readOnly := *n.config
 	readOnly.Roles = []topology.Role{topology.RoleRead}
-	reader := &node{options: n.options, config: &readOnly, keys: n.keys, credentials: n.credentials, metrics: n.metrics, outcome: n.outcome}
+	reader := &node{options: n.options, config: &readOnly, credentials: n.credentials, metrics: n.metrics, outcome: n.outcome}
+	reader.file.Store(n.getFile())
 	reader.hasReadOnlySegments = isOutOfSpace(fault) && n.config.HasRole(topology.RoleStorage)
 	c, err := reader.openComponents(ctx)
 	if err != nil {

@@ -12,25 +12,17 @@ import (
 // newRevisionReader follows the revision in the node's file, which changes without a restart and is
 // installed after the roots. A file that is invalid or names other roots does not describe those that the node reads.
 func (n *node) newRevisionReader() func() roots.ConfigurationRevision {
-	readRevision := n.newMatchingRevisionReader(func(installed *config.Node) bool {
-		return slices.Equal(installed.RootsFiles, n.config.RootsFiles) && slices.Equal(installed.BlockedKeysFiles, n.config.BlockedKeysFiles)
-	})
-	return func() roots.ConfigurationRevision { return roots.ConfigurationRevision(readRevision()) }
-}
-
-// newMatchingRevisionReader returns the revision of the latest valid file that satisfies matches.
-func (n *node) newMatchingRevisionReader(matches func(installed *config.Node) bool) func() config.Revision {
 	var lastContent []byte
 	revision := n.config.Revision
-	return func() config.Revision {
+	return func() roots.ConfigurationRevision {
 		if content, err := os.ReadFile(n.options.ConfigFile); err == nil && !bytes.Equal(content, lastContent) {
 			if installed, err := config.Load(n.options.ConfigFile); err == nil {
 				lastContent = content
-				if matches(installed) {
+				if slices.Equal(installed.RootsFiles, n.config.RootsFiles) && slices.Equal(installed.BlockedKeysFiles, n.config.BlockedKeysFiles) {
 					revision = installed.Revision
 				}
 			}
 		}
-		return revision
+		return roots.ConfigurationRevision(revision)
 	}
 }

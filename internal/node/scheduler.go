@@ -18,7 +18,7 @@ func (n *node) openScheduler(c *components) error {
 		MeasureProcessorDelay: scheduler.NewProcessorMeter(),
 		GetRoundTrip:          c.pool.GetDistance,
 		CountNewEntries: func() (entryCount uint64) {
-			for _, log := range n.keys.Logs {
+			for _, log := range n.getFile().Logs {
 				size, isKnown := c.writeSets.EstimateSize(log.Name)
 				if !isKnown {
 					continue

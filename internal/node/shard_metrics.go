@@ -28,7 +28,8 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}).Set(value)
 	}
 	ctx, now, c := context.Background(), n.options.Now(), n.components.Load()
-	status := n.readStatus(ctx)
+	file := n.getFile()
+	status := n.readFileStatus(ctx, file)
 	setGauge("tilelog_lock_leader", "1 if this node's embedded etcd member is the leader.", nil, convertFlag(status.LockLeader))
 	ownShards, hasStalledShard := map[ct.ShardName]bool{}, false
 	for i, shard := range status.Shards {
@@ -50,7 +51,7 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 		setGauge("tilelog_shard_checkpoint_age_seconds", "Age of the checkpoint by this node's clock.", labels,
 			n.options.Now().Sub(shard.Timestamp.Time()).Seconds())
 		setGauge("tilelog_shard_not_after_limit_timestamp_seconds", "End of the shard's range of expiry dates.", labels,
-			float64(n.config.Shards[i].NotAfterLimit.Unix()))
+			float64(file.Shards[i].NotAfterLimit.Unix()))
 	}
 	if c == nil {
 		return registry.Gather()
@@ -74,7 +75,7 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 			prometheus.Labels{"shard": string(shard.Name)}, convertFlag(shard.TakeoverReason == verdict.ReasonHistoryUnverified))
 	}
 	if hasStalledShard {
-		cluster := n.newCluster(now, status, n.collectActivity(ctx, c), make([]diagnosis.Shard, len(status.Shards)))
+		cluster := file.newCluster(now, status, n.collectActivity(ctx, c), make([]diagnosis.Shard, len(status.Shards)))
 		for _, shard := range cluster.Shards {
 			for _, member := range cluster.ListAwaitedMembers(shard) {
 				setGauge("tilelog_shard_awaited_member", "1 for each absent member without which the shard resumes only after `tilelog recover`.",
@@ -85,7 +86,7 @@ func (n *node) gatherShardMetrics() ([]*metricspb.MetricFamily, error) {
 	if len(ownShards) == 0 {
 		return registry.Gather()
 	}
-	for _, item := range n.listRedundancy(status, n.readStorageRedundancy(ctx, c)) {
+	for _, item := range n.listRedundancy(status, n.readStorageRedundancy(ctx, c, file)) {
 		if ownShards[item.Shard] {
 			labels := prometheus.Labels{"shard": string(item.Shard), "data": string(item.Data)}
 			setGauge("tilelog_shard_copies", "Live copies of the least replicated data. Only the shard's sequencer exports it.", labels, float64(item.Copies))

@@ -48,7 +48,7 @@ func (n *node) describeSources(ctx context.Context, c *components, name ct.Shard
 
 // describeRing returns nil without a mirror, and for a ring without keys.
 func (n *node) describeRing(ctx context.Context, c *components, status machine.ShardStatus) (*operatorpb.RingDescription, error) {
-	signers := n.keys.Signers
+	signers := n.getFile().Signers
 	index := slices.IndexFunc(signers, func(signer *ct.Signer) bool { return signer.Name == status.Name })
 	store, location := c.evidence.OpenRing(status.Name)
 	if store == nil || index < 0 {

@@ -89,8 +89,13 @@ func (n *node) listWaits() []string {
 }
 
 func (n *node) readStatus(ctx context.Context) admin.Status {
+	return n.readFileStatus(ctx, n.getFile())
+}
+
+// readFileStatus lists the shards in the order of file.
+func (n *node) readFileStatus(ctx context.Context, file *loadedFile) admin.Status {
 	status := admin.Status{Name: n.config.Name, PID: os.Getpid()}
-	for _, shard := range n.config.Shards {
+	for _, shard := range file.Shards {
 		status.Shards = append(status.Shards, admin.ShardStatus{Name: shard.Name, Error: "this node is starting"})
 	}
 	c := n.components.Load()
@@ -114,7 +119,7 @@ func (n *node) readStatus(ctx context.Context) admin.Status {
 			group.Go(func() { status.Nodes[i].State = c.registry.ProbeState(ctx, member.Name) })
 		}
 	}
-	for i, shard := range n.config.Shards {
+	for i, shard := range file.Shards {
 		group.Go(func() { status.Shards[i] = c.readShardStatus(ctx, shard.Name) })
 	}
 	group.Wait()

@@ -11,8 +11,9 @@ import (
 
 // newShardGuard returns the value of public.Handlers.CheckShard.
 func (n *node) newShardGuard(c *components) func(context.Context, ct.ShardName) error {
-	knownNames := n.config.ShardNames()
-	for _, retired := range n.config.RetiredShards {
+	file := n.getFile()
+	knownNames := file.ShardNames()
+	for _, retired := range file.RetiredShards {
 		knownNames = append(knownNames, retired.Name)
 	}
 	checker := shardcheck.NewAbsenceChecker(shardcheck.AbsenceOptions{

@@ -16,7 +16,7 @@ func (n *node) checkPeers(c *components, name ct.ShardName, hasHead bool) error 
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	client := writeset.NewClient(writeset.Options{
-		Transport: writeset.Transport{Pool: c.pool}, Logs: n.keys.Logs, Lock: c.lock.WithHedging(),
+		Transport: writeset.Transport{Pool: c.pool}, Logs: n.getFile().Logs, Lock: c.lock.WithHedging(),
 		Nodes: c.registry.Nodes, WriteSetSize: n.config.WriteSetSize,
 	})
 	_, err := client.ReadCheckpoint(ctx, name)

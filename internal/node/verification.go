@@ -15,7 +15,7 @@ import (
 // openShardCheck starts the comparison of this node's shards with its peers'. It needs c.writeSets.
 func (n *node) openShardCheck(c *components, records *lock.SharedReader) *shardcheck.Checker {
 	checker := shardcheck.New(shardcheck.Options{
-		Logs: n.keys.Logs, Pool: c.pool, Server: c.peerServer, Self: n.config.AsSeed().AsNode(), Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
+		Logs: n.getFile().Logs, Pool: c.pool, Server: c.peerServer, Self: n.config.AsSeed().AsNode(), Nodes: c.registry.Nodes, IsRegistered: c.registry.Synced,
 		GetFaultCount: func() int { return c.writeSets.GetLargestWriteSetSize() / 2 },
 		ProveAbsence:  c.writeSets.ProveAbsence,
 		WriteSetSize:  n.config.WriteSetSize,

@@ -136,7 +136,7 @@ func (c Cluster) BuildReport() Report {
 	}
 	findings = slices.Concat(findings, c.diagnoseCertificates(), c.diagnoseConfiguration(), c.diagnoseCreation(), c.diagnoseSuspension(), c.diagnoseClocks(), c.diagnoseEvidence(), c.diagnoseArchive(),
 		c.diagnoseLostShards(), c.diagnoseMirrorMode(),
-		c.diagnoseWrongClocks(), c.diagnoseLockAlarms(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseOperatorDirectory(), c.diagnoseZones())
+		c.diagnoseWrongClocks(), c.diagnoseLockAlarms(), c.diagnoseLockPorts(), c.diagnoseRestarts(), c.diagnoseRoots(), c.diagnoseReloads(), c.diagnoseOperatorDirectory(), c.diagnoseZones())
 	order := []Health{Outage, Degraded, Healthy}
 	slices.SortStableFunc(findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(order, a.Health), slices.Index(order, b.Health))

@@ -257,6 +257,20 @@ func (c Cluster) diagnoseRestarts() []Finding {
 	})
 }
 
+func (c Cluster) diagnoseReloads() []Finding {
+	names, details := c.collectLines(func(node Node) []string {
+		if node.ReloadError == "" {
+			return nil
+		}
+		return []string{"reports: " + node.ReloadError}
+	})
+	return reportIf(len(names) > 0, Finding{
+		Health: Degraded, IsAdvisory: true, Cause: fmt.Sprintf("The installed configuration is not loaded on %s.", formatNames("node", names)), Details: details,
+		Effect:   "The previous configuration stays in use. A node cannot start with an invalid file.",
+		NextStep: "Correct the file or restart the node, as the error says. `tilelog apply` does both.",
+	})
+}
+
 func (c Cluster) diagnoseRoots() []Finding {
 	names, details := c.collectLines(func(node Node) []string { return addPrefix("fails at step ", node.RootsErrors) })
 	return reportIf(len(names) > 0, Finding{

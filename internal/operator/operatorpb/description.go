@@ -16,7 +16,7 @@ type NodeDescription struct {
 	Unverified        []string  `json:"unverified,omitempty"`
 	Waiting           []string  `json:"waiting,omitempty"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
-	// LogIDs and WriteSetSize are from the configuration that the node started with.
+	// LogIDs and WriteSetSize are from the configuration that the node runs.
 	LogIDs       [][]byte `json:"log_ids,omitempty"`
 	WriteSetSize int      `json:"write_set_size,omitempty"`
 	// EvidenceSourceCount counts the witnesses and the mirror. Only a sequencer node sets it.
@@ -29,8 +29,12 @@ type NodeDescription struct {
 	ArchiveProblems      []string `json:"archive_problems,omitempty"`
 	// MirroredLossCount is the number of the node's lost segments that only the bucket may have.
 	MirroredLossCount uint64 `json:"mirrored_loss_count,omitempty"`
-	// RestartDigest is that of the configuration that the node started with.
+	// RestartDigest is that of the configuration that the node runs.
 	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
+	// ReloadState is zero for a release that loads its shards only when it starts.
+	ReloadState config.ReloadState `json:"reload_state,omitzero"`
+	// ReloadError says why the node does not run the file that it has now.
+	ReloadError string `json:"reload_error,omitempty"`
 	// ShardDigests identifies what the node advertises about each shard.
 	ShardDigests map[ct.ShardName]config.ShardDigest `json:"shard_digests,omitempty"`
 	// ClockTime is the node's wall clock. Earlier releases do not set it.

@@ -34,6 +34,11 @@ func (r *rollout) runActions(ctx context.Context) error {
 			}
 		}
 	}
+	for _, h := range r.selectHosts(r.needsReload) {
+		if err := r.waitForConfiguration(ctx, h); err != nil {
+			return err
+		}
+	}
 	for _, h := range stopped {
 		if err := r.waitUntilServing(ctx, h); err != nil {
 			return err
@@ -107,10 +112,22 @@ func (r *rollout) restartNode(ctx context.Context, h *host) error {
 	if _, err := h.runCommand(ctx, nil, "systemctl", "restart", "tilelog"); err != nil {
 		return err
 	}
-	if err := r.waitForAnswer(ctx, h, func() bool { return r.getMember(h).RestartDigest == h.restartDigest }); err != nil {
+	if err := r.waitForConfiguration(ctx, h); err != nil {
 		return err
 	}
 	return r.waitUntilServing(ctx, h)
+}
+
+func (r *rollout) waitForConfiguration(ctx context.Context, h *host) error {
+	isLoaded := func() bool { return r.getMember(h).RestartDigest == h.restartDigest }
+	if isLoaded() {
+		return nil
+	}
+	err := r.waitForAnswer(ctx, h, isLoaded)
+	if reason := r.getMember(h).ReloadError; err != nil && reason != "" {
+		return fmt.Errorf("%w\nIt reports: %s", err, reason)
+	}
+	return err
 }
 
 func (r *rollout) waitForAnswer(ctx context.Context, h *host, hasAnswered func() bool) error {

@@ -19,10 +19,10 @@ const installedDirectory = "/etc/tilelog"
 
 // host is one node's machine, which ssh reaches under the node's name.
 type host struct {
-	name            topology.NodeName
-	configFile      string
-	installed, next bundle.Summary
-	restartDigest   config.RestartDigest
+	name                      topology.NodeName
+	configFile                string
+	installed, next           bundle.Summary
+	restartDigest, bootDigest config.RestartDigest
 	// installedConfig is zero if the host has no config.yaml, or a damaged one.
 	installedConfig, nextConfig config.Node
 	// installedState and nextState describe the two data directories. They are unknown
@@ -57,6 +57,9 @@ func (h *host) readBundles(ctx context.Context) (err error) {
 	if h.restartDigest, err = config.ComputeRestartDigest(h.configFile); err != nil {
 		return err
 	}
+	if h.bootDigest, err = config.ComputeBootDigest(h.configFile); err != nil {
+		return err
+	}
 	output, err := h.runCommand(ctx, nil, "tilelog", "bundle", "describe", installedDirectory)
 	if err != nil {
 		return fmt.Errorf("%w\nTo continue without this host, add --skip %s", err, h.name)
@@ -67,6 +70,15 @@ func (h *host) readBundles(ctx context.Context) (err error) {
 	h.installedConfig, _ = h.installed.DecodeConfig() // An installation repairs a damaged file.
 	h.nextConfig, err = h.next.DecodeConfig()
 	return err
+}
+
+// getReloadState describes the generated bundle.
+func (h *host) getReloadState() config.ReloadState {
+	state := config.ReloadState{BootDigest: h.bootDigest, Revision: h.next.Revision.Number}
+	for _, name := range h.nextConfig.ShardNames() {
+		state.Shards = append(state.Shards, config.ShardIdentity{Name: name, Origin: h.next.Origins[name], LogID: h.next.LogIDs[name]})
+	}
+	return state
 }
 
 func (h *host) installBundle(ctx context.Context, isDisconnected bool) error {

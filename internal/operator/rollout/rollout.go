@@ -252,10 +252,17 @@ func (r *rollout) needsStart(h *host) bool {
 	return member.State == topology.StateDown && !member.Draining
 }
 
-func (r *rollout) needsRestart(h *host) bool {
+func (r *rollout) isOutdated(h *host) bool {
 	member := r.getMember(h)
 	return member.State != topology.StateDown && member.RestartDigest != h.restartDigest
 }
+
+// needsReload reports whether the node loads the bundle's shards by itself, once it is installed.
+func (r *rollout) needsReload(h *host) bool {
+	return r.isOutdated(h) && r.getMember(h).ReloadState.CheckSuccessor(h.getReloadState()) == nil
+}
+
+func (r *rollout) needsRestart(h *host) bool { return r.isOutdated(h) && !r.needsReload(h) }
 
 func (r *rollout) selectHosts(matches func(*host) bool) []*host {
 	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !matches(h) })
@@ -271,6 +278,7 @@ func (r *rollout) printActions() (hasActions bool) {
 	}
 	printAction("To install", needsInstallation)
 	printAction("To start", r.needsStart)
+	printAction("To change the shards without a restart", r.needsReload)
 	printAction("To restart, one at a time", r.needsRestart)
 	return hasActions
 }
