@@ -1,11 +1,12 @@
 /*
- * The ring of journal/mirror-commits.md (rules R1 to R7), request by request. The design is not built yet.
+ * The ring of journal/mirror-commits.md (rules R1 to R7), request by request. It is package internal/commit/ring.
  *
  * A writer is one term. Nothing else fences it, which covers any state of the disks and the lock,
  * copies of the cluster, and `recover --from-mirror` beside a running one. The bucket is intact. It executes a
  * request at any later time or never, and may lose the response. Each object adds one entry.
  *
  * Bounds: WRITERS (at most 3), SLOTS, DEPTH (PUTs in flight), and OBJECTS after the initial ones.
+ * EXTENTS adds what each object holds, and the covered size in its header.
  * Each other macro that the model tests removes one rule, or, if it begins with REACH_, asserts that a state is unreachable.
  */
 
@@ -24,10 +25,22 @@
 #define CLAIM_NUMBER (NUMBER(claim_parent[writer]) + 1)
 #define PENDING_BIT(number) (1 << ((number) - confirmed[writer] - 1))
 
-#ifdef REUSE_UNCOVERED_SLOT
-#define IS_REUSABLE(number) true
+/* A claim and a first head carry the uncovered entries of the object that they replace. */
+#define IS_CARRYING(number) ((number) <= CLAIM_NUMBER + 1)
+
+#ifdef BLOCK_TAKEOVER
+#define CAN_CLAIM(number) ((number) <= tiled_number + SLOTS)
 #else
-#define IS_REUSABLE(number) ((number) <= tiled_number + SLOTS)
+#define CAN_CLAIM(number) true
+#endif
+
+/* An object that may become an orphan replaces only what the last confirmed header records as covered. */
+#if defined(REUSE_UNCOVERED_SLOT)
+#define IS_REUSABLE(number) true
+#elif defined(EXTENTS) && !defined(PIPELINE_OVER_EXTENT)
+#define IS_REUSABLE(number) ((number) <= SLOTS + (sent[writer] == confirmed[writer] -> tiled_number : covered_number[OBJECT(confirmed[writer], writer)]))
+#else
+#define IS_REUSABLE(number) ((number) <= SLOTS + tiled_number)
 #endif
 
 #ifdef PIPELINE_CLAIM
@@ -40,13 +53,6 @@
 #define IS_REPLACEABLE(number) (NUMBER(SLOT(number)) < (number))
 #else
 #define IS_REPLACEABLE(number) (NUMBER(SLOT(number)) <= (number))
-#endif
-
-/* The last number whose tiles some writer may upload. */
-#ifdef TILE_ONLY_SIGNED
-#define MAX_TILED_NUMBER NUMBER(signed_object)
-#else
-#define MAX_TILED_NUMBER NUMBER(found_object)
 #endif
 
 mtype = { UNUSED, SEARCHING, WRITING };
@@ -62,6 +68,10 @@ byte confirmed[WRITERS + 1], sent[WRITERS + 1], acknowledged[WRITERS + 1];
 byte signed_object = OBJECT(SLOTS - 1, 0);
 /* The last object that a writer has confirmed, or has reached by following children. */
 byte found_object = OBJECT(SLOTS - 1, 0);
+#ifdef EXTENTS
+/* An object holds the entries from first_entry on whose numbers belong to its slot. */
+byte first_entry[SLOTS], covered_number[OBJECT(LAST_NUMBER + 1, 0)];
+#endif
 /* These are zero between steps. */
 byte writer, number, object, i;
 
@@ -91,6 +101,25 @@ inline record_found_object(found) {
   found_object = (NUMBER(found) > NUMBER(found_object) -> found : found_object)
 }
 
+inline send_object(sent_number) {
+  sent[writer] = sent_number;
+#ifdef EXTENTS
+  covered_number[OBJECT(sent[writer], writer)] = tiled_number
+#endif
+}
+
+inline store_entries() {
+#ifdef EXTENTS
+  i = number;
+#ifndef SKIP_CARRY
+  i = (IS_CARRYING(number) && covered_number[SLOT(number)] < number -> covered_number[SLOT(number)] + 1 : number);
+#endif
+  first_entry[number % SLOTS] = (i > first_entry[number % SLOTS] -> i : first_entry[number % SLOTS])
+#else
+  skip
+#endif
+}
+
 inline list_tags() {
   for (i : 0 .. SLOTS - 1) { TAG(i) = slot[i] }
 }
@@ -113,12 +142,12 @@ inline read_next_slot() {
   number = CLAIM_NUMBER;
   if
   :: HAS_CHILD(claim_parent[writer]) -> claim_parent[writer] = SLOT(number); record_found_object(SLOT(number))
-  :: !HAS_CHILD(claim_parent[writer]) && IS_REPLACEABLE(number) && IS_REUSABLE(number) && number <= LAST_NUMBER ->
+  :: !HAS_CHILD(claim_parent[writer]) && IS_REPLACEABLE(number) && CAN_CLAIM(number) && number <= LAST_NUMBER ->
 #ifdef REACH_ORPHAN_REPLACEMENT
     CHECK(UNREACHABLE, NUMBER(SLOT(number)) != number);
 #endif
     TAG(number) = SLOT(number);
-    confirmed[writer] = number - 1; sent[writer] = number; phase[writer] = WRITING;
+    confirmed[writer] = number - 1; send_object(number); phase[writer] = WRITING;
 #ifndef IGNORE_PARENT_TIMESTAMP
     clock_offset[writer] = clock_offset[AUTHOR(claim_parent[writer])];
 #endif
@@ -134,6 +163,7 @@ inline execute_put() {
   if
   :: SLOT(number) == TAG(number) ->
     SLOT(number) = OBJECT(number, writer);
+    store_entries();
     if
     :: acknowledged[writer] = acknowledged[writer] | PENDING_BIT(number)
     :: skip /* The response is lost. */
@@ -178,19 +208,17 @@ inline confirm_next_object() {
 #endif
 }
 
-/* The tiles and the chain hold all that was signed, and a new writer that runs alone can append. */
+/* The tiles and the chain hold all that was signed, and a new writer that runs alone can claim, given the tiles of all that was signed. */
 inline check_bucket() {
-  find_ancestor(found_object, tiled_number);
+  find_ancestor(found_object, NUMBER(found_object) + DEPTH - SLOTS);
   do
   :: HAS_CHILD(object) -> object = SLOT(NUMBER(object) + 1)
   :: else -> break
   od;
   CHECK(CAN_RESUME, !is_halted && (IS_REPLACEABLE(NUMBER(object) + 1) || NUMBER(object) < NUMBER(signed_object)));
-#ifdef TILE_ONLY_SIGNED
-  CHECK(CAN_RESUME, NUMBER(object) + 1 <= MAX_TILED_NUMBER + SLOTS);
-#else
-  /* A new writer reaches object, and may then upload its tiles. */
-  CHECK(CAN_RESUME, NUMBER(object) >= NUMBER(found_object));
+  CHECK(CAN_RESUME, NUMBER(object) >= NUMBER(found_object) && CAN_CLAIM(NUMBER(object) + 1 + tiled_number - NUMBER(signed_object)));
+#ifdef EXTENTS
+  for (i : SLOTS .. NUMBER(object)) { CHECK(NO_LOST_RECEIPT, i <= covered_number[object] || first_entry[i % SLOTS] <= i) }
 #endif
   number = object;
   find_ancestor(number, NUMBER(signed_object));
@@ -208,8 +236,9 @@ active proctype writers() {
       if
       :: phase[writer] == UNUSED && (writer == 1 || phase[writer - 1] != UNUSED) -> start_search()
       :: phase[writer] == SEARCHING -> read_next_slot()
-      :: phase[writer] == WRITING && sent[writer] < LAST_NUMBER && sent[writer] < confirmed[writer] + WINDOW && IS_REUSABLE(sent[writer] + 1) ->
-        sent[writer]++
+      :: phase[writer] == WRITING && sent[writer] < LAST_NUMBER && sent[writer] < confirmed[writer] + WINDOW &&
+         (IS_CARRYING(sent[writer] + 1) || IS_REUSABLE(sent[writer] + 1)) ->
+        send_object(sent[writer] + 1)
       :: sent[writer] > confirmed[writer] ->
         choose(number, confirmed[writer] + 1, sent[writer]);
         if
@@ -218,7 +247,7 @@ active proctype writers() {
         :: else
         fi
       :: acknowledged[writer] & 1 -> d_step { confirm_next_object() }
-      :: writer == 1 && tiled_number < MAX_TILED_NUMBER -> tiled_number++
+      :: writer == 1 && tiled_number < NUMBER(signed_object) -> tiled_number++
 #ifdef SIGN_OUT_OF_ORDER
       :: acknowledged[writer] & 2 -> sign(OBJECT(sent[writer], writer), TIMESTAMP(OBJECT(sent[writer], writer)))
 #endif

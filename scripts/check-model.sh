@@ -72,6 +72,7 @@ if "$is_large"; then
   check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=1 TERMS=2 BUCKET_RESTORE EMPTY_HEADS
   check_model mirror_takeover 0 NODES=3 HEADS=2 EPOCHS=1 TERMS=2 MEMORY EMPTY_HEADS
   check_model mirror_ring 0 WRITERS=3 SLOTS=4 DEPTH=3 OBJECTS=6
+  check_model mirror_ring 0 WRITERS=3 SLOTS=3 DEPTH=2 OBJECTS=5 EXTENTS
   check_violation mirror_takeover NO_FORK "${bounds[@]}" OVERRIDE IGNORE_LATE_REPORT FENCE_BEFORE_CLAIM
   check_violation mirror_takeover NO_FORK "${bounds[@]}" OVERRIDE RESUME_DETACHING
   check_violation mirror_takeover NO_FORK NODES=3 HEADS=2 EPOCHS=2 TERMS=2 BUCKET_RESTORE FENCE_BEFORE_CLAIM
@@ -123,12 +124,16 @@ check_model mirror_ring 0 WRITERS=3 SLOTS=2 DEPTH=1 OBJECTS=7
 for mutation in DELETE_OBJECTS RETRY_WITH_NEW_TAG COMPARE_ONLY_NUMBER PIPELINE_CLAIM LIST_AFTER_CLAIM SIGN_OUT_OF_ORDER TRUST_HIGHEST_NUMBER; do
   check_violation mirror_ring NO_FORK "${ring[@]}" "$mutation"
 done
-check_violation mirror_ring NO_LOST_RECEIPT "${ring[@]}" REUSE_UNCOVERED_SLOT
+extents=(WRITERS=2 SLOTS=3 DEPTH=2 OBJECTS=5 EXTENTS)
+check_model mirror_ring 0 "${extents[@]}"
+for mutation in REUSE_UNCOVERED_SLOT SKIP_CARRY PIPELINE_OVER_EXTENT; do
+  check_violation mirror_ring NO_LOST_RECEIPT "${extents[@]}" "$mutation"
+done
 check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" SIGN_WITHOUT_PUT
 check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" IGNORE_PARENT_TIMESTAMP
 check_violation mirror_ring CAN_RESUME "${ring[@]}" HALT_ON_COLLISION
 check_violation mirror_ring CAN_RESUME "${ring[@]}" KEEP_ORPHANS
-check_violation mirror_ring CAN_RESUME "${ring[@]}" TILE_ONLY_SIGNED
+check_violation mirror_ring CAN_RESUME "${ring[@]}" BLOCK_TAKEOVER
 check_violation mirror_ring UNREACHABLE "${ring[@]}" REACH_LAST_OBJECT
 check_violation mirror_ring UNREACHABLE "${ring[@]}" REACH_ORPHAN_REPLACEMENT
 

@@ -49,10 +49,8 @@ type Loop struct {
 // NewLoop returns a Loop whose requests end with ctx, which the caller must cancel eventually.
 func NewLoop(ctx context.Context) *Loop { return &Loop{ctx, make(chan func())} }
 
-// OpenRing returns a Ring with the default options, whose callbacks run inside RunUntil.
-func (l *Loop) OpenRing(signer *ct.Signer, store BlockingStore, location string) *Ring {
-	return New(Options{Signer: signer, Store: AdaptStore(l.lifetime, store, l.post), Location: location, Environment: l})
-}
+// AdaptStore returns a Store whose callbacks run inside RunUntil.
+func (l *Loop) AdaptStore(store BlockingStore) Store { return AdaptStore(l.lifetime, store, l.post) }
 
 // Now implements Environment.
 func (l *Loop) Now() time.Time { return time.Now() }
@@ -90,7 +88,8 @@ func ReadState(ctx context.Context, signer *ct.Signer, store BlockingStore, loca
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	loop, isDone := NewLoop(ctx), false
-	loop.OpenRing(signer, store, location).Find(hint, func(found State, findErr error) { state, err, isDone = found, findErr, true })
+	r := New(Options{Signer: signer, Store: loop.AdaptStore(store), Location: location, Environment: loop})
+	r.Find(hint, func(found State, findErr error) { state, err, isDone = found, findErr, true })
 	if loopErr := loop.RunUntil(func() bool { return isDone }); loopErr != nil {
 		return State{}, loopErr
 	}
