@@ -8,9 +8,12 @@ import (
 
 const (
 	maxRequestTimeout = 30 * time.Second
-	// A PUT is in doubt once it has had no answer for keyWriteInterval and its length at this rate. Each attempt doubles that time.
-	minBytesPerSecond = 20 << 20
-	maxDoublingCount  = 3
+	// A PUT is in doubt once it has had no answer for keyWriteInterval and the time of its transfer at this rate. Each
+	// attempt doubles the latter, so that the attempts do not saturate a slow link.
+	expectedBytesPerSecond = 20 << 20
+	maxDoublingCount       = 4
+	// minBytesPerSecond extends the timeout of a PUT.
+	minBytesPerSecond = 256 << 10
 )
 
 // put writes one object. Every attempt is the same request, so at most one takes effect (R6).
@@ -43,7 +46,7 @@ func (p *put) send() {
 			p.readKey()
 		}
 	}
-	ring.options.Store.PutSlot(p.slot, p.expected, p.content, maxRequestTimeout, func(version Version, err error) {
+	ring.options.Store.PutSlot(p.slot, p.expected, p.content, maxRequestTimeout+p.getTransferTime(minBytesPerSecond), func(version Version, err error) {
 		switch {
 		case p.isDone():
 		case err == nil:
@@ -54,12 +57,11 @@ func (p *put) send() {
 		}
 	})
 	// The attempt continues meanwhile, so a slow service still completes it.
-	ring.env.After(p.getAnswerDelay(), resolveOnce)
+	ring.env.After(keyWriteInterval+p.getTransferTime(expectedBytesPerSecond)<<min(attempt-1, maxDoublingCount), resolveOnce)
 }
 
-func (p *put) getAnswerDelay() time.Duration {
-	transferTime := time.Duration(p.content.getLength()) * time.Second / minBytesPerSecond
-	return (keyWriteInterval + transferTime) << min(p.attemptCount-1, maxDoublingCount)
+func (p *put) getTransferTime(bytesPerSecond int) time.Duration {
+	return time.Duration(p.content.getLength()) * time.Second / time.Duration(bytesPerSecond)
 }
 
 // readKey learns the result of the attempts so far. The header has a nonce and the head, so it identifies the object.
@@ -68,7 +70,7 @@ func (p *put) readKey() {
 		return
 	}
 	ring, encodedHeader := p.writer.ring, p.content.parts[0]
-	ring.options.Store.GetSlot(p.slot, len(encodedHeader), 2*p.getAnswerDelay(), func(object Object, err error) {
+	ring.options.Store.GetSlot(p.slot, len(encodedHeader), AnswerTimeout, func(object Object, err error) {
 		switch {
 		case p.isDone():
 		case err == nil && bytes.Equal(object.Content, encodedHeader):

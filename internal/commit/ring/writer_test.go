@@ -60,6 +60,15 @@ func TestClaimFencesEarlierWriters(t *testing.T) {
 	require.False(t, first.CanAppend())
 }
 
+// A term's later objects would replace objects of the chain, if they did not wait for its claim.
+func TestClaimYieldsNoWriterUntilItIsConfirmed(t *testing.T) {
+	f := newFixture(t, 1, 16, 0)
+	f.takeOver()
+	f.holdPuts(2)
+	_, err := f.tryClaim(f.find(0), ring.Claim{Epoch: f.newEpoch()})
+	require.ErrorIs(t, err, ring.ErrTimeout)
+}
+
 func TestRestrictionOutlastsHeadsAndClaims(t *testing.T) {
 	f := newFixture(t, 1, 16, 0)
 	f.takeOver().commit(1)
@@ -113,6 +122,21 @@ func TestWriterOutlastsAnOutage(t *testing.T) {
 	for range 17 {
 		require.Empty(t, f.find(0).RestoreEvidence, "the late PUT is no restore")
 		writer.commitCovered(1)
+	}
+}
+
+func TestWriterResumesSoonAfterItsRequestsWereLost(t *testing.T) {
+	for outage := range 40 {
+		f := newFixture(t, 1, 16, 0)
+		writer, isUnreachable := f.takeOver(), false
+		state, _ := writer.GetState()
+		f.options.Store = f.network.Connect(f.bucket, f.After, func() bool { return isUnreachable })
+		writer = f.claim(state)
+		isUnreachable = true
+		writer.send(f.newCommit(writer.head, 1))
+		f.runFor(time.Duration(outage) * time.Second)
+		isUnreachable = false
+		require.True(t, f.runUntil(4*time.Second, func() bool { return writer.getNumber() == 3 }), "after %d s", outage)
 	}
 }
 

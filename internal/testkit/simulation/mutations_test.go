@@ -15,11 +15,16 @@ import (
 
 // scripts/check-mutations.sh is too slow for CI. This test only keeps its input from becoming outdated.
 func TestMutationsApplyAndNameExistingTests(t *testing.T) {
+	checkMutations(t, ".")
+	checkMutations(t, "../../commit/ring")
+}
+
+func checkMutations(t *testing.T, packageDirectory string) {
 	var sources strings.Builder
-	for _, path := range testutil.Must(filepath.Glob("*_test.go")) {
+	for _, path := range testutil.Must(filepath.Glob(packageDirectory + "/*_test.go")) {
 		sources.Write(testutil.Must(os.ReadFile(path)))
 	}
-	paths := testutil.Must(filepath.Glob("mutations/*.patch"))
+	paths := testutil.Must(filepath.Glob(packageDirectory + "/mutations/*.patch"))
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		command := exec.CommandContext(t.Context(), "git", "apply", "--check", "--unidiff-zero", testutil.Must(filepath.Abs(path)))
