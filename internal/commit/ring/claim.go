@@ -77,19 +77,37 @@ func (w *Writer) loadReplacedRuns(done func()) {
 		return
 	}
 	slot := w.ring.getSlot(number)
-	w.ring.options.Store.GetSlot(slot, MaxObjectBytes, maxRequestTimeout, func(object Object, err error) {
-		switch {
-		case w.isStopped():
-		case err != nil:
-			w.lastError = err
-			w.ring.env.After(keyWriteInterval, func() { w.loadReplacedRuns(done) })
-		case object.Tag != w.tags[slot]:
+	w.readWholeObject(slot, func(object Object) {
+		if object.Tag != w.tags[slot] {
 			w.fail(fmt.Errorf("%w: key %d has changed", ErrSuperseded, slot))
-		default:
-			if h, runs, err := parseObject(w.ring.options.Signer, object.Content); err == nil && h.ringID == w.last.ringID {
-				w.replacedRuns = runs
-			}
-			done()
+			return
 		}
+		if h, runs, err := parseObject(w.ring.options.Signer, object.Content); err == nil && h.ringID == w.last.ringID {
+			w.replacedRuns = runs
+		}
+		done()
 	})
+}
+
+// readWholeObject repeats the request after doubling delays, while the earlier attempts continue, until one succeeds.
+func (w *Writer) readWholeObject(slot int, onSuccess func(Object)) {
+	var isAnswered bool
+	var sendAttempt func(delay time.Duration)
+	sendAttempt = func(delay time.Duration) {
+		if isAnswered || w.isStopped() {
+			return
+		}
+		w.ring.options.Store.GetSlot(slot, MaxObjectBytes, maxRequestTimeout, func(object Object, err error) {
+			switch {
+			case isAnswered || w.isStopped():
+			case err != nil:
+				w.lastError = err
+			default:
+				isAnswered = true
+				onSuccess(object)
+			}
+		})
+		w.ring.env.After(delay, func() { sendAttempt(2 * delay) })
+	}
+	sendAttempt(hedgeDelay)
 }

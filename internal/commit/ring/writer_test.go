@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,6 +214,16 @@ func TestFullRingBlocksHeadsButNoTakeover(t *testing.T) {
 	require.True(t, f.runUntil(time.Second, func() bool { return canAppend }))
 }
 
+func TestLostReadDelaysACarryingClaimBriefly(t *testing.T) {
+	f := newFixture(t, 1, 8, 0)
+	f.takeOver().commit(8)
+	state, start := f.find(0), f.now
+	f.options.Store = f.network.Connect(f.bucket, f.After, func() bool { return f.now.Sub(start) < time.Second })
+	f.claim(state)
+	require.Less(t, f.now.Sub(start), 2*time.Second)
+	f.requireEntries(f.find(0))
+}
+
 // The chain's last header must name no object that an orphan has replaced.
 func TestOrphanReplacesNoObjectOfTheLastHeader(t *testing.T) {
 	f := newFixture(t, 1, 8, 0)
@@ -302,4 +313,22 @@ func TestDamagedEntriesMakeTheBucketIncomplete(t *testing.T) {
 	state := f.find(0)
 	require.EqualValues(t, 1, state.FirstEntry)
 	f.requireEntries(state)
+}
+
+// BenchmarkAppend reports the event loop's share of an object of 10 MB.
+func BenchmarkAppend(b *testing.B) {
+	f := newFixture(b, 1, 0, 0)
+	writer, blocks := f.takeOver(), slices.Repeat([][]byte{make([]byte, 100_000)}, 100)
+	writer.commit(25)
+	var duration time.Duration
+	for b.Loop() {
+		commit := f.newCommit(writer.head, 1)
+		commit.Blocks, writer.head = blocks, commit.Head
+		f.runUntil(time.Minute, writer.CanAppend)
+		start := time.Now()
+		writer.Append(commit)
+		duration += time.Since(start)
+		writer.SetCoveredSize(commit.Head.Size - 25)
+	}
+	b.ReportMetric(float64(duration.Microseconds())/float64(b.N), "append-µs")
 }

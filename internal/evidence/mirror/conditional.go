@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // isConflict reports whether a conditional write was refused. Amazon S3 answers 409 to
@@ -36,6 +38,15 @@ func setPrecondition(options *minio.PutObjectOptions, expected entityTag) {
 	} else {
 		options.SetMatchETag(string(expected))
 	}
+}
+
+// formatProbeKey keeps the nodes, which probe as they start, within a limit on the writes of each key.
+func (b *Bucket) formatProbeKey(shard ct.ShardName) string {
+	key := path.Join(b.prefix, string(shard), probePath)
+	if b.NodeName == "" {
+		return key
+	}
+	return key + "." + string(b.NodeName)
 }
 
 // selectConditionalClient returns the client whose conditional writes the service

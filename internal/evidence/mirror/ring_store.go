@@ -35,7 +35,7 @@ const (
 type ringClients struct {
 	http.RoundTripper
 	client, unquotingClient *minio.Client
-	// serviceTime is the latest Date of any response, in seconds since 1970.
+	// serviceTime is the Date of the last response, in seconds since 1970.
 	serviceTime atomic.Int64
 }
 
@@ -144,7 +144,7 @@ func (s RingStore) getPrefix(ctx context.Context, key string, maxBytes int) (obj
 
 // PutSlot first waits for the bucket's test of conditional writes.
 func (s RingStore) PutSlot(ctx context.Context, slot int, expected ring.Tag, content ring.Content) (ring.Version, error) {
-	probedClient, err := s.bucket.selectConditionalClient(ctx, s.formatKey(probePath))
+	probedClient, err := s.bucket.selectConditionalClient(ctx, s.bucket.formatProbeKey(s.shard))
 	if err != nil {
 		return ring.Version{}, err
 	}
@@ -175,12 +175,16 @@ func (s RingStore) PutSlot(ctx context.Context, slot int, expected ring.Tag, con
 // KeepConnectionsOpen runs until ctx ends. A takeover of any shard of the bucket then waits for no handshake and no credentials.
 func (s RingStore) KeepConnectionsOpen(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, keepAliveInterval) {
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		var requests sync.WaitGroup
-		for range ring.FindRequestCount {
-			requests.Go(func() { _, _ = s.GetSlot(requestContext, 0, 1) })
-		}
-		requests.Wait()
-		cancel()
+		s.openConnections(ctx)
 	}
+}
+
+func (s RingStore) openConnections(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for range ring.FindRequestCount {
+		requests.Go(func() { _, _ = s.GetSlot(ctx, 0, 1) })
+	}
+	requests.Wait()
 }

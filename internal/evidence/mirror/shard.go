@@ -104,13 +104,7 @@ func (s *Shard) SetUploaders(listUploaders func() []Uploader) {
 	s.distributor.listUploaders = listUploaders
 }
 
-// formatProbeKey keeps the nodes, which probe as they start, within a limit on the writes of each key.
-func (s *Shard) formatProbeKey() string {
-	if s.bucket.NodeName == "" {
-		return s.formatKey(probePath)
-	}
-	return s.formatKey(probePath + "." + string(s.bucket.NodeName))
-}
+func (s *Shard) formatProbeKey() string { return s.bucket.formatProbeKey(s.signer.Name) }
 
 // ErrGenerationUnreadable accompanies evidence of which only Complete is valid.
 var ErrGenerationUnreadable = errors.New("cannot read the generation record")
