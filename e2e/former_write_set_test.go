@@ -42,6 +42,7 @@ func TestFormerPairAfterRecover(t *testing.T) {
 			cluster := startIdleCluster(t, harness.Options{})
 			n1, n2, n3 := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
 			if variant == "wipe-mirror" {
+				cluster.MirrorMode = config.MirrorAsynchronous // A synchronous write set does not shrink to two.
 				mirror, _, _ := cluster.startMirror()
 				cluster.configureEvidence(config.OutsideEvidence{Mirror: mirror})
 				cluster.restartNodes(cluster.Nodes...)
