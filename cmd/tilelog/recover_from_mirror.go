@@ -13,8 +13,8 @@ import (
 )
 
 const mirrorRecoveryRisk = `This forks the log if the bucket was rolled back to a snapshot, or if the cluster
-has continued without it through "tilelog mirror detach". Old machines that can
-still reach the bucket would take the shards back, so revoke their credentials first.`
+has continued without it through "tilelog mirror detach".
+Any old machine that still runs can no longer sign afterwards.`
 
 // mirrorRecovery is `tilelog recover --from-mirror`.
 type mirrorRecovery struct {

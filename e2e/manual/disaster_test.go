@@ -2,20 +2,16 @@ package manual
 
 import (
 	"fmt"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"navarretrust.example/tilelog/internal/testkit/harness/s3"
 )
 
 // deploySynchronousCluster gives the manual's cluster a mirror.
 func (s *site) deploySynchronousCluster() {
-	server := httptest.NewServer(new(s3.MemoryServer))
-	s.t.Cleanup(server.Close)
-	s.replaceLine("  none", fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: example-ct, credentials_file: s3-credentials}\n", server.URL))
+	mirrorLine, _ := s.startBucket()
+	s.replaceLine("  none", mirrorLine)
 	s.deployCluster()
 }
 

@@ -62,12 +62,14 @@ type MirrorState struct {
 	Location LocationDigest
 	// RingHint is the number of the last object that was confirmed when the head was written. It only shortens a search.
 	RingHint uint64
+	// RebuildCounter is that of the last epoch that continued the ring on new members, or zero.
+	RebuildCounter EpochCounter
 }
 
 func parseMirrorState(message *protocolpb.MirrorState) MirrorState {
 	return MirrorState{
 		Mode: MirrorMode(message.GetMode()), RingID: RingID(message.GetRingId()),
-		Location: LocationDigest(message.GetLocationDigest()), RingHint: message.GetRingHint(),
+		Location: LocationDigest(message.GetLocationDigest()), RingHint: message.GetRingHint(), RebuildCounter: EpochCounter(message.GetRebuildCounter()),
 	}
 }
 
@@ -75,5 +77,7 @@ func (s MirrorState) encode() *protocolpb.MirrorState {
 	if s.Mode == Asynchronous {
 		return nil
 	}
-	return &protocolpb.MirrorState{Mode: uint32(s.Mode), RingId: uint64(s.RingID), LocationDigest: uint64(s.Location), RingHint: s.RingHint}
+	return &protocolpb.MirrorState{
+		Mode: uint32(s.Mode), RingId: uint64(s.RingID), LocationDigest: uint64(s.Location), RingHint: s.RingHint, RebuildCounter: uint64(s.RebuildCounter),
+	}
 }

@@ -18,6 +18,10 @@ var refusalFindings = []struct {
 		"Start a member with its data directory. If all are lost, run `tilelog recover --from-mirror`.",
 	},
 	{
+		verdict.ReasonRebuiltElsewhere, "The data directories are from before a rebuild from the mirror.",
+		"If these machines were replaced, stop and erase them. Only if their replacements are lost too, run `tilelog recover --from-mirror`.",
+	},
+	{
 		verdict.ReasonHistoryUnverified, "The mirror cannot confirm that the nodes have the latest history.",
 		"If no host was restored from a snapshot and no copy of the hosts exists, run `tilelog recover`. " +
 			`Otherwise that command forks the log; see "The mirror cannot confirm the history" in the runbook.`,

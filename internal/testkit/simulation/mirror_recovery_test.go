@@ -131,6 +131,31 @@ func TestLostClusterIsRebuiltOnOtherNodes(t *testing.T) {
 	w.checker.checkProgress()
 }
 
+func TestMachinesFromBeforeARebuildClaimNothing(t *testing.T) {
+	t.Parallel()
+	w := startSynchronousWorld(t, 3, 3)
+	record, disks := w.lock.value, []*vfs.MemFS{}
+	for _, h := range w.hosts {
+		disks = append(disks, h.snapshotDisk())
+	}
+	w.loseCluster(w.hosts...)
+	w.expectRebuild(w.hosts[0])
+	w.findSequencer().restart()
+	w.expectReceipts(3)
+
+	w.close()
+	w.runFor(time.Second)
+	w.lock.value = record
+	putCount := w.getRingBucket(shardName).PutCount
+	for i, h := range w.hosts {
+		h.rollBack(disks[i])
+	}
+	w.expectReason(verdict.ReasonRebuiltElsewhere)
+	w.expectNoSignature()
+	w.expect(w.getRingBucket(shardName).PutCount == putCount, "no claim")
+	w.expectRebuild(w.hosts[0])
+}
+
 func TestRebuildKeepsTheTailOfASurvivingMinority(t *testing.T) {
 	t.Parallel()
 	w := startSynchronousWorld(t, 5, 3)

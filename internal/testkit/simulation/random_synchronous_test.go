@@ -75,7 +75,7 @@ func runSynchronousSeed(seed uint64) *world {
 	w.getRingBucket(shardName).LimitsWrites = w.drawChance(0.5)
 	i.runFaults(drawElement(w, []time.Duration{6 * time.Second, 16 * time.Second}))
 	network.LossChance, network.DelayChance = 0, 0
-	if !w.obtainReceipts(1, 10*time.Second) && w.hasReason(verdict.ReasonMembersEmpty) {
+	if !w.obtainReceipts(1, 10*time.Second) && (w.hasReason(verdict.ReasonMembersEmpty) || w.hasReason(verdict.ReasonRebuiltElsewhere)) {
 		for index := range w.nodes {
 			w.nodes[index].Draining = false // A new write set needs its full size.
 		}

@@ -419,6 +419,7 @@ type MirrorState struct {
 	RingId         uint64                 `protobuf:"fixed64,2,opt,name=ring_id,json=ringId,proto3" json:"ring_id,omitempty"`
 	RingHint       uint64                 `protobuf:"varint,3,opt,name=ring_hint,json=ringHint,proto3" json:"ring_hint,omitempty"`
 	LocationDigest uint64                 `protobuf:"fixed64,4,opt,name=location_digest,json=locationDigest,proto3" json:"location_digest,omitempty"`
+	RebuildCounter uint64                 `protobuf:"varint,5,opt,name=rebuild_counter,json=rebuildCounter,proto3" json:"rebuild_counter,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -477,6 +478,13 @@ func (x *MirrorState) GetRingHint() uint64 {
 func (x *MirrorState) GetLocationDigest() uint64 {
 	if x != nil {
 		return x.LocationDigest
+	}
+	return 0
+}
+
+func (x *MirrorState) GetRebuildCounter() uint64 {
+	if x != nil {
+		return x.RebuildCounter
 	}
 	return 0
 }
@@ -2375,12 +2383,13 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\x128\n" +
 	"\x06mirror\x182 \x01(\v2 .tilelog.protocol.v1.MirrorStateR\x06mirror\x121\n" +
-	"\x14suspends_submissions\x18< \x01(\bR\x13suspendsSubmissions\"\x80\x01\n" +
+	"\x14suspends_submissions\x18< \x01(\bR\x13suspendsSubmissions\"\xa9\x01\n" +
 	"\vMirrorState\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x17\n" +
 	"\aring_id\x18\x02 \x01(\x06R\x06ringId\x12\x1b\n" +
 	"\tring_hint\x18\x03 \x01(\x04R\bringHint\x12'\n" +
-	"\x0flocation_digest\x18\x04 \x01(\x06R\x0elocationDigest\"\xbe\x02\n" +
+	"\x0flocation_digest\x18\x04 \x01(\x06R\x0elocationDigest\x12'\n" +
+	"\x0frebuild_counter\x18\x05 \x01(\x04R\x0erebuildCounter\"\xbe\x02\n" +
 	"\bSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x0ewrite_set_size\x18\x02 \x01(\rR\fwriteSetSize\x12\x1f\n" +

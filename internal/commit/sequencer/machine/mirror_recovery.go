@@ -69,6 +69,7 @@ func (t *takeover) recoverFromMirror() error {
 		err = t.adoptRingHead()
 	}
 	adopted.Membership, adopted.JoiningMembers = protocol.Membership{Current: writeSet}, writeSet
+	adopted.Mirror.RebuildCounter = t.epoch.Counter
 	if err := cmp.Or(err, t.adoptTail(reports, adopted)); err != nil {
 		return err
 	}

@@ -128,7 +128,7 @@ func (c *committer) advanceMirrorState() protocol.MirrorState {
 		return protocol.MirrorState{Mode: c.mode}
 	}
 	_, number := c.ring.writer.GetConfirmed()
-	return protocol.MirrorState{Mode: c.mode, RingID: c.ring.ringID, Location: c.mirror.location, RingHint: number}
+	return protocol.MirrorState{Mode: c.mode, RingID: c.ring.ringID, Location: c.mirror.location, RingHint: number, RebuildCounter: c.head.Mirror.RebuildCounter}
 }
 
 // DetachMirror makes a synchronous shard asynchronous without the bucket. It forks the shard if more than f

@@ -210,6 +210,9 @@ func (t *takeover) attemptRingClaim(reports protocol.Reports) error {
 	if state.Epoch.Counter >= t.epoch.Counter && state.Epoch != t.epoch {
 		return fmt.Errorf("%w: the ring holds epoch %v", errSuperseded, state.Epoch)
 	}
+	if err := verdict.CheckMembersFollowRebuild(state, reports); err != nil {
+		return err
+	}
 	if state.HasMissingKeys {
 		t.ringState = nil
 		_, err := awaitResult(t, func(callback func(struct{}, error)) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/ring"
 )
 
 // The reasons for which the bucket alone cannot continue a shard.
@@ -12,6 +13,9 @@ const (
 	ReasonRingBehind     Reason = "ring_behind"
 	ReasonRingIncomplete Reason = "ring_incomplete"
 )
+
+// ReasonRebuiltElsewhere means that the members' disks predate a rebuild from the bucket.
+const ReasonRebuiltElsewhere Reason = "rebuilt_elsewhere"
 
 // ErrNotInMirror means that neither the bucket nor any other source knows the shard.
 var ErrNotInMirror = errors.New("the bucket has no trace of the shard")
@@ -45,4 +49,13 @@ func JudgeRebuild(f RingFacts, outside Evidence, isCopyTrusted bool) error {
 			"an earlier one forks the log. Otherwise see \"Rebuild a shard read-only\" in the runbook", restoreEvidence)
 	}
 	return nil
+}
+
+// CheckMembersFollowRebuild must precede a claim. It keeps lost machines that return from deposing their replacements, which may have the same names.
+func CheckMembersFollowRebuild(state ring.State, reports protocol.Reports) error {
+	tail, counter := reports.FindLatestTail(protocol.Head{}), state.Head.Mirror.RebuildCounter
+	if !tail.Exists() || tail.Epoch.Counter >= counter {
+		return nil
+	}
+	return NewHalt(ReasonRebuiltElsewhere, "the shard was rebuilt from the bucket in epoch %d, and the members that answer are from epoch %d", counter, tail.Epoch.Counter)
 }
