@@ -13,17 +13,25 @@ import (
 
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/metadata"
-	"navarretrust.example/tilelog/internal/testkit/harness"
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // See journal/bug-mirror-lag-limits.md.
 func TestNoReceiptWhileTheMonitoredMirrorExceedsTheMergeDelay(t *testing.T) {
+	installServers(t)
+	t.Parallel()
+	// A synchronous shard commits for as long as its ring is writable.
+	for mode, refusedSuffix := range map[config.MirrorMode]string{config.MirrorAsynchronous: "", config.MirrorSynchronous: "/checkpoint"} {
+		t.Run(string(mode), func(t *testing.T) { testMergeDelay(t, mode, refusedSuffix) })
+	}
+}
+
+func testMergeDelay(t *testing.T, mode config.MirrorMode, refusedSuffix string) {
 	cluster := startEvidenceCluster(t)
+	cluster.MirrorMode = mode
 	mirror, shardURL, _ := cluster.startMirror()
 	var isMirrorDown atomic.Bool
 	cluster.interceptMirror(&mirror, func(request *http.Request) int {
-		if isMirrorDown.Load() && request.Method == http.MethodPut {
+		if isMirrorDown.Load() && request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, refusedSuffix) {
 			return http.StatusServiceUnavailable
 		}
 		return http.StatusOK
@@ -48,8 +56,15 @@ func TestNoReceiptWhileTheMonitoredMirrorExceedsTheMergeDelay(t *testing.T) {
 	require.Positive(t, announced.MergeDelaySeconds)
 
 	isMirrorDown.Store(true)
-	time.Sleep(time.Duration(announced.MergeDelaySeconds+2) * time.Second)
-	response := cluster.submitUntil(cluster.Nodes[0], cluster.issueChain(), harness.RecoveryTimeout)
-	require.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, response.StatusCode)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusServiceUnavailable, response.StatusCode) })
+	endTime := time.Now().Add(time.Duration(announced.MergeDelaySeconds) * time.Second)
+	cluster.logChain(cluster.Nodes[0], cluster.issueChain())
+	time.Sleep(time.Until(endTime))
+	cluster.waitForRefusal(cluster.Nodes[0], "mirror_stale: ")
+	sequencer := cluster.findSequencer(cluster.Nodes...)
+	cluster.killNodes(sequencer)
+	survivor := cluster.Exclude(sequencer)[0]
+	cluster.waitForRefusal(survivor, "mirror_stale: ")
+
+	isMirrorDown.Store(false)
+	cluster.logChain(survivor, cluster.issueChain())
 }

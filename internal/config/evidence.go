@@ -53,6 +53,8 @@ type Mirror struct {
 	Prefix string `json:"prefix,omitempty"`
 	// Mode stays empty if the file omits it, so that an earlier release can read the nodes' files.
 	Mode MirrorMode `json:"mode,omitempty"`
+	// IsBackupOnly says that monitors do not read the bucket, although a shard has its own monitoring prefix.
+	IsBackupOnly bool `json:"backup_only,omitempty"`
 	// CredentialsFile is an AWS shared credentials file. Sequencer and storage nodes read it.
 	CredentialsFile string `json:"credentials_file,omitempty"`
 	// UsesDefaultCredentials replaces CredentialsFile by the sources that AWS tools search.

@@ -49,6 +49,11 @@ func (m Metadata) ListPrefixes(shard Shard) []Prefix {
 	return slices.Compact([]Prefix{ParsePrefix(shard.FormatSubmissionURL()), ParsePrefix(m.FormatMonitoringURL(shard))})
 }
 
+// IsMirrorMonitored reports whether monitors are presumed to read shard from the mirror: a CDN's URL does not show its origin.
+func (s Shared) IsMirrorMonitored(shard Shard) bool {
+	return s.OutsideEvidence.HasMirror() && !s.OutsideEvidence.Mirror.IsBackupOnly && len(s.Metadata.ListPrefixes(shard)) > 1
+}
+
 // ShardDigest identifies a shard's public URLs and the certificates that it accepts.
 type ShardDigest string
 

@@ -52,6 +52,8 @@ type mirrorShard interface {
 	ReadTail(context.Context, ring.State, *protocolpb.ReadTail) (*protocolpb.Chunk, error)
 	TakeRegression() bool
 	GetMirroredSize() ct.TreeSize
+	GetCheckpointTimestamp() (_ ct.Timestamp, isUnfilled bool)
+	RefreshCheckpointTimestamp(context.Context)
 	ForgetState()
 	WriteMetadata(ctx context.Context, content []byte) error
 }
@@ -72,6 +74,8 @@ type Options struct {
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
 	// The head's generation and mode are those of a signed head.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
+	// IsMonitored, if not nil, reports whether monitors read a shard from the mirror. IsStandby is required for such shards.
+	IsMonitored, IsStandby func(ct.ShardName) bool
 	// BuildMetadata returns the shard's metadata.LogPath as of a head whose lifecycle is committed.
 	BuildMetadata func(context.Context, ct.ShardName, protocol.Head) ([]byte, error)
 	// DescribeShard queries a majority of the write set.
@@ -104,6 +108,7 @@ type shard struct {
 	// sizeReaders has each witness. mirror is nil without a mirror.
 	sizeReaders map[string]func(context.Context) (ct.TreeHead, error)
 	mirror      mirrorShard
+	isMonitored bool
 	collector   witness.Collector
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
@@ -182,6 +187,7 @@ func (s *Service) addWitness(state *shard, client *witness.Client) {
 func (s *Service) addMirror(state *shard) {
 	target := s.bucket.OpenShard(state.signer.Signer, s.options.Tiles)
 	state.mirror = target
+	state.isMonitored = s.options.IsMonitored != nil && s.options.IsMonitored(state.signer.Name)
 	if s.options.Pool != nil {
 		target.SetUploaders(func() []mirror.Uploader { return s.listUploaders(state.signer.Log) })
 	}

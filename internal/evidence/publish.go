@@ -70,6 +70,9 @@ func (s *Service) runShard(ctx context.Context, state *shard) {
 		tasks.Go(func() { state.mirror.ProbeService(ctx) })
 		tasks.Go(func() { s.scrubMirror(ctx, state) })
 	}
+	if state.isMonitored {
+		tasks.Go(func() { s.pollCheckpoint(ctx, state) })
+	}
 	name := state.signer.Name
 	for wait.SleepOrWake(ctx, publishInterval, state.takeovers) && !state.hasForked.Load() {
 		s.metrics.conflict.DeletePartialMatch(prometheus.Labels{"shard": string(name)})

@@ -241,7 +241,8 @@ func (n *node) openWriteSets(c *components) error {
 			Registerer:      n.metrics,
 			Logger:          slog.Default(),
 
-			FetchMirrorEvidence: n.newMirrorFetcher(c),
+			FetchMirrorEvidence:   n.newMirrorFetcher(c),
+			GetMonitoredTimestamp: c.getMonitoredTimestamp,
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -12,6 +13,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/commit/writeset"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/evidence"
 	"navarretrust.example/tilelog/internal/evidence/mirror"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -36,6 +38,12 @@ func (n *node) openEvidence(c *components) (err error) {
 				}
 			}
 			return protocol.Head{}, false
+		},
+		IsMonitored: func(name ct.ShardName) bool {
+			return slices.ContainsFunc(n.config.Shards, func(shard config.Shard) bool { return shard.Name == name && n.config.IsMirrorMonitored(shard) })
+		},
+		IsStandby: func(name ct.ShardName) bool {
+			return slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.Name == name && status.IsStandby })
 		},
 		BuildMetadata: func(ctx context.Context, shard ct.ShardName, head protocol.Head) ([]byte, error) {
 			return n.buildMirroredMetadata(ctx, c, shard, head)
@@ -122,6 +130,13 @@ func (c *components) openRing(shard ct.ShardName) (_ ring.BlockingStore, locatio
 		return nil, ""
 	}
 	return c.evidence.OpenRing(shard)
+}
+
+func (c *components) getMonitoredTimestamp(shard ct.ShardName) (_ ct.Timestamp, isMonitored bool) {
+	if c.evidence == nil {
+		return 0, false
+	}
+	return c.evidence.GetMonitoredTimestamp(shard)
 }
 
 func (c *components) checkMirrorWrites(ctx context.Context, shard ct.ShardName) error {

@@ -48,6 +48,7 @@ const (
 	Overloaded     = machine.Overloaded
 	Frozen         = machine.Frozen
 	Suspended      = machine.Suspended
+	MirrorStale    = machine.MirrorStale
 )
 
 const (

@@ -116,6 +116,8 @@ func (call *submitCall) encodeAnswer() (*sequencerpb.SubmitResponse, error) {
 		response.NeedsIssuers = true
 	case errors.Is(err, machine.ErrOverloaded):
 		answer.Results = slices.Repeat([]machine.Result{{Outcome: Overloaded}}, count)
+	case errors.Is(err, machine.ErrMirrorStale):
+		answer.Results = slices.Repeat([]machine.Result{{Outcome: MirrorStale}}, count)
 	case err != nil:
 		return nil, err
 	}

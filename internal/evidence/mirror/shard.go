@@ -63,6 +63,9 @@ type Shard struct {
 	uploadedTimestamp ct.Timestamp
 	hasRegressed      atomic.Bool
 	coverage          coverage
+	// checkpointTimestamp is that of the bucket's checkpoint, as last read or written.
+	checkpointTimestamp atomic.Uint64
+	hasLackedCheckpoint atomic.Bool
 
 	tailCopy tailCopy
 
@@ -156,15 +159,30 @@ func (s *Shard) swapObject(ctx context.Context, objectPath string, expected enti
 
 func (s *Shard) readCheckpoint(ctx context.Context) (ct.TreeHead, entityTag, error) {
 	content, tag, err := s.bucket.readObject(ctx, s.formatKey(ct.CheckpointPath), maxObjectBytes)
-	if err != nil || content == nil {
+	if err != nil {
 		return ct.TreeHead{}, "", err
+	}
+	if content == nil {
+		s.hasLackedCheckpoint.Store(true)
+		return ct.TreeHead{}, "", nil
 	}
 	checkpoint, err := s.signer.VerifyCheckpoint(content)
 	if err != nil {
 		return ct.TreeHead{}, "", fmt.Errorf("%s is damaged or belongs to another log: %w", s.formatKey(ct.CheckpointPath), err)
 	}
+	s.checkpointTimestamp.Store(uint64(checkpoint.Timestamp))
 	return checkpoint.TreeHead, tag, nil
 }
+
+// GetCheckpointTimestamp returns that of the last checkpoint that this process has seen in the bucket, or 0. isUnfilled
+// means that it has seen none because the bucket had none. It may overlap with any call.
+func (s *Shard) GetCheckpointTimestamp() (_ ct.Timestamp, isUnfilled bool) {
+	timestamp := ct.Timestamp(s.checkpointTimestamp.Load())
+	return timestamp, timestamp == 0 && s.hasLackedCheckpoint.Load()
+}
+
+// RefreshCheckpointTimestamp leaves the result of GetCheckpointTimestamp as it is if the read fails.
+func (s *Shard) RefreshCheckpointTimestamp(ctx context.Context) { _, _, _ = s.readCheckpoint(ctx) }
 
 // Publish records a checkpoint of an asynchronous shard, and then calls UploadIfChanged.
 func (s *Shard) Publish(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
@@ -217,6 +235,7 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 		}
 		current.head, current.tag, current.uploadedSize = checkpoint.TreeHead, tag, checkpoint.Size
 		s.coverage.setSize(checkpoint.Size)
+		s.checkpointTimestamp.Store(uint64(checkpoint.Timestamp))
 	}
 	s.state, s.uploadedTimestamp = current, current.head.Timestamp
 	s.deletePartialTiles(ctx, current.head)

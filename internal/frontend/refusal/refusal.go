@@ -58,6 +58,7 @@ var (
 	SequencerOverloaded  = Kind{http.StatusServiceUnavailable, "sequencer_overloaded"}
 	ShardNotCreated      = Kind{http.StatusServiceUnavailable, "shard_not_created"}
 	ShardSuspended       = Kind{http.StatusServiceUnavailable, "shard_suspended"}
+	MirrorStale          = Kind{http.StatusServiceUnavailable, "mirror_stale"}
 	NoMajority           = Kind{http.StatusServiceUnavailable, "no_majority"}
 	Unavailable          = Kind{http.StatusServiceUnavailable, "unavailable"}
 )

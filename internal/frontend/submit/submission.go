@@ -32,6 +32,7 @@ var (
 	errOverloaded     = refusal.SequencerOverloaded.Errorf("the sequencer's queue is full")
 	errFrozen         = refusal.ShardFrozen.Errorf("the shard is read-only")
 	errSuspended      = refusal.ShardSuspended.Errorf("the operator has suspended submissions")
+	errMirrorStale    = refusal.MirrorStale.Errorf("monitors cannot see new entries within the merge delay, because the mirror lags")
 )
 
 // step is where a submission continues, after a retry too.
@@ -122,7 +123,7 @@ func (s *submission) runStepsWithRetries(ctx context.Context) error {
 func isRetryable(err error) bool {
 	refused, ok := errors.AsType[*refusal.Error](err)
 	return ok && (refused.Kind == refusal.SequencerUnavailable || refused.Kind == refusal.IndexUnavailable ||
-		refused.Kind == refusal.DuplicateUnverified || refused.Kind == refusal.SequencerOverloaded)
+		refused.Kind == refusal.DuplicateUnverified || refused.Kind == refusal.SequencerOverloaded || refused.Kind == refusal.MirrorStale)
 }
 
 // runSteps continues until stepDone, or until a step fails.
@@ -219,6 +220,8 @@ func (s *submission) logEntry(ctx context.Context) error {
 		return errFrozen
 	case sequencer.Suspended:
 		return errSuspended
+	case sequencer.MirrorStale:
+		return errMirrorStale
 	}
 	return refusal.Unavailable.Errorf("unknown sequencer outcome %d", finished.result.Outcome)
 }

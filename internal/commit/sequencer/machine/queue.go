@@ -48,6 +48,8 @@ const (
 	Frozen
 	// Suspended shards accept none until an operator resumes them.
 	Suspended
+	// MirrorStale corresponds to ErrMirrorStale.
+	MirrorStale
 )
 
 // Result answers one Submission. Index and Timestamp are set for Committed and Unverified.
@@ -99,6 +101,9 @@ func (m *Machine) Submit(name ct.ShardName, member topology.NodeName, submission
 		if submissions.Count() == 0 && s.isLeading() {
 			done(Answer{}, nil)
 			return nil
+		}
+		if s.isMonitoredCheckpointStale() {
+			return ErrMirrorStale
 		}
 		r := &request{submissions: submissions, length: submissions.size.getCost(), member: member, done: done}
 		if err := s.issuers.attachIssuers(r, issuers); err != nil {
