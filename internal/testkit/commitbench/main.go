@@ -23,6 +23,8 @@ type options struct {
 	tileDirectory, profileDirectory            string
 	shardCount, rate, batchSize, maxBatchCount int
 	warmUp, duration, pause                    time.Duration
+	mirrorMode                                 string
+	pausesLastNode                             bool
 	pausesSequencer                            bool
 }
 
@@ -43,6 +45,8 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "duration of the measurement")
 	flag.DurationVar(&o.pause, "pause", 0, "pause a member that is not the sequencer for this long, at the start of the measurement")
 	flag.BoolVar(&o.pausesSequencer, "pause-sequencer", false, "apply -pause to the sequencer")
+	flag.BoolVar(&o.pausesLastNode, "pause-last", false, "apply -pause to the last node that is not the sequencer, which uploads tiles")
+	flag.StringVar(&o.mirrorMode, "mirror", "", "`mode` of an in-memory mirror that answers in 100 ms: asynchronous, synchronous, or default for a release without modes")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := runBenchmark(ctx, o)
@@ -78,6 +82,14 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	if err := harness.WaitUntilReady(ctx, cluster.Nodes...); err != nil {
 		return err
 	}
+	var bucket *mirror
+	if o.mirrorMode != "" {
+		bucket = newMirror()
+		defer bucket.Close()
+		if err := bucket.attachCluster(ctx, cluster, o.mirrorMode); err != nil {
+			return err
+		}
+	}
 	load, err := newGenerator(ctx, cluster, o)
 	if err != nil {
 		return err
@@ -87,6 +99,12 @@ func runBenchmark(ctx context.Context, o options) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	loadContext, stopLoad := context.WithCancel(ctx)
 	group.Go(func() error { return load.sendBatches(loadContext) })
+	if bucket != nil {
+		group.Go(func() error {
+			_, err := fmt.Print(bucket.measureLag(loadContext, load, time.Now().Add(o.warmUp)))
+			return err
+		})
+	}
 	group.Go(func() error {
 		defer stopLoad()
 		return measureCluster(ctx, cluster, load, o)

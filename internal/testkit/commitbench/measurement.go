@@ -32,7 +32,7 @@ type sample struct {
 
 func sampleNodes(ctx context.Context, cluster *harness.Dev) (samples []sample, _ error) {
 	for _, node := range cluster.Nodes {
-		process, err := procfs.NewProc(node.InitialPID)
+		process, err := procfs.NewProc(node.Process().PID())
 		if err != nil {
 			return nil, err
 		}
@@ -89,8 +89,10 @@ func measureCluster(ctx context.Context, cluster *harness.Dev, load *generator, 
 	}
 	if o.pause > 0 {
 		paused := sequencerNode
-		if !o.pausesSequencer {
-			paused = cluster.Exclude(sequencerNode)[0]
+		if others := cluster.Exclude(sequencerNode); o.pausesLastNode {
+			paused = others[len(others)-1]
+		} else if !o.pausesSequencer {
+			paused = others[0]
 		}
 		tasks.Go(func() error { return pauseMember(ctx, paused, load, o) })
 	}
@@ -119,11 +121,11 @@ func saveProfile(node *harness.Node, kind string, o options) error {
 
 // pauseMember prints how long member then needs to follow the checkpoints again.
 func pauseMember(ctx context.Context, member *harness.Node, load *generator, o options) error {
-	if err := syscall.Kill(member.InitialPID, syscall.SIGSTOP); err != nil {
+	if err := syscall.Kill(member.Process().PID(), syscall.SIGSTOP); err != nil {
 		return err
 	}
 	wait.Sleep(ctx, o.pause)
-	if err := syscall.Kill(member.InitialPID, syscall.SIGCONT); err != nil {
+	if err := syscall.Kill(member.Process().PID(), syscall.SIGCONT); err != nil {
 		return err
 	}
 	for resumeTime := time.Now(); time.Since(resumeTime) < o.duration-o.pause && wait.Sleep(ctx, 50*time.Millisecond); {
@@ -139,13 +141,13 @@ func pauseMember(ctx context.Context, member *harness.Node, load *generator, o o
 func printReport(nodes []*harness.Node, before, after []sample, totals loadTotals, elapsed time.Duration) {
 	count, totalSeconds := float64(totals.committedCount), 0.0
 	computeIncrease := func(i int, series string) float64 { return after[i].metrics[series] - before[i].metrics[series] }
-	fmt.Println("node  CPU µs/entry  allocated B/entry  disk B/entry  peak MiB  unsealed segments  unindexed entries")
+	fmt.Println("node  CPU µs/entry  allocated B/entry  disk B/entry  peak MiB  unsealed segments  unindexed entries  uploaded tiles")
 	for i, node := range nodes {
 		seconds := after[i].cpuSeconds - before[i].cpuSeconds
 		totalSeconds += seconds
-		fmt.Printf("%-4s  %12.2f  %17.0f  %12.0f  %8.0f  %17.0f  %17.0f\n", node.Name, 1e6*seconds/count, computeIncrease(i, "go_memstats_alloc_bytes_total")/count,
+		fmt.Printf("%-4s  %12.2f  %17.0f  %12.0f  %8.0f  %17.0f  %17.0f  %14.0f\n", node.Name, 1e6*seconds/count, computeIncrease(i, "go_memstats_alloc_bytes_total")/count,
 			(after[i].writtenBytes-before[i].writtenBytes)/count, after[i].peakMemoryBytes/(1<<20),
-			after[i].sumSeries("tilelog_segments_unsealed"), after[i].sumSeries("tilelog_dedup_lag_entries"))
+			after[i].sumSeries("tilelog_segments_unsealed"), after[i].sumSeries("tilelog_dedup_lag_entries"), computeIncrease(i, "tilelog_evidence_uploaded_tiles_total"))
 	}
 	for i, node := range nodes {
 		var means []string
