@@ -32,6 +32,7 @@ func newSyntheticLogCommand() *cobra.Command {
 	flags.Uint64Var((*uint64)(&options.Size), "entries", 1_000_000, "tree size")
 	flags.Uint64Var(&options.CertificateInterval, "certificate-interval", 4096, "one entry in this many is a real certificate, and the others have 8 bytes")
 	flags.BoolVar(&options.IsRealSize, "real-size", false, "give the other entries the size and the compressibility of RSA certificates")
+	flags.StringVar(&options.RootsFile, "roots-file", "", "`file` that caches the segment roots, so that only the first start hashes the log")
 	flags.TimeVar(&options.NotAfter, "not-after", time.Time{}, []string{time.DateOnly}, "expiry `date` of the certificates, within the shard's range")
 	for _, name := range []string{"key", "origin", "ca", "not-after"} {
 		cobra.CheckErr(command.MarkPersistentFlagRequired(name))

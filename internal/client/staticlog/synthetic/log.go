@@ -49,6 +49,8 @@ type Options struct {
 	Duplicates map[ct.LeafIndex]ct.LeafIndex
 	// ExtraIssuers end the chains of the certificates, one each, in turn. They certify nothing.
 	ExtraIssuers [][]byte
+	// RootsFile, if set, caches the segment roots. New creates it if it does not exist.
+	RootsFile string
 }
 
 // GetTimestamp returns the timestamp of an entry.
@@ -140,19 +142,14 @@ type Log struct {
 	objects map[string][]byte
 }
 
-// New hashes every entry once, on all cores, and signs the tree.
+// New hashes every entry once, on all cores, unless RootsFile exists, and signs the tree.
 func New(ctx context.Context, options Options) (*Log, error) {
 	l := &Log{Options: options, segmentRoots: make([]ct.Hash, options.Size/ct.SegmentSize), objects: map[string][]byte{}}
 	var err error
 	if l.templates, err = options.newTemplates(); err != nil {
 		return nil, err
 	}
-	err = parallel.VisitRange(ctx, runtime.GOMAXPROCS(0), 0, uint64(len(l.segmentRoots)), func(_ context.Context, index uint64) error {
-		hashes, err := l.hashEntries(ct.Tile{Level: 1, Index: index, Width: ct.TileWidth})
-		l.segmentRoots[index] = tree.ComputeRoot(hashes)
-		return err
-	})
-	if err != nil {
+	if err := l.loadSegmentRoots(ctx); err != nil {
 		return nil, err
 	}
 	var frontier tree.Frontier
