@@ -70,6 +70,7 @@ func TestOldDataTilesOnlyInTheBucket(t *testing.T) {
 	cluster := startIdleCluster(t, harness.Options{NodeCount: 4, SkipCreation: true})
 	require.NoError(t, cluster.ImportSyntheticLogs(t.Context(), 1))
 	shard := cluster.Target.Logs[0].Name
+	cluster.MirrorMode = config.MirrorAsynchronous // Submissions continue while the bucket is down.
 	mirror, shardURL, _ := cluster.startMirror()
 	var isBucketDown atomic.Bool
 	cluster.interceptMirror(&mirror, func(*http.Request) int {

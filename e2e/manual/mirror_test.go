@@ -2,8 +2,10 @@ package manual
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,11 @@ func (s *site) startBucket() (mirrorLine string, _ *s3.Proxy) {
 	proxy := s3.NewProxy(new(s3.MemoryServer), s3.Conditions{})
 	server := httptest.NewServer(proxy)
 	s.t.Cleanup(server.Close)
-	return fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: example-ct, credentials_file: s3-credentials}\n", server.URL), proxy
+	return formatMirrorLine(server.URL), proxy
+}
+
+func formatMirrorLine(endpoint string) string {
+	return fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: example-ct, credentials_file: s3-credentials}\n", endpoint)
 }
 
 func makeAsynchronous(mirrorLine string) string {
@@ -61,10 +67,6 @@ func TestWorkingMirrorIsReplacedInTwoSteps(t *testing.T) {
 		s.replaceLine("mirror:", changed)
 		s.requireApplyRefusal("--allow-outage", "first apply `mode: asynchronous` with the present mirror")
 	}
-	s.replaceLine("mirror:", first)
-	s.writeFile("s3-credentials", "[default]\naws_access_key_id = other\naws_secret_access_key = other\n")
-	require.NotContains(t, s.runScript(applyCommand), "To restart")
-
 	s.requireNoLoss("n1 n2 n3", func() {
 		s.replaceLine("mirror:", makeAsynchronous(first))
 		s.runScript(applyCommand)
@@ -90,7 +92,7 @@ func TestLogContinuesAfterTheLossOfItsBucket(t *testing.T) {
 			s.requireMirrorMode("synchronous")
 			s.requireNoLoss("n1 n2 n3", func() {
 				proxy.SetDown(true)
-				s.waitForProblem("waiting for the mirror's bucket")
+				s.waitForProblem("The mirror is down or lost")
 				s.replaceLine("mirror:", next)
 				s.requireApplyRefusal("--allow-outage", "tilelog mirror detach")
 				s.requireRefusal("command tilelog mirror detach < /dev/null", "not confirmed")
@@ -106,4 +108,49 @@ func TestLogContinuesAfterTheLossOfItsBucket(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNewCredentialsEndAnOutageWithoutARestart(t *testing.T) {
+	s := newSite(t)
+	var requiredKey atomic.Value
+	requiredKey.Store("test")
+	bucket := new(s3.MemoryServer)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.Header.Get("Authorization"), fmt.Sprintf("Credential=%s/", requiredKey.Load())) {
+			bucket.ServeHTTP(response, request)
+		} else {
+			response.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	t.Cleanup(server.Close)
+	s.replaceLine("  none", formatMirrorLine(server.URL))
+	s.deployCluster()
+	s.requireMirrorMode("synchronous")
+	s.requireNoLoss("n1 n2 n3", func() {
+		requiredKey.Store("other")
+		s.waitForProblem("The mirror is down or lost")
+		s.writeFile("s3-credentials", "[default]\naws_access_key_id = other\naws_secret_access_key = other\n")
+		require.NotContains(t, s.runScript(applyCommand), "To restart")
+		s.requireMirrorMode("synchronous")
+	})
+}
+
+func TestBucketAndOneHostAreLostInAPowerCut(t *testing.T) {
+	s := newSite(t)
+	lost, proxy := s.startBucket()
+	s.replaceLine("  none", lost)
+	s.deployCluster()
+	s.requireMirrorMode("synchronous")
+	s.requireNoLoss("n1 n2", func() {
+		s.controlNodes("kill", "n1 n2 n3")
+		proxy.SetDown(true)
+		s.controlNodes("start", "n1 n2")
+		s.waitForProblem("The mirror is down or lost")
+		require.Contains(t, s.runSection("The mirror is down or lost"), "n3 does not answer")
+		require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
+
+		s.replaceLine("mirror:", "  none\n")
+		s.runScript(applyCommand)
+		s.requireMirrorMode("asynchronous")
+	})
 }
