@@ -50,7 +50,7 @@ so a wrong hint costs only time. At any sign of a restore it reads all 256 heade
 | Each read once, and again after 400 ms | 163, 653 | 515, 1,125 | 855, 1,163 |
 | **Each read twice at once** | 107, 262 | 442, 931 | 823, 1,069 |
 
-The limit is three requests in sequence, 300 ms. The rest is the spread of the two PUTs, which cannot be hedged. The first head's PUT does not wait for the 200 ms between heads.
+The limit is three requests in sequence, 300 ms. The rest is the spread of the two PUTs, which were not hedged in this measurement. The first head's PUT does not wait for the 200 ms between heads.
 
 The ring has its own connections, so no upload of a tile delays it. Standbys keep 18 open, at 3.1 million GETs a month each. That should save a TCP and a TLS handshake; it was not measured against a remote service.
 
