@@ -56,6 +56,9 @@ func (p *put) send() {
 			resolveOnce()
 		}
 	})
+	if attempt == 1 {
+		ring.env.After(ring.putDurations.getSlowDuration(), p.hedge)
+	}
 	// The attempt continues meanwhile, so a slow service still completes it.
 	ring.env.After(keyWriteInterval+p.getTransferTime(expectedBytesPerSecond)<<min(attempt-1, maxDoublingCount), resolveOnce)
 }
@@ -89,6 +92,7 @@ func (p *put) readKey() {
 func (p *put) acknowledge(version Version) {
 	w := p.writer
 	p.isAcknowledged, p.content = true, Content{}
+	w.ring.putDurations = w.ring.putDurations.add(w.ring.env.Now().Sub(p.startTime))
 	w.tags[p.slot], w.writeTimes[p.slot] = version.Tag, w.ring.env.Now()
 	w.serviceTime = selectLaterTime(w.serviceTime, version.ServiceTime)
 	w.confirmObjects()

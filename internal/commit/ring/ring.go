@@ -60,9 +60,10 @@ type Options struct {
 
 // Ring is one shard's ring. Its callbacks run exactly once, after the method has returned.
 type Ring struct {
-	options  Options
-	env      Environment
-	location protocol.LocationDigest
+	options      Options
+	env          Environment
+	location     protocol.LocationDigest
+	putDurations putDurations
 }
 
 // New sends no request.

@@ -152,7 +152,9 @@ func (w *Writer) Append(commit Commit) {
 		next.coverage = next.coverage.extendTo(size, next.number)
 		body = appendRun(nil, commit.Start, size, commit.Issuers, commit.Blocks...)
 	}
-	w.nextHeadTime = w.ring.env.Now().Add(w.ring.options.MinInterval)
+	if w.last.number > w.claimNumber { // The submissions that have waited for a takeover follow its first head.
+		w.nextHeadTime = w.ring.env.Now().Add(w.ring.options.MinInterval)
+	}
 	w.sendObject(next, body)
 }
 

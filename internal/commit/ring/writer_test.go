@@ -163,12 +163,14 @@ func TestOperationsEndWhileTheBucketIsDown(t *testing.T) {
 }
 
 func TestWriterPacesItsPuts(t *testing.T) {
-	f := newFixture(t, 1, 3, 2)
+	f := newFixture(t, 1, 4, 3)
 	f.createKeys(f.find(0))
 	f.runFor(time.Second)
 	f.bucket.LimitsWrites = true
 	writer := f.takeOver()
 	require.True(t, writer.CanAppend(), "the first head follows the claim at once")
+	writer.send(f.newCommit(writer.head, 1))
+	require.True(t, writer.CanAppend(), "so does the second")
 	writer.send(f.newCommit(writer.head, 1))
 	start := f.now
 	writer.send(f.newCommit(writer.head, 1))
