@@ -21,7 +21,12 @@ func (s *shard) isEarlyFenceDue() bool {
 // Nothing is appended before the record is checked, or committed before the claim.
 // See journal/distant-failover.md.
 func (t *takeover) takeOverWithEarlyFence() error {
-	knownHead, awaitRecord := t.latestHead, startOperation(t, t.readLock)
+	knownHead, awaitRecord := t.latestHead, startOperation(t, func(callback func([]byte, error)) {
+		t.readLock(func(encoded []byte, err error) {
+			t.hasLockAnswered = err == nil
+			callback(encoded, err)
+		})
+	})
 	if err := t.learnBootIDs(); err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type takeover struct {
 	// minTailSize is observedCommitSize from before the fences. A later value may be that of a later epoch.
 	minTailSize ct.TreeSize
 
+	// hasLockAnswered is set during an early fence, which reads the answer only after the ring's claim.
+	hasLockAnswered bool
 	// fenceTime is that of the first fence.
 	fenceTime time.Time
 
