@@ -16,7 +16,7 @@ const (
 	// hedgedCopyCount requests are sent at once for each read on a failover's critical path. The first answer counts.
 	hedgedCopyCount = 2
 	// FindRequestCount is the number of requests with which Find starts, given a hint and the default options.
-	FindRequestCount = hedgedCopyCount * (1 + 2*defaultMaxInFlight)
+	FindRequestCount = hedgedCopyCount * 3 * defaultMaxInFlight
 )
 
 // Find yields the end of the chain (R2), and the tags that a claim needs (R4). If hint is the number of a recently
@@ -125,10 +125,12 @@ func (r *Ring) parseSlot(slot int, content []byte) (*header, error) {
 }
 
 // readWindow covers the objects that a writer can send between the confirmation of first and the next hint.
+// It also covers those between first and its anchor, in case first is the end.
 func (s *search) readWindow(first uint64) {
 	s.windowCount++
-	for i := range uint64(2 * s.ring.options.MaxInFlight) {
-		if slot := s.ring.getSlot(first + i); !s.reads[slot].isStarted() {
+	depth := uint64(s.ring.options.MaxInFlight)
+	for number := first - min(first, depth-1); number < first+2*depth; number++ {
+		if slot := s.ring.getSlot(number); !s.reads[slot].isStarted() {
 			s.readSlot(slot, typicalHeaderBytes, hedgedCopyCount)
 		}
 	}

@@ -54,7 +54,7 @@ func (s *shard) isIsolated() bool {
 // encodeHeartbeat returns the term's epoch, or nil unless isLeading. After an early fence,
 // heartbeats wait for the lock's answer, because another standby may reach the lock.
 func (s *shard) encodeHeartbeat() *protocolpb.Epoch {
-	if !s.isLeading() || !s.term.record.Exists() && s.term.takeover.recovery == nil {
+	if !s.isLeading() || !s.term.record.Exists() && s.term.takeover.recovery == nil && !s.term.takeover.hasLockAnswered {
 		return nil
 	}
 	return s.term.epoch.Encode()
