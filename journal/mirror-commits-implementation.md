@@ -23,6 +23,7 @@ the code decides differently or in addition. The code is in `machine/ring_*.go`,
 | T2 | A renewal's predecessor finishes its PUTs. | It stops sending, and the successor claims from its state without a search. A handover waits up to 400 ms for the same. | A PUT that lands after the successor's listing ends the successor's term (R6). |
 | O2 | The head names the absent members. | The term waits for each member that it has fenced. | No other takeover adopts the head, so nobody would read the names. |
 | O2 | The bucket is not asked. | If it does answer, the tail must not lack its head. | It costs one timeout in a rare command. |
+| R6 | A PUT is repeated after 1 s at the earliest. | A slow one is [repeated at once](synchronous-latency.md). | It shortens the p99 by about 100 ms. |
 | C3 | A PUT is repeated without end. | After 3 s without a result, the term ends. A node whose last request failed searches the ring before it disturbs the lock or the members. | Only this node may have lost its path to the bucket. |
 | T3 | The cold start waits 5 s. | The standby waits, before it starts a term. | Standbys that waited inside their terms would wake in turn, and supersede each other. |
 

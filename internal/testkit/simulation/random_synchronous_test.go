@@ -81,6 +81,9 @@ func runSynchronousSeed(seed uint64) *world {
 		}
 		w.repeatUntil(10*time.Second, func() bool { return w.findSequencer() != nil }, func() { w.tracef("recovery: %v", w.hosts[0].recoverFromMirror(machine.MirrorRecovery{})) })
 	}
+	if !i.hasIntactRing && w.isHistoryUnverified() { // The asynchronous rules apply to a closed or restored ring.
+		w.runRecoverWithRetries()
+	}
 	w.checker.checkProgress()
 	return w
 }
