@@ -67,7 +67,7 @@ func TestHAProxyLimitsPendingSubmissions(t *testing.T) {
 		"in an outage":             {[]string{"gt 500", "gt 0"}, 1, 0, smallFlowCount},
 		"after an outage":          {[]string{"gt 500", "gt 0"}, 1, 14, 28},
 		"in a takeover":            {[]string{"gt 500", "gt 0", "(250ms)", "(1ms)"}, 1, 31, 30},
-		"at the total limit":       {[]string{"gt 24000", "gt 0"}, 0, 30, smallFlowCount},
+		"at the total limit":       {[]string{"gt 43000", "gt 0"}, 0, 30, smallFlowCount},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forwardedCount := countForwardedRequests(t, test.edits, func(url string) {

@@ -7,8 +7,17 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/throughput"
 )
 
-// maxSteadyP99 is in milliseconds.
-const maxSteadyP99 = 250
+func (f *figures) isSynchronous() bool {
+	return findLastShard(f.whole.cluster).MirrorMode == "synchronous"
+}
+
+// getMaxSteadyP99 is in milliseconds.
+func (f *figures) getMaxSteadyP99() float64 {
+	if f.isSynchronous() {
+		return 750
+	}
+	return 250
+}
 
 // goal returns how f misses it, or "".
 type goal func(f *figures) string
@@ -23,6 +32,26 @@ func newLimit(name string, limit float64, read func(*figures) float64) goal {
 	}
 }
 
+// selectByMode returns one goal for an asynchronous shard, and another for a synchronous one.
+func selectByMode(asynchronous, synchronous goal) goal {
+	return func(f *figures) string {
+		if f.isSynchronous() {
+			return synchronous(f)
+		}
+		return asynchronous(f)
+	}
+}
+
+func limitWriteGap(limit float64) goal {
+	return newLimit("write gap s", limit, func(f *figures) float64 { return f.whole.longestGap })
+}
+
+func limitP99DuringReturn(limit float64) goal {
+	return newLimit("p99 ms meanwhile", limit, func(f *figures) float64 {
+		return f.surviving.sumSpan(span{f.after.first, int64(min(float64(f.after.first)+f.rejoinSeconds, float64(f.after.limit)))}).GetQuantile(0.99)
+	})
+}
+
 func limitLostSeconds(limit float64) goal {
 	return newLimit("lost s", limit, func(f *figures) float64 { return f.whole.lostSeconds })
 }
@@ -30,17 +59,17 @@ func limitLostSeconds(limit float64) goal {
 var (
 	normalAfterwards = newLimit("s until normal afterwards", 5, func(f *figures) float64 { return f.after.recoverySeconds })
 
-	steadyGoals   = []goal{newLimit("p99 ms", maxSteadyP99, func(f *figures) float64 { return f.whole.getP99() })}
-	failoverGoals = []goal{limitLostSeconds(0.1), newLimit("write gap s", 1, func(f *figures) float64 { return f.whole.longestGap })}
+	steadyGoals = []goal{func(f *figures) string {
+		return newLimit("p99 ms", f.getMaxSteadyP99(), func(f *figures) float64 { return f.whole.getP99() })(f)
+	}}
+	failoverGoals = []goal{selectByMode(limitLostSeconds(0.1), limitLostSeconds(0.25)), selectByMode(limitWriteGap(1), limitWriteGap(1.5))}
 	siteGoals     = []goal{
 		newLimit("lost s", 0.25, func(f *figures) float64 { return f.during.lostSeconds }),
 		newLimit("lost s at the return", 0.25, func(f *figures) float64 { return f.after.lostSeconds }),
 	}
 	returnGoals = []goal{
 		newLimit("s until it counts", 20, func(f *figures) float64 { return f.rejoinSeconds }),
-		newLimit("p99 ms meanwhile", 500, func(f *figures) float64 {
-			return f.surviving.sumSpan(span{f.after.first, int64(min(float64(f.after.first)+f.rejoinSeconds, float64(f.after.limit)))}).GetQuantile(0.99)
-		}),
+		selectByMode(limitP99DuringReturn(500), limitP99DuringReturn(1500)), // Twice the steady limit.
 	}
 	slowMachineGoals = []goal{limitLostSeconds(0.5), newLimit("s until normal", 10, func(f *figures) float64 { return f.during.recoverySeconds })}
 	spareGoals       = []goal{func(f *figures) string {

@@ -76,7 +76,7 @@ func (f *figures) formatLine() string {
 	} else if hasGoals {
 		outcome = "met"
 	}
-	if f.before.getP99() > maxSteadyP99 {
+	if f.before.getP99() > f.getMaxSteadyP99() {
 		outcome += ", BUT SLOW BEFORE THE EVENT"
 	}
 	formatWindows := func(format func(window) string) string {
