@@ -43,5 +43,6 @@ a heartbeat of the new epoch during a takeover, which must not fail the check.
 
 A refusal during an outage of the bucket needed no new code. The term ends after 3 s without a PUT's result, and the submit nodes then treat the shard like any other without a sequencer.
 
-**Check.** The 50 tests of the manual that configure no mirror, or their own, were run once with a synchronous one. 45 passed. Three expect a refusal that a synchronous mirror makes unnecessary, and two
-could not install their own mirror.
+**Check.** Tests that were written without a mirror were run once with a synchronous one. Of 50 tests of the manual, 45 passed: three expect a refusal or a halt that the mirror makes
+unnecessary, and two could not install their own. Of 42 tests of health, clocks, procedures and faults, 31 passed. Two of the others expect a write set of two, seven a halt or a refusal after a rollback, and one
+replaces a node's outside evidence. The last forbids a text in the progress lines of `status --wait`, which appear if the wait exceeds a second.

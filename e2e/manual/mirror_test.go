@@ -154,3 +154,19 @@ func TestBucketAndOneHostAreLostInAPowerCut(t *testing.T) {
 		s.requireMirrorMode("asynchronous")
 	})
 }
+
+func TestApplyFailsIfTheModeDoesNotComeIntoForce(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	mirror, proxy := s.startBucket()
+	s.replaceLine("  none", makeAsynchronous(mirror))
+	s.runScript(applyCommand)
+	proxy.SetDown(true)
+	s.replaceLine("mirror:", mirror)
+	s.requireRefusal(applyCommand+" --start-timeout 10s", "the shards [2027h1 2027h2] are not synchronous after 10s")
+	require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
+
+	proxy.SetDown(false)
+	require.NotContains(t, s.runScript(applyCommand), "To restart")
+	s.requireMirrorMode("synchronous")
+}
