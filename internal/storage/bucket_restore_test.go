@@ -2,13 +2,16 @@ package storage_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -316,4 +319,25 @@ func TestSegmentIsRebuiltAfterTheRemovalOfAllItsHolders(t *testing.T) {
 	defer c.table.Store(&table) // The cleanup updates each node's row.
 	c.table.Store(new(table[:3]))
 	c.waitForCopies(0, 3)
+}
+
+func TestSilentNodeThatIsDownDelaysNoReadFromTheBucket(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 5} {
+		c, bucket := newMirroredCluster(t, nodeCount, 0, refuseCopies)
+		bucket.addSegmentObject(t, 0)
+		for _, node := range c.nodes[1:] {
+			node.start()
+		}
+		pool := &stallingPool{Pool: c.peers.Add("reader", topology.RoleRead).Pool, stalledNode: c.nodes[0].Name}
+		options := c.getClientOptions(nil)
+		options.Pool = pool
+		reader := testutil.Must(storage.Open(options))
+		// A read that waited for the node would take 10 s.
+		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+		defer cancel()
+		_, tileErr := reader.ReadTile(ctx, testShard, ct.Tile{Index: 3, Width: ct.TileWidth})
+		_, keysErr := reader.ReadKeys(ctx, testShard, 0, segment.KeyRange{Last: 0xff})
+		require.NoError(t, errors.Join(tileErr, keysErr))
+	}
 }

@@ -89,6 +89,8 @@ type Archive struct {
 	level1Tiles                                               *cache.Cache[segment.ID, []byte]
 	largeTiles                                                *cache.Cache[tileKey, pageDigests]
 	sizes                                                     *cache.Cache[ct.LogID, observedSize]
+	// indexReadAt is the time of the last read of keys for a build of the index.
+	indexReadAt atomic.Pointer[time.Time]
 
 	failedReads, lastResortReads, uploads prometheus.Counter
 }

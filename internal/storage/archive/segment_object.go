@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/paged"
+	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
@@ -126,7 +127,22 @@ func (a *Archive) ReadKeys(ctx context.Context, id segment.ID, keyRange segment.
 	if err = s.readObject(ctx, id, readKeys); isDamage(err) {
 		err = s.readDerivedObject(ctx, id, readKeys)
 	}
+	// The index's checks and scans read one block, and can continue for hours.
+	if err == nil && keyRange.First>>8 != keyRange.Last>>8 {
+		a.indexReadAt.Store(new(time.Now()))
+	}
 	return keys, s.finishRead(ctx, id, fmt.Sprintf("the data tiles of segment %d", id.Index), err)
+}
+
+// WaitForIndex returns once the node's index has read no keys from the bucket for pollInterval. Submissions wait
+// for that index, and a node without receipts throttles nothing. A build that cannot continue delays no caller.
+func (a *Archive) WaitForIndex(ctx context.Context) error {
+	for readAt := a.indexReadAt.Load(); readAt != nil && time.Since(*readAt) < pollInterval; readAt = a.indexReadAt.Load() {
+		if !wait.Sleep(ctx, pollInterval-time.Since(*readAt)) {
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 // readDerivedObject calls use with an object that it derives from the data tiles, unless one is cached.

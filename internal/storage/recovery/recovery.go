@@ -75,7 +75,7 @@ type Recovery struct {
 	shards  table.Table[ct.LogID, *shard]
 	// restoreSlots is granted in order of arrival, so the shards alternate.
 	restoreSlots *semaphore.Weighted
-	// rebuildSlots leaves half of the processors to the index, for which submissions wait.
+	// rebuildSlots bounds the processors and the prefetched tiles of rebuilds.
 	rebuildSlots *semaphore.Weighted
 	// rebuilding has a key for each segment.ID that had no copy, and that this node is rebuilding or distributing.
 	rebuilding sync.Map

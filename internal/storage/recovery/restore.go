@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,6 +171,6 @@ func (s *shard) rebuildSegment(ctx context.Context, id segment.ID, reportedCount
 		return err
 	}
 	return client.RebuildCopy(ctx, id, root, disk.KeepReserve, func() error {
-		return s.options.Scheduler.WaitForTurn(ctx, scheduler.Repair, ct.TileWidth)
+		return cmp.Or(s.options.Archive.WaitForIndex(ctx), s.options.Scheduler.WaitForTurn(ctx, scheduler.Repair, ct.TileWidth))
 	})
 }

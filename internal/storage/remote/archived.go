@@ -74,7 +74,7 @@ func (c *Client) IsChosenHolder(ctx context.Context, id segment.ID) bool {
 
 // HasReadableCopy reports whether any node supplies the level 1 tile of segment id, even from a damaged copy.
 func (c *Client) HasReadableCopy(ctx context.Context, id segment.ID) bool {
-	_, err := c.readPageFromCopies(ctx, &pageRequest{id: id, tile: ct.Tile{Level: 1, Index: uint64(id.Index), Width: ct.TileWidth}})
+	_, err := c.readPageFromCopies(ctx, &pageRequest{id: id, needsCopy: true, tile: ct.Tile{Level: 1, Index: uint64(id.Index), Width: ct.TileWidth}})
 	return err == nil
 }
 

@@ -29,7 +29,7 @@ type Bucket interface {
 
 // readPageWithoutCopy does not apply if a holder has rejected the bucket's tile by its own digest.
 func (c *Client) readPageWithoutCopy(ctx context.Context, request *pageRequest) (segment.Page, error) {
-	if request.archivedHolder != "" || ctx.Err() != nil {
+	if request.archivedHolder != "" || request.needsCopy {
 		return segment.Page{}, errNoPage
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -65,7 +65,7 @@ func readBucket[T any](c *Client, id segment.ID, readLocal func(Bucket) (T, erro
 			return value, firstErr
 		}
 	}
-	names := slices.DeleteFunc(c.sortByHealth(c.GetTable().Rank(id)), func(name topology.NodeName) bool { return name == c.options.Name && c.options.Disk != nil })
+	names := slices.DeleteFunc(c.sortByHealth(c.GetTable().Filter(placement.IsLive).Rank(id)), func(name topology.NodeName) bool { return name == c.options.Name && c.options.Disk != nil })
 	for _, name := range names[:min(len(names), placement.CopyCount)] {
 		value, err := readRemote(name)
 		switch status.Code(err) {

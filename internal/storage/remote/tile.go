@@ -27,6 +27,8 @@ type pageRequest struct {
 	pageIndex int
 	// archivedHolder is set once a node has answered that it has only the digest of the tile.
 	archivedHolder topology.NodeName
+	// needsCopy excludes the bucket.
+	needsCopy bool
 }
 
 // pageSource returns a verified page, whose content belongs to the caller. It
@@ -36,7 +38,6 @@ type pageSource func(*Client, context.Context, *pageRequest) (segment.Page, erro
 // pageSources are tried in order, the cheapest first.
 var pageSources = []pageSource{
 	(*Client).readCachedPage, (*Client).readPageFromCopies, (*Client).readPageFromBucket, (*Client).readPageFromCompleteCopies,
-	(*Client).readPageWithoutCopy,
 }
 
 var errNoPage = errors.New("the source does not have the page")
@@ -93,7 +94,7 @@ func (c *Client) readCachedPage(_ context.Context, request *pageRequest) (segmen
 	return segment.Page{}, errNoPage
 }
 
-// readPageFromCopies gives each attempt its own buffer, because one that loses may outlast the call.
+// readPageFromCopies ends with the bucket if no node has a copy. It gives each attempt its own buffer, because one that loses may outlast the call.
 func (c *Client) readPageFromCopies(ctx context.Context, request *pageRequest) (segment.Page, error) {
 	type answer struct {
 		page           segment.Page
@@ -107,7 +108,7 @@ func (c *Client) readPageFromCopies(ctx context.Context, request *pageRequest) (
 		}
 		return answer{page: page}, err
 	}
-	result, err := readHedged(ctx, c, fixed.id, readLocal, func(ctx context.Context, name topology.NodeName) (answer, error) {
+	readRemote := func(ctx context.Context, name topology.NodeName) (answer, error) {
 		page, err := c.readRemotePage(ctx, name, fixed.encode())
 		if err == nil && len(page.GetError()) > 0 {
 			err = errors.New(string(page.GetError()))
@@ -117,6 +118,10 @@ func (c *Client) readPageFromCopies(ctx context.Context, request *pageRequest) (
 			return answer{archivedHolder: name}, err
 		}
 		return answer{page: segment.Page{Content: page.GetContent(), IsLast: page.GetIsLast(), TileChecksum: page.GetTileChecksum()}}, err
+	}
+	result, err := readHedged(ctx, c, fixed.id, readLocal, readRemote, func(ctx context.Context) (answer, error) {
+		page, err := c.readPageWithoutCopy(ctx, &fixed)
+		return answer{page: page}, err
 	})
 	if err == nil && result.archivedHolder != "" {
 		request.archivedHolder = result.archivedHolder
