@@ -72,10 +72,10 @@ func (c *Client) IsChosenHolder(ctx context.Context, id segment.ID) bool {
 	return !slices.Contains(live, c.options.Name) || live[int(id.Index)%len(live)] == c.options.Name
 }
 
-// HasReadableCopy reports whether any node supplies the level 1 tile of segment id, even from a damaged copy.
+// HasReadableCopy reports whether a live node supplies the level 1 tile of segment id, even from a damaged copy.
 func (c *Client) HasReadableCopy(ctx context.Context, id segment.ID) bool {
-	_, err := c.readPageFromCopies(ctx, &pageRequest{id: id, needsCopy: true, tile: ct.Tile{Level: 1, Index: uint64(id.Index), Width: ct.TileWidth}})
-	return err == nil
+	page, err := c.readPageFromCopies(ctx, &pageRequest{id: id, needsCopy: true, tile: ct.Tile{Level: 1, Index: uint64(id.Index), Width: ct.TileWidth}})
+	return err == nil && len(page.Content) > 0
 }
 
 // RebuildCopy installs a complete local copy of segment id from its data tiles, wherever each is

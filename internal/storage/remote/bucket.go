@@ -29,7 +29,9 @@ type Bucket interface {
 
 // readPageWithoutCopy does not apply if a holder has rejected the bucket's tile by its own digest.
 func (c *Client) readPageWithoutCopy(ctx context.Context, request *pageRequest) (segment.Page, error) {
-	if request.archivedHolder != "" || request.needsCopy {
+	if request.needsCopy {
+		return segment.Page{}, nil
+	} else if request.archivedHolder != "" {
 		return segment.Page{}, errNoPage
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)

@@ -27,7 +27,7 @@ type pageRequest struct {
 	pageIndex int
 	// archivedHolder is set once a node has answered that it has only the digest of the tile.
 	archivedHolder topology.NodeName
-	// needsCopy excludes the bucket.
+	// needsCopy replaces the bucket's page by an empty one.
 	needsCopy bool
 }
 
